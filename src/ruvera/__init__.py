@@ -1,0 +1,1 @@
+"""Ruvera Tally: a referendum system in which no server sees a ballot."""

@@ -1,0 +1,1 @@
+"""Export and offline verification of the election record."""

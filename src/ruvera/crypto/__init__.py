@@ -1,0 +1,1 @@
+"""Cryptographic primitives and proofs. No I/O."""

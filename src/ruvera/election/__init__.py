@@ -1,0 +1,1 @@
+"""Election formats and rules: manifest, roll, credentials, ledger entries, receipts."""

@@ -1,0 +1,1 @@
+"""The cluster protocol: device frames, the device state machine and evidence. No I/O, no clock."""

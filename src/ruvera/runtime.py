@@ -1,0 +1,98 @@
+"""The clock, network and disk that server logic runs on.
+
+The server process implements these interfaces with asyncio, TLS sockets and SQLite, and the
+deterministic simulation implements them from a seed. All callbacks run on one thread, and never
+inside the call that registered them.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from enum import Enum
+from random import Random
+from typing import Protocol, TypeVar
+
+from ruvera.serialization import Record
+
+MessageT = TypeVar("MessageT", bound=Record)
+
+
+class Runtime(Protocol):
+    """One server's clock, randomness and connections to the other servers."""
+
+    server_index: int
+    rng: Random
+
+    def get_monotonic_s(self) -> float:
+        """Return seconds since an arbitrary origin."""
+
+    def get_wall_time_s(self) -> float:
+        """Return this server's Unix time, which may be wrong."""
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        """Run `callback` once, after at least `delay_s`."""
+
+    def subscribe(
+        self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]
+    ) -> None:
+        """Call `handler(sender_index, message)` for each received message of `message_type`.
+
+        `message_type` needs a unique string tag. If `handler` raises VerificationError, the
+        message is logged and dropped. Any other exception stops the server.
+        """
+
+    def send(self, receiver_index: int, message: Record) -> None:
+        """Send `message`, which may be lost, delayed or reordered. A server may send to itself."""
+
+    def broadcast(self, receiver_indexes: Iterable[int], message: Record) -> None:
+        """Send `message` to several servers, encoding it once."""
+
+
+class Table(Enum):
+    """The key-value tables of a data directory."""
+
+    METADATA = "metadata"
+    LOG = "log"
+    EVIDENCE = "evidence"
+
+
+@dataclass(frozen=True, slots=True)
+class Put:
+    """Insert or replace the value of `key`."""
+
+    table: Table
+    key: bytes
+    value: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class DeleteRange:
+    """Delete every key from `first_key` to `last_key`, both included."""
+
+    table: Table
+    first_key: bytes
+    last_key: bytes
+
+
+class Storage(Protocol):
+    """An ordered key-value store. A read is only guaranteed to see writes that are durable."""
+
+    def get(self, table: Table, key: bytes) -> bytes | None:
+        """Return the value of `key`, or None."""
+
+    def scan(self, table: Table, first_key: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        """Return up to `limit` (key, value) pairs from `first_key` on, in key order."""
+
+    def write(
+        self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
+    ) -> None:
+        """Apply `operations` atomically and in call order; call `on_durable` after fsync."""
+
+
+def call_periodically(runtime: Runtime, interval_s: float, callback: Callable[[], None]) -> None:
+    """Run `callback` every `interval_s` for the life of the server."""
+
+    def run_callback() -> None:
+        runtime.call_later(interval_s, run_callback)
+        callback()
+
+    runtime.call_later(interval_s, run_callback)

@@ -1,0 +1,1 @@
+"""The tally server process: sockets, TLS, SQLite, HTTP API and metrics."""

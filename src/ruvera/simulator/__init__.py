@@ -1,0 +1,1 @@
+"""Device fleet, fault injection and history checker."""
