@@ -1,0 +1,58 @@
+"""Print the CPU time of each cryptographic operation: python benchmarks/crypto_primitives.py"""
+
+import time
+import timeit
+from random import SystemRandom
+
+from nacl.bindings import crypto_scalarmult
+
+from ruvera.crypto import channel, elgamal, group, merkle, proofs, sharing, signing
+
+CALL_COUNT = 200
+REPEAT_COUNT = 5
+
+
+def main() -> None:
+    """Time the operations alternately, and print the best and worst repeat of each."""
+    rng = SystemRandom()
+    value, blinding = group.generate_scalar(rng), group.generate_scalar(rng)
+    key = group.multiply_base(group.generate_scalar(rng))
+    digest = rng.randbytes(32)
+    ballot, sealed = [elgamal.commit(key, 1, blinding)], [elgamal.seal(key, value, blinding)]
+    ballot_proof = proofs.prove_ballot(key, digest, ballot, [(1, blinding)], rng)
+    sealed_proof = proofs.prove_sealed(key, digest, sealed, [(value, blinding)], rng)
+    signing_key, exchange_key = signing.SigningKey(digest), channel.ExchangeKey(digest)
+    signature = signing_key.sign(digest)
+    tree = merkle.MerkleTree([digest] * 2**21)
+    path, root = tree.prove_inclusion(5, tree.size), tree.get_root(tree.size)
+    operations = {
+        "variable-base multiplication": lambda: key * value,
+        "constant-time multiplication": lambda: key.multiply_secret(value),
+        "commit without tables": lambda: group.VALUE_GENERATOR * value + key * blinding,
+        "commit": lambda: elgamal.commit(key, value, blinding),
+        "prove_ballot": lambda: proofs.prove_ballot(key, digest, ballot, [(1, blinding)], rng),
+        "verify_ballot": lambda: proofs.verify_ballot(key, digest, ballot, ballot_proof),
+        "prove_sealed": lambda: proofs.prove_sealed(key, digest, sealed, [(value, blinding)], rng),
+        "verify_sealed": lambda: proofs.verify_sealed(key, digest, sealed, sealed_proof),
+        "evaluate 17 commitments": lambda: sharing.evaluate_commitments(ballot * 17, 13),
+        "Ed25519 sign": lambda: signing_key.sign(digest),
+        "Ed25519 verify": lambda: signing.verify_signature(
+            signing_key.public_key, digest, signature
+        ),
+        "X25519, OpenSSL": lambda: exchange_key.derive_secret(exchange_key.public_key),
+        "X25519, libsodium": lambda: crypto_scalarmult(digest, exchange_key.public_key),
+        "encrypt 64 bytes": lambda: channel.encrypt_once(digest, signature),
+        "prove_inclusion, 2**21 leaves": lambda: tree.prove_inclusion(5, tree.size),
+        "verify_inclusion": lambda: merkle.verify_inclusion(digest, 5, tree.size, path, root),
+    }
+    durations_us: dict[str, list[float]] = {name: [] for name in operations}
+    for _ in range(REPEAT_COUNT):
+        for name, operation in operations.items():
+            total_s = timeit.timeit(operation, operation, time.process_time, CALL_COUNT)
+            durations_us[name].append(total_s / CALL_COUNT * 1e6)
+    for name, samples in durations_us.items():
+        print(f"{name:32} {min(samples):7.1f} to {max(samples):7.1f} us")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,224 @@
+"""The secp256k1 group, including the identity element that libsecp256k1 cannot represent.
+
+Calls go to coincurve's cffi module directly, because its classes add a copy and a range check to
+each operation. Only `Point.multiply_secret` and `multiply_base` use constant-time curve arithmetic.
+"""
+
+from collections.abc import Iterable
+from functools import lru_cache
+from itertools import count as count_from
+from operator import getitem
+from random import Random
+from typing import Any
+
+from coincurve._libsecp256k1 import ffi, lib  # type: ignore[import-not-found]
+from coincurve.context import GLOBAL_CONTEXT
+
+from ruvera.crypto.hashing import hash_fields
+from ruvera.errors import InvariantError, VerificationError
+
+ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
+POINT_SIZE = 65
+SCALAR_SIZE = 32
+
+_CONTEXT = GLOBAL_CONTEXT.ctx
+_IDENTITY_ENCODING = bytes(POINT_SIZE)
+_UNCOMPRESSED_TAG = 4
+_HANDLE_TYPE = ffi.typeof("secp256k1_pubkey *")
+_ENCODING_TYPE = ffi.typeof(f"unsigned char[{POINT_SIZE}]")
+_SIZE_TYPE = ffi.typeof("size_t *")
+
+# A cffi `secp256k1_pubkey *` that is never modified once shared, or None for the identity.
+_Handle = Any
+
+
+class Point:
+    """An immutable group element. Obtain one from `Point.decode` or from arithmetic."""
+
+    __slots__ = ("_encoding", "_handle")
+
+    def __init__(self, handle: _Handle, encoding: bytes | None = None) -> None:
+        self._handle = handle
+        self._encoding = encoding
+
+    @staticmethod
+    def decode(data: bytes) -> "Point":
+        """Return the point with the canonical encoding `data`, or raise VerificationError."""
+        if len(data) != POINT_SIZE:
+            raise VerificationError(f"point has {len(data)} bytes, expected {POINT_SIZE}")
+        data = bytes(data)
+        if data == _IDENTITY_ENCODING:
+            return IDENTITY
+        # libsecp256k1 also parses the hybrid tags 6 and 7, which would be second encodings.
+        handle = _parse_sec1(data) if data[0] == _UNCOMPRESSED_TAG else None
+        if handle is None:
+            raise VerificationError("point is not an uncompressed secp256k1 point")
+        return Point(handle, data)
+
+    def encode(self) -> bytes:
+        """Return the uncompressed SEC1 encoding, or 65 zero bytes for the identity."""
+        if self._encoding is None:
+            output = ffi.new(_ENCODING_TYPE)
+            size = ffi.new(_SIZE_TYPE, POINT_SIZE)
+            lib.secp256k1_ec_pubkey_serialize(
+                _CONTEXT, output, size, self._handle, lib.SECP256K1_EC_UNCOMPRESSED
+            )
+            self._encoding = bytes(ffi.buffer(output))
+        return self._encoding
+
+    def multiply_secret(self, scalar: int) -> "Point":
+        """Return `self * scalar` by constant-time curve arithmetic, for a long-lived `scalar`."""
+        scalar %= ORDER
+        if scalar == 0 or self._handle is None:
+            return IDENTITY
+        output = ffi.new(_ENCODING_TYPE)
+        secret = scalar.to_bytes(SCALAR_SIZE)
+        if not lib.secp256k1_ecdh(_CONTEXT, output, self._handle, secret, _copy_point, ffi.NULL):
+            raise InvariantError("secp256k1_ecdh rejected a reduced, nonzero scalar")
+        return Point.decode(bytes(ffi.buffer(output)))
+
+    def __mul__(self, scalar: int) -> "Point":
+        scalar %= ORDER
+        if scalar == 0 or self._handle is None:
+            return IDENTITY
+        if scalar == 1:
+            return self
+        handle = ffi.new(_HANDLE_TYPE, self._handle[0])
+        if not lib.secp256k1_ec_pubkey_tweak_mul(_CONTEXT, handle, scalar.to_bytes(SCALAR_SIZE)):
+            raise InvariantError("secp256k1_ec_pubkey_tweak_mul rejected a reduced, nonzero scalar")
+        return Point(handle)
+
+    def __neg__(self) -> "Point":
+        if self._handle is None:
+            return self
+        handle = ffi.new(_HANDLE_TYPE, self._handle[0])
+        lib.secp256k1_ec_pubkey_negate(_CONTEXT, handle)
+        return Point(handle)
+
+    def __add__(self, other: "Point") -> "Point":
+        return sum_points((self, other))
+
+    def __sub__(self, other: "Point") -> "Point":
+        return sum_points((self, -other))
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Point) and self.encode() == other.encode()
+
+    def __hash__(self) -> int:
+        return hash(self.encode())
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Point.decode, (self.encode(),)
+
+    def __repr__(self) -> str:
+        return f"Point({self.encode().hex()})"
+
+
+def _write_coordinates(output: Any, x: Any, y: Any, _user_data: Any) -> int:
+    """Replace the hash function of ECDH, so that it returns the point itself."""
+    output[0] = _UNCOMPRESSED_TAG
+    ffi.memmove(output + 1, x, SCALAR_SIZE)
+    ffi.memmove(output + 1 + SCALAR_SIZE, y, SCALAR_SIZE)
+    return 1
+
+
+_copy_point = ffi.callback("secp256k1_ecdh_hash_function", _write_coordinates)
+
+
+def _parse_sec1(data: bytes) -> _Handle:
+    handle = ffi.new(_HANDLE_TYPE)
+    return handle if lib.secp256k1_ec_pubkey_parse(_CONTEXT, handle, data, len(data)) else None
+
+
+def _sum_handles(handles: list[_Handle]) -> Point:
+    handles = list(filter(None, handles))
+    if not handles:
+        return IDENTITY
+    total = ffi.new(_HANDLE_TYPE)
+    # The call fails only when the sum is the identity.
+    is_finite = lib.secp256k1_ec_pubkey_combine(_CONTEXT, total, handles, len(handles))
+    return Point(total) if is_finite else IDENTITY
+
+
+def sum_points(points: Iterable[Point]) -> Point:
+    """Return the sum of `points`, with one field inversion in total."""
+    return _sum_handles([point._handle for point in points])
+
+
+def multiply_base(scalar: int) -> Point:
+    """Return `BASE * scalar`, by libsecp256k1's key generation routine."""
+    handle = ffi.new(_HANDLE_TYPE)
+    secret = (scalar % ORDER).to_bytes(SCALAR_SIZE)
+    return Point(handle) if lib.secp256k1_ec_pubkey_create(_CONTEXT, handle, secret) else IDENTITY
+
+
+@lru_cache(maxsize=8)
+def _build_window_table(generator: Point) -> list[list[_Handle]]:
+    """Return rows such that `rows[i][digit]` is `generator * digit * 256**i`."""
+    rows = []
+    for _ in range(SCALAR_SIZE):
+        multiples = [IDENTITY]
+        for _ in range(256):
+            multiples.append(multiples[-1] + generator)
+        generator = multiples.pop()
+        rows.append([multiple._handle for multiple in multiples])
+    return rows
+
+
+def combine_generators(terms: Iterable[tuple[Point, int]], addend: Point | None = None) -> Point:
+    """Return `addend` plus the sum of `generator * scalar` over `terms`.
+
+    Each generator gets a cached table of 8,192 points, so pass only long-lived generators.
+    """
+    handles = [] if addend is None else [addend._handle]
+    for generator, scalar in terms:
+        digits = (scalar % ORDER).to_bytes(SCALAR_SIZE, "little")
+        handles.extend(map(getitem, _build_window_table(generator), digits))
+    return _sum_handles(handles)
+
+
+def encode_points(points: Iterable[Point]) -> bytes:
+    """Return the concatenated encodings of `points`."""
+    return b"".join([point.encode() for point in points])
+
+
+def decode_points(data: bytes, count: int) -> list[Point]:
+    """Return exactly `count` validated points from `data`, or raise VerificationError."""
+    return [Point.decode(item) for item in _split_items(data, count, POINT_SIZE, "points")]
+
+
+def encode_scalars(scalars: Iterable[int]) -> bytes:
+    """Return each of `scalars`, reduced modulo ORDER, as 32 big-endian bytes."""
+    return b"".join([(scalar % ORDER).to_bytes(SCALAR_SIZE) for scalar in scalars])
+
+
+def decode_scalars(data: bytes, count: int) -> list[int]:
+    """Return exactly `count` reduced scalars from `data`, or raise VerificationError."""
+    scalars = [int.from_bytes(item) for item in _split_items(data, count, SCALAR_SIZE, "scalars")]
+    if max(scalars, default=0) >= ORDER:
+        raise VerificationError("scalar is not less than the group order")
+    return scalars
+
+
+def generate_scalar(rng: Random) -> int:
+    """Return a uniformly random nonzero scalar."""
+    return rng.randrange(1, ORDER)
+
+
+def _split_items(data: bytes, count: int, item_size: int, description: str) -> list[bytes]:
+    if len(data) != count * item_size:
+        raise VerificationError(
+            f"expected {count * item_size} bytes for {count} {description}, got {len(data)}"
+        )
+    return [data[offset : offset + item_size] for offset in range(0, len(data), item_size)]
+
+
+def _derive_value_generator() -> Point:
+    """Hash to the curve by try-and-increment, so that nobody knows the discrete logarithm."""
+    digests = (hash_fields("value-generator", counter) for counter in count_from())
+    return Point(next(filter(None, (_parse_sec1(b"\x02" + digest) for digest in digests))))
+
+
+IDENTITY = Point(None, _IDENTITY_ENCODING)
+BASE = multiply_base(1)
+VALUE_GENERATOR = _derive_value_generator()

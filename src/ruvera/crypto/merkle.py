@@ -1,0 +1,161 @@
+"""Append-only Merkle trees with the shape and hashing of RFC 6962.
+
+An inclusion proof is the concatenation of the sibling hashes, from the leaf upward.
+"""
+
+from collections.abc import Iterable
+from hashlib import sha256
+from typing import BinaryIO
+
+from ruvera.crypto.hashing import DIGEST_SIZE
+from ruvera.errors import VerificationError
+
+EMPTY_ROOT = sha256().digest()
+_LEAF_PREFIX = b"\x00"
+_NODE_PREFIX = b"\x01"
+_PAIR_SIZE = 2 * DIGEST_SIZE
+
+
+def hash_leaf(data: bytes) -> bytes:
+    """Return the leaf hash of `data`."""
+    return sha256(_LEAF_PREFIX + data).digest()
+
+
+def compute_levels_size(size: int) -> int:
+    """Return the byte count that `MerkleTree.write_levels` writes for `size` leaves."""
+    return (2 * size - size.bit_count()) * DIGEST_SIZE
+
+
+class MerkleTree:
+    """A tree that answers for each of its prefixes, in 64 bytes of memory for each leaf.
+
+    Level k holds the roots of the complete subtrees of 2**k leaves.
+    """
+
+    def __init__(self, leaf_hashes: Iterable[bytes] = ()) -> None:
+        level = _concatenate_hashes(leaf_hashes)
+        self.size = len(level) // DIGEST_SIZE
+        self._levels: list[bytearray] | tuple[memoryview, ...]
+        levels = [level]
+        while len(levels[-1]) >= _PAIR_SIZE:
+            levels.append(_hash_pairs(levels[-1]))
+        self._levels = levels
+
+    @classmethod
+    def from_levels(cls, buffer: bytes | memoryview, size: int) -> "MerkleTree":
+        """Return a read-only tree of `size` leaves over the output of `write_levels`, uncopied."""
+        if len(buffer) != compute_levels_size(size):
+            raise VerificationError(
+                f"Merkle tree of {size} leaves needs {compute_levels_size(size)} bytes, "
+                f"got {len(buffer)}"
+            )
+        remainder = memoryview(buffer)
+        levels = []
+        for height in range(size.bit_length()):
+            byte_count = (size >> height) * DIGEST_SIZE
+            levels.append(remainder[:byte_count])
+            remainder = remainder[byte_count:]
+        tree = cls()
+        tree.size, tree._levels = size, tuple(levels)
+        return tree
+
+    def write_levels(self, stream: BinaryIO) -> None:
+        """Write every level to `stream`, leaves first."""
+        stream.writelines(self._levels)
+
+    def append(self, leaf_hash: bytes) -> None:
+        """Add `leaf_hash` at index `size`."""
+        levels = self._get_writable_levels()
+        self.size += 1
+        node = leaf_hash
+        for level in levels:
+            level.extend(node)
+            if len(level) % _PAIR_SIZE:
+                return
+            node = sha256(_NODE_PREFIX + level[-_PAIR_SIZE:]).digest()
+        levels.append(bytearray(node))
+
+    def truncate(self, size: int) -> None:
+        """Keep only the first `size` leaves."""
+        self._check_size(size)
+        for height, level in enumerate(self._get_writable_levels()):
+            del level[(size >> height) * DIGEST_SIZE :]
+        self.size = size
+
+    def get_root(self, size: int) -> bytes:
+        """Return the root of the tree of the first `size` leaves."""
+        self._check_size(size)
+        return self._hash_range(0, size) if size else EMPTY_ROOT
+
+    def prove_inclusion(self, index: int, size: int) -> bytes:
+        """Return the proof that the leaf at `index` is under `get_root(size)`."""
+        self._check_size(size)
+        if not 0 <= index < size:
+            raise IndexError(f"leaf index {index} is outside a tree of size {size}")
+        siblings = []
+        for height in range((size - 1).bit_length()):
+            sibling_index = (index >> height) ^ 1
+            if (sibling_index + 1) << height <= size:
+                siblings.append(self._get_node(height, sibling_index))
+            elif sibling_index << height < size:
+                siblings.append(self._hash_range(sibling_index << height, size))
+        return b"".join(siblings)
+
+    def _get_node(self, height: int, node_index: int) -> bytes:
+        offset = node_index * DIGEST_SIZE
+        return bytes(self._levels[height][offset : offset + DIGEST_SIZE])
+
+    def _hash_range(self, start: int, end: int) -> bytes:
+        """Fold the complete subtrees of the aligned leaf range, from the smallest at the right."""
+        root = b""
+        while end > start:
+            height = (end & -end).bit_length() - 1
+            end -= 1 << height
+            node = self._get_node(height, end >> height)
+            root = sha256(_NODE_PREFIX + node + root).digest() if root else node
+        return root
+
+    def _check_size(self, size: int) -> None:
+        if not 0 <= size <= self.size:
+            raise IndexError(f"size {size} is outside the range 0 to {self.size}")
+
+    def _get_writable_levels(self) -> list[bytearray]:
+        if isinstance(self._levels, tuple):
+            raise TypeError("a tree from MerkleTree.from_levels is read-only")
+        return self._levels
+
+
+def verify_inclusion(leaf_hash: bytes, index: int, size: int, proof: bytes, root: bytes) -> None:
+    """Raise VerificationError unless `proof` puts `leaf_hash` at `index` under `root`."""
+    if not 0 <= index < size:
+        raise VerificationError(f"leaf index {index} is outside a tree of size {size}")
+    # Above the node where the paths to `index` and to the last leaf meet, every sibling is a
+    # left one.
+    split_height = (index ^ (size - 1)).bit_length()
+    proof_size = (split_height + (index >> split_height).bit_count()) * DIGEST_SIZE
+    if len(proof) != proof_size:
+        raise VerificationError(f"Merkle proof has {len(proof)} bytes, expected {proof_size}")
+    left_sibling_bits = index | (-1 << split_height)
+    node = leaf_hash
+    for offset in range(0, proof_size, DIGEST_SIZE):
+        sibling = proof[offset : offset + DIGEST_SIZE]
+        pair = sibling + node if left_sibling_bits & 1 else node + sibling
+        node = sha256(_NODE_PREFIX + pair).digest()
+        left_sibling_bits >>= 1
+    if node != root:
+        raise VerificationError(f"Merkle proof of leaf index {index} does not match the root")
+
+
+def _hash_pairs(level: bytearray) -> bytearray:
+    return _concatenate_hashes(
+        sha256(_NODE_PREFIX + level[offset : offset + _PAIR_SIZE]).digest()
+        for offset in range(0, len(level) - DIGEST_SIZE, _PAIR_SIZE)
+    )
+
+
+def _concatenate_hashes(hashes: Iterable[bytes]) -> bytearray:
+    # bytes.join would first hold millions of separate objects in memory.
+    level = bytearray()
+    for digest in hashes:
+        level += digest
+    return level
