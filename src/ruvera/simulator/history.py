@@ -1,0 +1,72 @@
+"""What devices and the public API showed during a run: the input of the history checker.
+
+Times are seconds from the start of the run. Cluster IDs and commitment digests are hexadecimal.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from ruvera.simulator.workload import Behavior
+
+DeviceOutcome = Literal["receipt", "already_voted", "vote_again", "rejected", "closed", "vanished"]
+
+
+class DeviceHistory(msgspec.Struct, kw_only=True, gc=False):
+    """One line of history.jsonl: one trace row, as its device saw it."""
+
+    row_index: int
+    voter_index: int
+    choice: int
+    behavior: Behavior
+    cast_s: float
+    finish_s: float
+    vanished: bool
+    outcome: DeviceOutcome
+    cluster_id: str | None
+    commitments: list[str]
+    reason: str = ""
+    return_s: float | None = None
+
+
+class StoredSubtotal(msgspec.Struct, gc=False):
+    """One line of subtotals.jsonl."""
+
+    cluster_id: str
+    voter_indexes: list[int]
+    commitments: list[str]
+
+
+class ServerResult(msgspec.Struct):
+    """One entry of results.json. `counts` is None if the server published no result."""
+
+    server: int
+    counts: list[int] | None
+
+
+class Probe(msgspec.Struct, kw_only=True, gc=False):
+    """One server's answers to the public API, complete at `time_s`.
+
+    `required_ledger_size` is a size that was committed before the server last started.
+    `ledger_size` is None if the server refused to answer with ledger data.
+    """
+
+    server: int
+    time_s: float
+    shows_counts: bool
+    ledger_size: int | None
+    ledger_root: str | None = None
+    required_ledger_size: int = 0
+
+
+def write_json_lines(path: Path, items: Iterable[msgspec.Struct]) -> None:
+    """Write one JSON object for each item."""
+    with path.open("wb") as file:
+        file.writelines(msgspec.json.encode(item) + b"\n" for item in items)
+
+
+def write_json(path: Path, value: object) -> None:
+    """Write `value` as indented JSON."""
+    path.write_bytes(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
