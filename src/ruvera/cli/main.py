@@ -1,0 +1,41 @@
+"""Entry point of the `ruvera` command."""
+
+from pkgutil import resolve_name
+from typing import Any
+
+import click
+
+from ruvera.errors import RuveraError
+
+# A command's module is imported only when the command runs, which keeps start-up short.
+COMMANDS = {
+    "init": "ruvera.cli.server:initialize_server",
+    "server": "ruvera.cli.server:start_server",
+}
+
+
+class LazyGroup(click.Group):
+    """Loads subcommands from COMMANDS and prints expected errors without a traceback."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMANDS:
+            return None
+        command: click.Command = resolve_name(COMMANDS[cmd_name])
+        return command
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise  # click exits silently when stdout is a closed pipe.
+        except (RuveraError, OSError) as error:
+            raise click.ClickException(str(error) or type(error).__name__) from error
+
+
+@click.group(cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="ruvera-tally")
+def main() -> None:
+    """Ruvera Tally: a referendum system in which no server ever sees a ballot."""

@@ -1,0 +1,106 @@
+"""JSON response bodies of the public HTTP API. Bytes are base64; see docs/http-api.md."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+DEFAULT_PAGE_LIMIT = 100
+MAX_PAGE_LIMIT = 1000
+
+PhaseName = Literal["key_generation", "open", "closed", "decrypted"]
+
+
+class ErrorResponse(Struct, frozen=True):
+    """Body of every response with a status of 400 or above. `error` is a stable code."""
+
+    error: str
+    message: str
+
+
+class ServerStatus(Struct, frozen=True):
+    """One server, as the leader last saw it."""
+
+    index: int
+    name: str
+    is_live: bool
+
+
+class RegionStatus(Struct, frozen=True):
+    """The servers of one region."""
+
+    name: str
+    server_count: int
+    live_server_count: int
+    servers: list[ServerStatus]
+
+
+class StatusResponse(Struct, frozen=True):
+    """GET /v1/status. `phase`, `ballot_count` and `ledger_size` are None until `is_ready`."""
+
+    server_index: int
+    manifest_digest: str
+    time_s: float
+    opens_at_s: float
+    closes_at_s: float
+    is_ready: bool
+    phase: PhaseName | None
+    ballot_count: int | None
+    roll_size: int
+    ledger_size: int | None
+    term: int
+    leader_index: int | None
+    server_count: int
+    live_server_count: int
+    majority: int
+    has_quorum: bool
+    regions: list[RegionStatus]
+    blockers: list[str]
+
+
+class TurnoutSample(Struct, frozen=True):
+    """The number of stored ballots at Unix time `time_s`."""
+
+    time_s: int
+    ballot_count: int
+
+
+class TurnoutResponse(Struct, frozen=True):
+    """GET /v1/turnout. `samples` are in time order and end with the current count."""
+
+    ballot_count: int
+    roll_size: int
+    samples: list[TurnoutSample]
+
+
+class LedgerEntry(Struct, frozen=True):
+    """A committed entry and its verdict, exactly as the ledger's Merkle tree hashes them."""
+
+    index: int
+    payload: bytes
+    verdict: bytes
+
+
+class LedgerPage(Struct, frozen=True):
+    """GET /v1/ledger. A page may be shorter than `limit`; `next_start` is None on the last."""
+
+    entries: list[LedgerEntry]
+    total_count: int
+    next_start: int | None
+
+
+class StoredSubtotal(Struct, frozen=True):
+    """An accepted subtotal. `cluster_id` and the digests in `commitments` are hexadecimal."""
+
+    ledger_index: int
+    cluster_id: str
+    voter_indexes: list[int]
+    commitments: list[str]
+    ciphertexts: bytes
+
+
+class SubtotalPage(Struct, frozen=True):
+    """GET /v1/subtotals. `start` counts subtotals; `next_start` is None on the last page."""
+
+    subtotals: list[StoredSubtotal]
+    total_count: int
+    next_start: int | None
