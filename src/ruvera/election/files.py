@@ -1,0 +1,85 @@
+"""Versioned JSON documents, and file creation that is durable and never overwrites."""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO, TypeVar
+
+import msgspec
+
+from ruvera.errors import InputError
+
+T = TypeVar("T")
+
+
+class _VersionedDocument(msgspec.Struct):
+    version: int
+
+
+def encode_json_document(document: object) -> bytes:
+    """Return `document` as indented JSON. Values of type bytes become base64 strings."""
+    return msgspec.json.format(msgspec.json.encode(document), indent=2) + b"\n"
+
+
+def decode_versioned_json(
+    data: bytes, document_type: type[T], expected_version: int, description: str
+) -> T:
+    """Return the document in `data`, or raise an InputError that names `description`."""
+    try:
+        version = msgspec.json.decode(data, type=_VersionedDocument).version
+        if version != expected_version:
+            raise InputError(
+                f"{description} has version {version}; this program reads version "
+                f"{expected_version}"
+            )
+        return msgspec.json.decode(data, type=document_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"malformed {description}: {error}") from error
+
+
+@contextmanager
+def create_file(path: Path, *, is_private: bool = False) -> Iterator[BinaryIO]:
+    """Open the new file `path`, and fsync it on exit. Only its owner can read a private file."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if is_private else 0o666)
+    with open(descriptor, "wb") as stream:
+        yield stream
+        stream.flush()
+        os.fsync(descriptor)
+
+
+def write_new_file(path: Path, data: bytes, *, is_private: bool = False) -> None:
+    """Durably write `data` to the new file `path`."""
+    with create_file(path, is_private=is_private) as stream:
+        stream.write(data)
+
+
+@contextmanager
+def stage_directory(output_directory: Path) -> Iterator[Path]:
+    """Yield a staging directory whose files move into `output_directory` on success.
+
+    `output_directory` must be missing or empty. After a failure it holds no partial output.
+    """
+    is_new = not output_directory.exists()
+    if not is_new and any(output_directory.iterdir()):
+        raise InputError(f"output directory {output_directory} is not empty; nothing was written")
+    output_directory.mkdir(parents=True, exist_ok=True)
+    # Staging inside the output works for a mount point and for a read-only parent.
+    staging_directory = Path(tempfile.mkdtemp(prefix="incomplete-", dir=output_directory))
+    try:
+        yield staging_directory
+    except BaseException:
+        shutil.rmtree(staging_directory)
+        if is_new:
+            output_directory.rmdir()
+        raise
+    for path in list(staging_directory.iterdir()):
+        path.rename(output_directory / path.name)
+    staging_directory.rmdir()
+    descriptor = os.open(output_directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,177 @@
+"""The manifest: the public, immutable definition of one election."""
+
+import re
+from enum import Enum
+from functools import cached_property
+from hashlib import sha256
+from pathlib import Path
+
+import msgspec
+
+from ruvera.election.files import decode_versioned_json, encode_json_document
+from ruvera.errors import InputError
+from ruvera.serialization import Bytes32
+
+MANIFEST_VERSION = 1
+MANIFEST_FILE = "manifest.json"
+MIN_OPTION_COUNT = 2
+MAX_OPTION_COUNT = 8
+MAX_SERVER_COUNT = 1000
+MAX_ROLL_SIZE = 2**24
+_SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
+
+
+class MajorityRule(Enum):
+    """What the winning option needs. Only ABSOLUTE counts blank ballots."""
+
+    SIMPLE = "simple"
+    ABSOLUTE = "absolute"
+    TWO_THIRDS = "two-thirds"
+    THREE_QUARTERS = "three-quarters"
+    PLURALITY = "plurality"
+
+
+class TieRule(Enum):
+    """What exactly half of the votes means for a motion."""
+
+    REJECT = "reject"
+    PASS = "pass"
+
+
+class Rules(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """How counts become an outcome. `motion_option` approves the motion; PLURALITY ignores it."""
+
+    majority: MajorityRule = MajorityRule.PLURALITY
+    motion_option: int = 0
+    blank_option: int | None = None
+    quorum_ballot_count: int = 0
+    tie: TieRule = TieRule.REJECT
+
+
+class ServerInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One server's address and public keys. `region` indexes `Manifest.region_names`."""
+
+    name: str
+    region: int
+    host: str
+    port: int
+    peer_port: int
+    signing_key: Bytes32
+    exchange_key: bytes
+    certificate: str
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
+    """Everything that devices, servers and auditors agree on. Times are Unix seconds."""
+
+    version: int = MANIFEST_VERSION
+    question: str
+    options: tuple[str, ...]
+    opens_at_s: int | float
+    closes_at_s: int | float
+    rules: Rules = Rules()
+    roll_size: int
+    roll_root: Bytes32
+    region_names: tuple[str, ...]
+    servers: tuple[ServerInfo, ...]
+
+    def __post_init__(self) -> None:
+        validate_question(self.question, self.options, self.rules)
+        _validate_servers(self.servers, len(self.region_names))
+        if not self.opens_at_s < self.closes_at_s:
+            raise InputError(
+                f"closes_at_s {self.closes_at_s} is not after opens_at_s {self.opens_at_s}"
+            )
+        if not 1 <= self.roll_size <= MAX_ROLL_SIZE:
+            raise InputError(f"roll_size is {self.roll_size}, expected 1 to {MAX_ROLL_SIZE}")
+
+    @cached_property
+    def digest(self) -> bytes:
+        """The SHA-256 digest of the manifest file, which every signature and proof covers."""
+        return sha256(encode_manifest(self)).digest()
+
+    @property
+    def slot_count(self) -> int:
+        """The number of ciphertexts in a ballot. Option 0 has no slot."""
+        return len(self.options) - 1
+
+    @property
+    def server_count(self) -> int:
+        """The number of tally servers."""
+        return len(self.servers)
+
+    @property
+    def majority(self) -> int:
+        """The smallest number of servers that is more than half of all."""
+        return len(self.servers) // 2 + 1
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    """Return the canonical content of the manifest file."""
+    return encode_json_document(manifest)
+
+
+def decode_manifest(data: bytes) -> Manifest:
+    """Return the manifest in `data`, or raise InputError."""
+    manifest = decode_versioned_json(data, Manifest, MANIFEST_VERSION, "manifest")
+    # One encoding for each manifest keeps `digest` equal to the output of sha256sum.
+    if sha256(data).digest() != manifest.digest:
+        raise InputError("manifest was edited or reformatted; use an exact copy of the original")
+    return manifest
+
+
+def load_manifest(path: Path) -> Manifest:
+    """Read the manifest from `path`, which is the file or the election directory."""
+    manifest_path = path / MANIFEST_FILE if path.is_dir() else path
+    try:
+        return decode_manifest(manifest_path.read_bytes())
+    except InputError as error:
+        raise InputError(f"{manifest_path}: {error}") from error
+
+
+def validate_question(question: str, options: tuple[str, ...], rules: Rules) -> None:
+    """Raise InputError unless `question`, `options` and `rules` are valid together."""
+    if not question.strip():
+        raise InputError("question is empty")
+    if not MIN_OPTION_COUNT <= len(options) <= MAX_OPTION_COUNT:
+        raise InputError(
+            f"a question needs {MIN_OPTION_COUNT} to {MAX_OPTION_COUNT} options, "
+            f"a blank option included; got {len(options)}"
+        )
+    labels = {option.strip().casefold() for option in options}
+    if "" in labels or len(labels) != len(options):
+        raise InputError(f"options must be distinct and not empty, got {list(options)}")
+    if not 0 <= rules.motion_option < len(options):
+        raise InputError(f"motion_option {rules.motion_option} is not an option index")
+    if rules.blank_option is not None and (
+        not 0 <= rules.blank_option < len(options) or rules.blank_option == rules.motion_option
+    ):
+        raise InputError(
+            f"blank_option {rules.blank_option} must be an option index other than motion_option"
+        )
+
+
+def validate_server_name(name: str) -> None:
+    """Raise InputError unless `name` is safe in a file name, a host name and a log line."""
+    if not _SERVER_NAME_PATTERN.fullmatch(name):
+        raise InputError(
+            f"server name {name!r} must be 1 to 63 letters, digits, dots, dashes or underscores, "
+            "and start with a letter or digit"
+        )
+
+
+def _validate_servers(servers: tuple[ServerInfo, ...], region_count: int) -> None:
+    if not 1 <= len(servers) <= MAX_SERVER_COUNT:
+        raise InputError(f"an election needs 1 to {MAX_SERVER_COUNT} servers, got {len(servers)}")
+    owner_names: dict[tuple[str, str | bytes], str] = {}
+    for server in servers:
+        validate_server_name(server.name)
+        if not 0 <= server.region < region_count:
+            raise InputError(f"server {server.name} has the unknown region index {server.region}")
+        for field_name in ("name", "signing_key", "exchange_key", "certificate"):
+            field = (field_name, getattr(server, field_name))
+            if field in owner_names:
+                raise InputError(
+                    f"servers {owner_names[field]} and {server.name} have the same {field_name}"
+                )
+            owner_names[field] = server.name

@@ -1,0 +1,144 @@
+"""The public roll: one Ed25519 key for each voter index, under a Merkle root.
+
+The file is a header (magic, version, size), the keys, then the levels of the tree. Storing the
+levels lets a server map the file and answer at once, sharing its pages with other processes.
+"""
+
+import io
+import mmap
+import struct
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from ruvera.crypto.merkle import MerkleTree, compute_levels_size, hash_leaf, verify_inclusion
+from ruvera.crypto.signing import PUBLIC_KEY_SIZE
+from ruvera.election.credentials import Credential
+from ruvera.election.files import create_file
+from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
+from ruvera.election.parallel import map_in_processes
+from ruvera.errors import InputError, VerificationError
+
+ROLL_VERSION = 1
+ROLL_FILE = "roll.bin"
+_MAGIC = b"RUVEROLL"
+_HEADER = struct.Struct(">8sII")
+_KEYS_PER_TASK = 20_000
+
+
+class Roll:
+    """A read-only view of the content of a roll file."""
+
+    def __init__(self, data: bytes | mmap.mmap) -> None:
+        self.data = memoryview(data)
+        self.size = _decode_header(self.data)
+        levels_offset = _HEADER.size + self.size * PUBLIC_KEY_SIZE
+        expected_size = levels_offset + compute_levels_size(self.size)
+        if len(data) != expected_size:
+            raise InputError(
+                f"roll of {self.size} voters has {len(data)} bytes, expected {expected_size}"
+            )
+        self._keys = self.data[_HEADER.size : levels_offset]
+        self._tree = MerkleTree.from_levels(self.data[levels_offset:], self.size)
+        self.root = self._tree.get_root(self.size)
+
+    @classmethod
+    def open(cls, path: Path) -> "Roll":
+        """Map the roll at `path`, which is the file or its directory. Nothing is rehashed."""
+        roll_path = path / ROLL_FILE if path.is_dir() else path
+        try:
+            with roll_path.open("rb") as stream:
+                return cls(mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_READ))
+        except (InputError, ValueError) as error:
+            raise InputError(f"{roll_path}: {error}") from error
+
+    @classmethod
+    def from_public_keys(cls, keys: Iterable[bytes]) -> "Roll":
+        """Build a roll in memory, with `keys` in voter index order."""
+        stream = io.BytesIO()
+        stream.seek(_HEADER.size)
+
+        def store_key(public_key: bytes) -> bytes:
+            stream.write(public_key)
+            return hash_leaf(public_key)
+
+        tree = MerkleTree(map(store_key, keys))
+        tree.write_levels(stream)
+        stream.seek(0)
+        stream.write(_HEADER.pack(_MAGIC, ROLL_VERSION, tree.size))
+        return cls(stream.getvalue())
+
+    def write(self, path: Path) -> None:
+        """Write the roll to the new file `path`."""
+        with create_file(path) as stream:
+            stream.write(self.data)
+
+    def get_public_key(self, voter_index: int) -> bytes:
+        """Return the key of `voter_index`, or raise VerificationError."""
+        self._check_index(voter_index)
+        offset = voter_index * PUBLIC_KEY_SIZE
+        return bytes(self._keys[offset : offset + PUBLIC_KEY_SIZE])
+
+    def prove_membership(self, voter_index: int) -> bytes:
+        """Return the Merkle proof for the key of `voter_index`, or raise VerificationError."""
+        self._check_index(voter_index)
+        return self._tree.prove_inclusion(voter_index, self.size)
+
+    def _check_index(self, voter_index: int) -> None:
+        if not 0 <= voter_index < self.size:
+            raise VerificationError(f"voter index {voter_index} is outside a roll of {self.size}")
+
+
+def verify_membership(
+    manifest: Manifest, voter_index: int, public_key: bytes, proof: bytes
+) -> None:
+    """Raise VerificationError unless the manifest's roll has `public_key` at `voter_index`."""
+    leaf_hash = hash_leaf(public_key)
+    try:
+        verify_inclusion(leaf_hash, voter_index, manifest.roll_size, proof, manifest.roll_root)
+    except VerificationError as error:
+        raise VerificationError(f"voter {voter_index} is not on the roll: {error}") from error
+
+
+def verify_roll(manifest: Manifest, roll: Roll) -> None:
+    """Rehash every key, and raise VerificationError unless `roll` is the manifest's roll."""
+    if roll.size != manifest.roll_size:
+        raise VerificationError(f"roll has {roll.size} keys, expected {manifest.roll_size}")
+    rebuilt_roll = Roll.from_public_keys(map(roll.get_public_key, range(roll.size)))
+    if rebuilt_roll.root == manifest.roll_root:
+        if rebuilt_roll.data != roll.data:
+            raise VerificationError("roll has a stored Merkle tree that does not match its keys")
+        return
+    if roll.root == manifest.roll_root:
+        # The stored tree is the manifest's, so its proofs locate the changed key.
+        for index in range(roll.size):
+            proof = roll.prove_membership(index)
+            verify_membership(manifest, index, roll.get_public_key(index), proof)
+    raise VerificationError(
+        f"roll has the fingerprint {rebuilt_roll.root.hex()}, expected {manifest.roll_root.hex()}"
+    )
+
+
+def derive_public_keys(credentials: Sequence[Credential]) -> list[bytes]:
+    """Return the public key of each credential, using every core for a large roll."""
+    tasks = (
+        [(item.voter_index, item.secret) for item in credentials[start : start + _KEYS_PER_TASK]]
+        for start in range(0, len(credentials), _KEYS_PER_TASK)
+    )
+    max_process_count = len(credentials) // (2 * _KEYS_PER_TASK)
+    key_batches = map_in_processes(_derive_key_batch, tasks, max_process_count)
+    return [public_key for key_batch in key_batches for public_key in key_batch]
+
+
+def _derive_key_batch(credentials: list[tuple[int, bytes]]) -> list[bytes]:
+    return [Credential(*fields).derive_signing_key().public_key for fields in credentials]
+
+
+def _decode_header(data: memoryview) -> int:
+    if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:
+        raise InputError("not a roll file; `ruvera roll import` creates one")
+    _, version, size = _HEADER.unpack_from(data)
+    if version != ROLL_VERSION:
+        raise InputError(f"roll has version {version}; this program reads version {ROLL_VERSION}")
+    if not 1 <= size <= MAX_ROLL_SIZE:
+        raise InputError(f"roll has {size} voters, expected 1 to {MAX_ROLL_SIZE}")
+    return int(size)

@@ -1,0 +1,72 @@
+"""Seeded elections with every secret, for tests."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from ruvera.election.credentials import Credential, generate_credential
+from ruvera.election.identity import ServerIdentity, generate_identity
+from ruvera.election.manifest import MANIFEST_FILE, Manifest, Rules, encode_manifest
+from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
+
+HOST = "127.0.0.1"
+REGION_NAMES = ("north", "east", "south", "west")
+
+
+@dataclass(frozen=True)
+class TestElection:
+    """A manifest and roll, with the identity of each server and the credential of each voter."""
+
+    __test__ = False
+
+    manifest: Manifest
+    roll: Roll
+    identities: tuple[ServerIdentity, ...]
+    credentials: tuple[Credential, ...]
+
+    def write(self, election_directory: Path) -> None:
+        """Write the manifest and the roll to `election_directory`."""
+        election_directory.mkdir(parents=True, exist_ok=True)
+        (election_directory / MANIFEST_FILE).write_bytes(encode_manifest(self.manifest))
+        self.roll.write(election_directory / ROLL_FILE)
+
+
+def create_test_election(
+    server_count: int,
+    voter_count: int,
+    option_count: int = 2,
+    seed: int = 0,
+    opens_at_s: float = 0,
+    closes_at_s: float = 4_000_000_000,
+    ports: Sequence[tuple[int, int]] | None = None,
+    rules: Rules | None = None,
+) -> TestElection:
+    """Return an election that depends only on the arguments. Server i is in region i mod 4.
+
+    A test that opens sockets passes `ports`: (port, peer_port) for each server.
+    """
+    rng = Random(f"election-{seed}")
+    identities = tuple(
+        generate_identity(f"server-{index}", HOST, rng) for index in range(server_count)
+    )
+    credentials = tuple(generate_credential(index, rng) for index in range(voter_count))
+    roll = Roll.from_public_keys(derive_public_keys(credentials))
+    servers = tuple(
+        identity.public.build_server_info(
+            f"server-{index}", index % len(REGION_NAMES), HOST, *(ports[index] if ports else (0, 0))
+        )
+        for index, identity in enumerate(identities)
+    )
+    manifest = Manifest(
+        question="Which option should the federation adopt?",
+        options=tuple(f"Option {index}" for index in range(option_count)),
+        opens_at_s=opens_at_s,
+        closes_at_s=closes_at_s,
+        rules=rules or Rules(),
+        roll_size=roll.size,
+        roll_root=roll.root,
+        region_names=REGION_NAMES[:server_count],
+        servers=servers,
+    )
+    return TestElection(manifest, roll, identities, credentials)
