@@ -1,0 +1,99 @@
+"""Servers' signatures, and the majority-signed checkpoint of a ledger prefix."""
+
+import struct
+from collections.abc import Iterable, Sequence
+
+from ruvera.crypto.hashing import hash_fields
+from ruvera.crypto.merkle import hash_leaf
+from ruvera.crypto.signing import verify_signature
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.serialization import Bytes32, Index, Record, Signature
+
+_PACKED_SIGNATURE = struct.Struct(">H64s")
+
+
+class ServerSignature(Record, frozen=True):
+    """A signature by the server at `server_index` of the manifest."""
+
+    server_index: Index
+    signature: Signature
+
+
+# Checkpoint and ProvenEntry are encoded as maps, because users read them as JSON.
+class Checkpoint(Record, frozen=True, array_like=False):
+    """A majority's statement that it durably stores the `size` entries with Merkle `root`."""
+
+    term: Index
+    size: Index
+    root: Bytes32
+    signatures: bytes
+
+
+class ProvenEntry(Record, frozen=True, array_like=False):
+    """An encoded entry and verdict, with the proof of their inclusion under `checkpoint`."""
+
+    index: Index
+    payload: bytes
+    verdict: bytes
+    proof: bytes
+    checkpoint: Checkpoint
+
+
+def pack_signatures(signatures: Iterable[ServerSignature]) -> bytes:
+    """Return `signatures` in the format of `Checkpoint.signatures`, sorted by server index."""
+    return b"".join(
+        sorted(_PACKED_SIGNATURE.pack(item.server_index, item.signature) for item in signatures)
+    )
+
+
+def unpack_signatures(data: bytes) -> list[ServerSignature]:
+    """Parse the output of `pack_signatures`, or raise VerificationError."""
+    if len(data) % _PACKED_SIGNATURE.size:
+        raise VerificationError(f"packed signatures have an invalid length of {len(data)} bytes")
+    pairs = list(_PACKED_SIGNATURE.iter_unpack(data))
+    if pairs != sorted(pairs):
+        raise VerificationError("packed signatures are not sorted by server index")
+    return [ServerSignature(*pair) for pair in pairs]
+
+
+def verify_server_signature(
+    manifest: Manifest, server_index: int, digest: bytes, signature: bytes
+) -> None:
+    """Require that the server at `server_index` signed `digest`."""
+    if not 0 <= server_index < manifest.server_count:
+        raise VerificationError(f"server {server_index} is not in the manifest")
+    verify_signature(manifest.servers[server_index].signing_key, digest, signature)
+
+
+def verify_server_signatures(
+    manifest: Manifest, digest: bytes, signatures: Sequence[ServerSignature], required_count: int
+) -> None:
+    """Require at least `required_count` signatures on `digest`, all valid and distinct."""
+    if len(signatures) < required_count:
+        raise VerificationError(
+            f"{len(signatures)} server signatures are fewer than the required {required_count}"
+        )
+    if len({item.server_index for item in signatures}) != len(signatures):
+        raise VerificationError("server signatures contain a duplicate server index")
+    for item in signatures:
+        verify_server_signature(manifest, item.server_index, digest, item.signature)
+
+
+def compute_checkpoint_digest(manifest_digest: bytes, term: int, size: int, root: bytes) -> bytes:
+    """Return the message that a server signs once the first `size` entries are durable."""
+    return hash_fields("checkpoint", manifest_digest, term, size, root)
+
+
+def verify_checkpoint(manifest: Manifest, checkpoint: Checkpoint) -> None:
+    """Require that a majority of all servers signed `checkpoint`."""
+    digest = compute_checkpoint_digest(
+        manifest.digest, checkpoint.term, checkpoint.size, checkpoint.root
+    )
+    signatures = unpack_signatures(checkpoint.signatures)
+    verify_server_signatures(manifest, digest, signatures, manifest.majority)
+
+
+def hash_ledger_leaf(payload: bytes, verdict: bytes) -> bytes:
+    """Return the Merkle leaf hash of an encoded entry together with its encoded verdict."""
+    return hash_leaf(len(payload).to_bytes(4, "big") + payload + verdict)

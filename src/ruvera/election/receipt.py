@@ -1,0 +1,107 @@
+"""Receipts, their file format, and the verification of single ledger entries."""
+
+from dataclasses import dataclass
+
+import msgspec
+
+from ruvera.crypto.group import Point
+from ruvera.crypto.merkle import verify_inclusion
+from ruvera.election.checkpoint import ProvenEntry, hash_ledger_leaf, verify_checkpoint
+from ruvera.election.entries import (
+    ElectionOpened,
+    Entry,
+    SubtotalCommitted,
+    decode_entry,
+    decode_verdict,
+)
+from ruvera.election.manifest import Manifest
+from ruvera.errors import InputError, VerificationError
+from ruvera.serialization import Bytes32, Index, Record
+
+RECEIPT_VERSION = 1
+
+
+class Receipt(Record, frozen=True, array_like=False):
+    """Proof that a majority of servers stores a subtotal with the ballot of `voter_index`."""
+
+    version: int
+    manifest_digest: Bytes32
+    voter_index: Index
+    entry: ProvenEntry
+
+
+@dataclass(frozen=True, slots=True)
+class ReceiptDetails:
+    """What a verified receipt proves. `ballot_count` is the size of the subtotal."""
+
+    cluster_id: bytes
+    commitment_digest: bytes
+    ledger_index: int
+    ballot_count: int
+
+
+class _VersionHeader(msgspec.Struct):
+    version: int
+
+
+def verify_proven_entry(manifest: Manifest, proven: ProvenEntry) -> Entry:
+    """Return the entry in `proven`. Raise VerificationError unless committed and accepted."""
+    checkpoint = proven.checkpoint
+    leaf_hash = hash_ledger_leaf(proven.payload, proven.verdict)
+    verify_inclusion(leaf_hash, proven.index, checkpoint.size, proven.proof, checkpoint.root)
+    verify_checkpoint(manifest, checkpoint)
+    verdict = decode_verdict(proven.verdict)
+    if not verdict.is_accepted:
+        raise VerificationError(f"ledger entry {proven.index} was rejected: {verdict.rejection}")
+    return decode_entry(proven.payload)
+
+
+def verify_election_key(manifest: Manifest, proven: ProvenEntry) -> Point:
+    """Return the election key from a proven ElectionOpened entry, or raise VerificationError."""
+    entry = verify_proven_entry(manifest, proven)
+    if not isinstance(entry, ElectionOpened):
+        raise VerificationError(f"ledger entry {proven.index} does not open the election")
+    return Point.decode(entry.election_key)
+
+
+def verify_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptDetails:
+    """Return what `receipt` proves about the election of `manifest`, or raise VerificationError."""
+    _check_version(receipt.version)
+    if receipt.manifest_digest != manifest.digest:
+        raise VerificationError("the receipt belongs to another election")
+    ledger_index = receipt.entry.index
+    entry = verify_proven_entry(manifest, receipt.entry)
+    if not isinstance(entry, SubtotalCommitted):
+        raise VerificationError(f"ledger entry {ledger_index} is not a subtotal")
+    subtotal = entry.subtotal
+    if receipt.voter_index not in subtotal.voter_indexes:
+        raise VerificationError(
+            f"voter {receipt.voter_index} is not in the subtotal of ledger entry {ledger_index}"
+        )
+    return ReceiptDetails(
+        cluster_id=subtotal.cluster_id,
+        commitment_digest=subtotal.get_commitment_digest(receipt.voter_index),
+        ledger_index=ledger_index,
+        ballot_count=len(subtotal.voter_indexes),
+    )
+
+
+def encode_receipt(receipt: Receipt) -> bytes:
+    """Return the content of a receipt file: JSON, with binary fields in base64."""
+    return msgspec.json.format(msgspec.json.encode(receipt)) + b"\n"
+
+
+def decode_receipt(data: bytes) -> Receipt:
+    """Parse the content of a receipt file without verifying it, or raise InputError."""
+    try:
+        _check_version(msgspec.json.decode(data, type=_VersionHeader).version)
+        return msgspec.json.decode(data, type=Receipt)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, VerificationError) as error:
+        raise InputError(f"invalid receipt file: {error}") from error
+
+
+def _check_version(version: int) -> None:
+    if version != RECEIPT_VERSION:
+        raise VerificationError(
+            f"unsupported receipt version {version}; expected {RECEIPT_VERSION}"
+        )

@@ -1,0 +1,81 @@
+"""The replicated state machine: a speculative state for verdicts, and a committed one for reads."""
+
+from collections import deque
+from collections.abc import Callable
+
+from ruvera.election.entries import Entry, Verdict, decode_entry, decode_verdict, encode_verdict
+from ruvera.election.manifest import Manifest
+from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.rules import judge_entry
+from ruvera.ledger.state import ElectionState
+
+Listener = Callable[[int, Entry, Verdict], None]
+
+
+class ElectionMachine:
+    """Judges each entry when it is appended, and applies it to `committed` when it commits.
+
+    A verdict is part of its entry's Merkle leaf. Computing it before the commit lets a server sign
+    the root in its acknowledgement, so one round trip yields both the commit and the checkpoint.
+    """
+
+    def __init__(self, manifest: Manifest) -> None:
+        self.committed = ElectionState(manifest)
+        self._speculative = ElectionState(manifest)
+        self._uncommitted: deque[tuple[Entry | None, Verdict]] = deque()
+        self._listeners: list[Listener] = []
+
+    @property
+    def size(self) -> int:
+        """The number of appended entries, committed or not."""
+        return self._speculative.size
+
+    def subscribe(self, listener: Listener) -> None:
+        """Call `listener(index, entry, verdict)` after each entry is applied to `committed`.
+
+        Rejected entries are included, except for payloads that do not decode.
+        """
+        self._listeners.append(listener)
+
+    def append(self, payload: bytes, known_verdict: bytes | None = None) -> bytes:
+        """Append `payload`, which may be arbitrary bytes, and return its encoded verdict.
+
+        `known_verdict` skips the rules and their signature checks. Pass only a verdict that this
+        server computed after the same prefix, or one that a majority checkpoint covers.
+        """
+        try:
+            entry = decode_entry(payload)
+        except VerificationError:
+            entry = None
+        if known_verdict is None:
+            verdict = judge_entry(self._speculative, entry)
+        else:
+            verdict = decode_verdict(known_verdict)
+        self._speculative.apply_entry(entry, verdict)
+        self._uncommitted.append((entry, verdict))
+        return encode_verdict(verdict)
+
+    def truncate(self, size: int) -> None:
+        """Discard the entries from index `size` on, none of which may be committed."""
+        if size < self.committed.size:
+            raise InvariantError(
+                f"cannot truncate to size {size}: {self.committed.size} entries are committed"
+            )
+        if size >= self.size:
+            return
+        for _ in range(self.size - size):
+            self._uncommitted.pop()
+        self._speculative = self.committed.create_copy()
+        for entry, verdict in self._uncommitted:
+            self._speculative.apply_entry(entry, verdict)
+
+    def commit(self, size: int) -> None:
+        """Apply the entries below index `size` to `committed`. A listener may append entries."""
+        if size > self.size:
+            raise InvariantError(f"cannot commit size {size}: {self.size} entries are appended")
+        while (index := self.committed.size) < size:
+            entry, verdict = self._uncommitted.popleft()
+            self.committed.apply_entry(entry, verdict)
+            if entry is not None:
+                for listener in self._listeners:
+                    listener(index, entry, verdict)

@@ -1,0 +1,239 @@
+"""The election state after a prefix of the ledger, and the effect of each accepted entry."""
+
+from array import array
+from collections.abc import Iterable
+from copy import copy
+from enum import Enum
+from typing import NamedTuple
+
+from ruvera.crypto.group import Point
+from ruvera.crypto.threshold import Dealing, JointKey, combine_dealings, combine_decryption_shares
+from ruvera.election.entries import (
+    ClusterAborted,
+    ClusterOpened,
+    ClusterReassigned,
+    DealerAccused,
+    DecryptionShared,
+    ElectionClosed,
+    ElectionOpened,
+    Entry,
+    KeyDealt,
+    KeyShareConfirmed,
+    SubtotalCommitted,
+    Verdict,
+)
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
+
+MAX_INCIDENT_COUNT = 255
+
+_MUTABLE_TYPES = (dict, set, array, bytearray, EncryptedTotal, TurnoutHistogram)
+
+
+class Phase(Enum):
+    """OPEN means that the key is ready; gateways enforce the voting period by their clocks."""
+
+    KEY_GENERATION = "key_generation"
+    OPEN = "open"
+    CLOSED = "closed"
+    DECRYPTED = "decrypted"
+
+
+class OpenCluster(NamedTuple):
+    """A cluster that is neither committed nor aborted. `epoch` counts its reassignments."""
+
+    coordinator: int
+    epoch: int
+    reserved_voters: tuple[int, ...] = ()
+    holders: tuple[int, ...] = ()
+
+
+class ElectionState:
+    """A deterministic function of the manifest and the entries. Only `apply_entry` modifies it.
+
+    Every `voter_index` argument must be less than the roll size.
+    """
+
+    def __init__(self, manifest: Manifest) -> None:
+        self.manifest = manifest
+        self.size = 0
+        self.phase = Phase.KEY_GENERATION
+
+        self.dealings: dict[int, Dealing] = {}
+        self.disqualified_dealers: set[int] = set()
+        self.confirmed_servers: set[int] = set()
+        self.election_key: Point | None = None
+        self.opened_index: int | None = None
+
+        self.open_clusters: dict[bytes, OpenCluster] = {}
+        self.subtotal_indexes = array("I")
+        self.ballot_count = 0
+        self.turnout = TurnoutHistogram(manifest)
+        self.encrypted_total = EncryptedTotal(manifest.slot_count)
+        self._cluster_end_indexes: dict[bytes, int] = {}
+
+        self._reserving_clusters: dict[int, bytes] = {}
+        self._receipt_indexes = array("i", [-1]) * manifest.roll_size
+        self._ever_reserved = bytearray(manifest.roll_size)
+        self._exposed = bytearray(manifest.roll_size)
+        self._absence_counts = bytearray(manifest.roll_size)
+        self._report_counts = bytearray(manifest.roll_size)
+
+        self.closed_index: int | None = None
+        self.decryption_shares: dict[int, bytes] = {}
+        self.counts: tuple[int, ...] | None = None
+        self.decryption_error: str | None = None
+
+    def get_joint_key(self) -> JointKey | None:
+        """Return the key of the current dealer set, or None while that set is incomplete."""
+        if len(self.dealings) < self.manifest.majority:
+            return None
+        return combine_dealings(tuple(self.dealings.values()))
+
+    def get_reserving_cluster(self, voter_index: int) -> bytes | None:
+        """Return the ID of the open cluster that reserves the voter, if any."""
+        return self._reserving_clusters.get(voter_index)
+
+    def get_receipt_index(self, voter_index: int) -> int | None:
+        """Return the ledger index of the subtotal that counts the voter, if any."""
+        index = self._receipt_indexes[voter_index]
+        return index if index >= 0 else None
+
+    def get_cluster_end_index(self, cluster_id: bytes) -> int | None:
+        """Return the ledger index of the entry that committed or aborted the cluster, if any."""
+        return self._cluster_end_indexes.get(cluster_id)
+
+    def is_free(self, voter_index: int) -> bool:
+        """Return whether the voter is neither reserved nor counted."""
+        return (
+            self._receipt_indexes[voter_index] < 0 and voter_index not in self._reserving_clusters
+        )
+
+    def is_exposed(self, voter_index: int) -> bool:
+        """Return whether a cluster that reserved the voter was aborted without a dissolve proof."""
+        return bool(self._exposed[voter_index])
+
+    def was_reserved(self, voter_index: int) -> bool:
+        """Return whether any cluster has ever reserved the voter."""
+        return bool(self._ever_reserved[voter_index])
+
+    def get_absence_count(self, voter_index: int) -> int:
+        """Return how many clusters recorded the voter as absent, up to MAX_INCIDENT_COUNT."""
+        return self._absence_counts[voter_index]
+
+    def get_report_count(self, voter_index: int) -> int:
+        """Return how many clusters recorded the voter as reported, up to MAX_INCIDENT_COUNT."""
+        return self._report_counts[voter_index]
+
+    def create_copy(self) -> "ElectionState":
+        """Return an independent copy. Containers hold immutable values, so one level suffices."""
+        result = copy(self)
+        for name, value in vars(self).items():
+            if isinstance(value, _MUTABLE_TYPES):
+                setattr(result, name, copy(value))
+        return result
+
+    def apply_entry(self, entry: Entry | None, verdict: Verdict) -> None:
+        """Apply the next entry under its `verdict`. `entry` is None for a malformed payload."""
+        if verdict.is_accepted:
+            self._apply_accepted_entry(entry, verdict)
+        self.size += 1
+
+    def _apply_accepted_entry(self, entry: Entry | None, verdict: Verdict) -> None:
+        match entry:
+            case ClusterOpened():
+                self._open_cluster(entry, verdict)
+            case SubtotalCommitted():
+                self._count_subtotal(entry)
+            case ClusterReassigned():
+                self._reassign_cluster(entry)
+            case ClusterAborted():
+                self._abort_cluster(entry, verdict)
+            case KeyDealt():
+                self.dealings[entry.dealer] = entry.dealing
+            case DealerAccused():
+                del self.dealings[entry.dealer]
+                self.disqualified_dealers.add(entry.dealer)
+                # The next dealer set has a different key, and therefore different shares.
+                self.confirmed_servers.clear()
+            case KeyShareConfirmed():
+                self.confirmed_servers.add(entry.server)
+            case ElectionOpened():
+                self.phase = Phase.OPEN
+                self.election_key = Point.decode(entry.election_key)
+                self.opened_index = self.size
+            case ElectionClosed():
+                self._close_election()
+            case DecryptionShared():
+                self.decryption_shares[entry.server] = entry.share
+                if len(self.decryption_shares) == self.manifest.majority:
+                    self._decrypt_total()
+
+    def _open_cluster(self, entry: ClusterOpened, verdict: Verdict) -> None:
+        voters = entry.voter_indexes
+        if verdict.unreserved_voters:
+            voters = tuple(voter for voter in voters if voter not in verdict.unreserved_voters)
+        for voter in voters:
+            self._reserving_clusters[voter] = entry.cluster_id
+            self._ever_reserved[voter] = True
+        cluster = OpenCluster(entry.coordinator, 0, voters, entry.holders)
+        self.open_clusters[entry.cluster_id] = cluster
+
+    def _reassign_cluster(self, entry: ClusterReassigned) -> None:
+        # An unknown ID belongs to a coordinator that failed before ClusterOpened committed.
+        cluster = self.open_clusters.get(entry.cluster_id, OpenCluster(entry.coordinator, 0))
+        self.open_clusters[entry.cluster_id] = cluster._replace(
+            coordinator=entry.coordinator, epoch=entry.epoch
+        )
+
+    def _count_subtotal(self, entry: SubtotalCommitted) -> None:
+        subtotal = entry.subtotal
+        for voter in subtotal.voter_indexes:
+            self._receipt_indexes[voter] = self.size
+        reserved_voters = self._end_cluster(subtotal.cluster_id, exposes_voters=False)
+        _increment_counts(self._absence_counts, reserved_voters.difference(subtotal.voter_indexes))
+        self.subtotal_indexes.append(self.size)
+        self.ballot_count += len(subtotal.voter_indexes)
+        self.turnout.add_ballots(entry.wall_time_s, len(subtotal.voter_indexes))
+        self.encrypted_total.add_subtotal(subtotal.ciphertexts)
+
+    def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
+        voters = self._end_cluster(entry.cluster_id, exposes_voters=not verdict.is_dissolved)
+        _increment_counts(self._absence_counts, voters.intersection(entry.absent_voters))
+        _increment_counts(self._report_counts, voters.intersection(entry.reported_voters))
+
+    def _end_cluster(self, cluster_id: bytes, *, exposes_voters: bool) -> set[int]:
+        """Remove an open cluster and its reservations, and return the voters that it reserved."""
+        voters = self.open_clusters.pop(cluster_id).reserved_voters
+        self._cluster_end_indexes[cluster_id] = self.size
+        for voter in voters:
+            del self._reserving_clusters[voter]
+            if exposes_voters:
+                self._exposed[voter] = True
+        return set(voters)
+
+    def _close_election(self) -> None:
+        for cluster_id in list(self.open_clusters):
+            self._end_cluster(cluster_id, exposes_voters=True)
+        self.phase = Phase.CLOSED
+        self.closed_index = self.size
+
+    def _decrypt_total(self) -> None:
+        """Set `counts`, or `decryption_error` if a forged subtotal made the sum impossible."""
+        total = self.encrypted_total.get_ciphertexts()
+        try:
+            values = combine_decryption_shares(total, self.decryption_shares, self.ballot_count)
+        except VerificationError as error:
+            self.decryption_error = str(error)
+            return
+        if sum(values) > self.ballot_count:
+            self.decryption_error = f"decrypted counts exceed the {self.ballot_count} ballots"
+            return
+        self.counts = (self.ballot_count - sum(values), *values)
+        self.phase = Phase.DECRYPTED
+
+
+def _increment_counts(counts: bytearray, voter_indexes: Iterable[int]) -> None:
+    for voter_index in voter_indexes:
+        counts[voter_index] = min(counts[voter_index] + 1, MAX_INCIDENT_COUNT)

@@ -1,0 +1,64 @@
+"""Running totals over the accepted subtotals: the encrypted sum and the turnout over time."""
+
+import math
+from copy import copy
+
+from ruvera.crypto.elgamal import Ciphertext, decode_ciphertexts, sum_ciphertexts
+from ruvera.crypto.group import IDENTITY
+from ruvera.election.manifest import Manifest
+
+MAX_TURNOUT_BUCKET_COUNT = 288
+_SUM_BATCH_SIZE = 64
+
+
+class EncryptedTotal:
+    """The sum of ciphertexts, added in batches because each addition costs a field inversion."""
+
+    def __init__(self, slot_count: int) -> None:
+        self._sums = (Ciphertext(IDENTITY, IDENTITY),) * slot_count
+        self._batch: list[bytes] = []
+
+    def add_subtotal(self, ciphertexts: bytes) -> None:
+        """Add `ciphertexts`, a valid encoding of one ciphertext for each slot."""
+        self._batch.append(ciphertexts)
+        if len(self._batch) >= _SUM_BATCH_SIZE:
+            self._flush_batch()
+
+    def get_ciphertexts(self) -> tuple[Ciphertext, ...]:
+        """Return the sum for each slot."""
+        if self._batch:
+            self._flush_batch()
+        return self._sums
+
+    def __copy__(self) -> "EncryptedTotal":
+        result = EncryptedTotal(len(self._sums))
+        result._sums = self.get_ciphertexts()
+        return result
+
+    def _flush_batch(self) -> None:
+        slot_count = len(self._sums)
+        items = decode_ciphertexts(b"".join(self._batch), slot_count * len(self._batch))
+        items.extend(self._sums)
+        self._sums = tuple(sum_ciphertexts(items[slot::slot_count]) for slot in range(slot_count))
+        self._batch = []
+
+
+class TurnoutHistogram:
+    """Ballots by time. `ballot_counts[i]` starts at `start_s + i * bucket_duration_s`."""
+
+    def __init__(self, manifest: Manifest) -> None:
+        self._manifest = manifest
+        duration_s = manifest.closes_at_s - manifest.opens_at_s
+        self.start_s = manifest.opens_at_s
+        self.bucket_duration_s = math.ceil(duration_s / MAX_TURNOUT_BUCKET_COUNT)
+        self.ballot_counts = [0] * math.ceil(duration_s / self.bucket_duration_s)
+
+    def add_ballots(self, wall_time_s: int, ballot_count: int) -> None:
+        """Count `ballot_count` ballots at `wall_time_s`, clamped to the voting period."""
+        bucket_index = int((wall_time_s - self.start_s) // self.bucket_duration_s)
+        self.ballot_counts[min(max(bucket_index, 0), len(self.ballot_counts) - 1)] += ballot_count
+
+    def __copy__(self) -> "TurnoutHistogram":
+        result = TurnoutHistogram(self._manifest)
+        result.ballot_counts = copy(self.ballot_counts)
+        return result
