@@ -9,6 +9,7 @@ import msgspec
 from ruvera.election.manifest import MajorityRule, Manifest, TieRule
 from ruvera.errors import VerificationError
 
+RESULT_VERSION = 1
 _REQUIRED_FRACTIONS = {
     MajorityRule.SIMPLE: Fraction(1, 2),
     MajorityRule.ABSOLUTE: Fraction(1, 2),
@@ -27,12 +28,37 @@ class Decision(Enum):
     NO_QUORUM = "no_quorum"
 
 
-class ElectionOutcome(msgspec.Struct, frozen=True):
+class ElectionOutcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The decision, the option that won if PASSED or DECIDED, and one English sentence."""
 
     decision: Decision
     winning_option: int | None
     summary: str
+
+
+class ElectionResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The published result. `manifest_digest` is hexadecimal."""
+
+    version: int
+    manifest_digest: str
+    question: str
+    options: tuple[str, ...]
+    counts: tuple[int, ...]
+    ballot_count: int
+    outcome: ElectionOutcome
+
+
+def build_result(manifest: Manifest, counts: Sequence[int]) -> ElectionResult:
+    """Return the result of the election of `manifest` with the decrypted `counts`."""
+    return ElectionResult(
+        version=RESULT_VERSION,
+        manifest_digest=manifest.digest.hex(),
+        question=manifest.question,
+        options=manifest.options,
+        counts=tuple(counts),
+        ballot_count=sum(counts),
+        outcome=decide_outcome(manifest, counts),
+    )
 
 
 def decide_outcome(manifest: Manifest, counts: Sequence[int]) -> ElectionOutcome:

@@ -1,0 +1,100 @@
+"""The JSON lines of a record's ledger and evidence files.
+
+A ledger line holds its entry once, in readable form, and the verifier rebuilds the signed bytes
+from that form. So what an auditor reads is what was verified.
+"""
+
+from typing import Any
+
+import msgspec
+
+from ruvera.election.checkpoint import hash_ledger_leaf
+from ruvera.election.entries import (
+    ENTRY_VERSION,
+    decode_entry,
+    decode_verdict,
+    encode_entry,
+)
+from ruvera.errors import VerificationError
+from ruvera.serialization import Index, Record, encode
+
+RAW_ENTRY_TYPE = "raw"
+
+
+class LedgerLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One entry and its verdict, with fields in their binary order and bytes in hexadecimal.
+
+    A payload that is not canonical has the `type` "raw" and the one field "payload".
+    `leaf_hash` is redundant: it lets the verifier name a changed line.
+    """
+
+    index: Index
+    type: str
+    entry: dict[str, Any]
+    verdict: dict[str, Any]
+    leaf_hash: str
+
+
+class EvidenceLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The evidence (base64) of the accepted subtotal at `ledger_index`."""
+
+    ledger_index: Index
+    cluster_id: str
+    evidence: bytes
+
+
+def build_ledger_line(index: int, payload: bytes, verdict: bytes) -> LedgerLine:
+    """Return the readable form of the encoded entry and verdict at `index`."""
+    entry_type, fields = _describe_payload(payload)
+    leaf_hash = hash_ledger_leaf(payload, verdict).hex()
+    return LedgerLine(
+        index, entry_type, fields, _convert_to_json(decode_verdict(verdict)), leaf_hash
+    )
+
+
+def restore_ledger_entry(line: LedgerLine) -> tuple[bytes, bytes]:
+    """Return the encoded entry and verdict of `line`, or raise VerificationError."""
+    try:
+        if line.type == RAW_ENTRY_TYPE:
+            payload = bytes.fromhex(line.entry["payload"])
+        else:
+            payload = bytes([ENTRY_VERSION]) + encode([line.type, *_convert_from_json(line.entry)])
+        verdict = encode(list(line.verdict.values()))
+    except (KeyError, OverflowError, RecursionError, TypeError, ValueError) as error:
+        raise VerificationError(f"a field is malformed: {error}") from error
+    expected_line = build_ledger_line(line.index, payload, verdict)
+    if expected_line.leaf_hash != line.leaf_hash:
+        raise VerificationError("its content does not match its leaf_hash")
+    if expected_line != line:
+        raise VerificationError("its field names do not match its type")
+    return payload, verdict
+
+
+def _describe_payload(payload: bytes) -> tuple[str, dict[str, Any]]:
+    try:
+        entry = decode_entry(payload)
+    except VerificationError:
+        entry = None
+    if entry is None or encode_entry(entry) != payload:
+        return RAW_ENTRY_TYPE, {"payload": payload.hex()}
+    return str(entry.__struct_config__.tag), _convert_to_json(entry)
+
+
+def _convert_to_json(value: Any) -> Any:
+    if isinstance(value, bytes):
+        return value.hex()
+    if isinstance(value, tuple):
+        return [item if isinstance(item, int) else _convert_to_json(item) for item in value]
+    if isinstance(value, Record):
+        return {name: _convert_to_json(getattr(value, name)) for name in value.__struct_fields__}
+    return value
+
+
+def _convert_from_json(value: Any) -> Any:
+    if isinstance(value, str):
+        return bytes.fromhex(value)
+    if isinstance(value, list):
+        return [item if isinstance(item, int) else _convert_from_json(item) for item in value]
+    if isinstance(value, dict):
+        return [_convert_from_json(item) for item in value.values()]
+    return value
