@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass
 
-import msgspec
-
 from ruvera.crypto.group import Point
 from ruvera.crypto.merkle import verify_inclusion
 from ruvera.election.checkpoint import ProvenEntry, hash_ledger_leaf, verify_checkpoint
@@ -14,8 +12,9 @@ from ruvera.election.entries import (
     decode_entry,
     decode_verdict,
 )
+from ruvera.election.files import decode_versioned_json, encode_json_document
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InputError, VerificationError
+from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Index, Record
 
 RECEIPT_VERSION = 1
@@ -40,10 +39,6 @@ class ReceiptDetails:
     ballot_count: int
 
 
-class _VersionHeader(msgspec.Struct):
-    version: int
-
-
 def verify_proven_entry(manifest: Manifest, proven: ProvenEntry) -> Entry:
     """Return the entry in `proven`. Raise VerificationError unless committed and accepted."""
     checkpoint = proven.checkpoint
@@ -66,7 +61,10 @@ def verify_election_key(manifest: Manifest, proven: ProvenEntry) -> Point:
 
 def verify_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptDetails:
     """Return what `receipt` proves about the election of `manifest`, or raise VerificationError."""
-    _check_version(receipt.version)
+    if receipt.version != RECEIPT_VERSION:
+        raise VerificationError(
+            f"unsupported receipt version {receipt.version}; expected {RECEIPT_VERSION}"
+        )
     if receipt.manifest_digest != manifest.digest:
         raise VerificationError("the receipt belongs to another election")
     ledger_index = receipt.entry.index
@@ -88,20 +86,9 @@ def verify_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptDetails:
 
 def encode_receipt(receipt: Receipt) -> bytes:
     """Return the content of a receipt file: JSON, with binary fields in base64."""
-    return msgspec.json.format(msgspec.json.encode(receipt)) + b"\n"
+    return encode_json_document(receipt)
 
 
 def decode_receipt(data: bytes) -> Receipt:
     """Parse the content of a receipt file without verifying it, or raise InputError."""
-    try:
-        _check_version(msgspec.json.decode(data, type=_VersionHeader).version)
-        return msgspec.json.decode(data, type=Receipt)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, VerificationError) as error:
-        raise InputError(f"invalid receipt file: {error}") from error
-
-
-def _check_version(version: int) -> None:
-    if version != RECEIPT_VERSION:
-        raise VerificationError(
-            f"unsupported receipt version {version}; expected {RECEIPT_VERSION}"
-        )
+    return decode_versioned_json(data, Receipt, RECEIPT_VERSION, "receipt")

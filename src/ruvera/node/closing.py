@@ -1,0 +1,128 @@
+"""Closing the election by the clocks of a majority of servers."""
+
+import math
+
+from ruvera.election.checkpoint import ServerSignature, verify_server_signature
+from ruvera.election.entries import (
+    ClusterOpened,
+    ElectionClosed,
+    Entry,
+    Verdict,
+    compute_close_digest,
+    encode_entry,
+)
+from ruvera.ledger.state import Phase
+from ruvera.node.context import NodeContext
+from ruvera.node.submission import RetryingSubmitter
+from ruvera.serialization import Record, Signature
+
+POLL_INTERVAL_S = 0.25
+STATEMENT_INTERVAL_S = 1.0
+# A statement expires unless repeated, so clocks that were wrong at different times do not add up.
+STATEMENT_TIMEOUT_S = 5.0
+# Voters who cast before the closing time may still be in a lobby, or between two attempts.
+MIN_DRAIN_S = 4.0
+MIN_IDLE_S = 2.0
+MAX_DRAIN_S = 20.0
+# A longer gap between polls is a pause of this process, during which no cluster could commit.
+MAX_POLL_GAP_S = 1.0
+
+
+class CloseStatement(Record, frozen=True, tag="close_statement"):
+    """Tells the leader that the sender's clock has passed the closing time."""
+
+    signature: Signature
+
+
+class Closing:
+    """Sends this server's close statement; as the leader, drains clusters and then closes."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._digest = compute_close_digest(context.manifest.digest)
+        self._submitter = RetryingSubmitter(context)
+        self._polled_at_s = context.runtime.get_monotonic_s()
+        self._sent_at_s = -math.inf
+        self._signatures: dict[int, bytes] = {}
+        self._receive_times_s: dict[int, float] = {}
+        self._drain_duration_s = 0.0
+        self._idle_since_s = self._polled_at_s
+        context.runtime.subscribe(CloseStatement, self._handle_statement)
+        context.machine.subscribe(self._handle_entry)
+
+    def start(self) -> None:
+        """Poll the clock until the election is closed."""
+        self._context.runtime.call_later(POLL_INTERVAL_S, self._poll_clock)
+
+    def describe_blocker(self) -> str | None:
+        """Return why the election is open although this server's clock has passed the close."""
+        state, majority = self._context.state, self._context.manifest.majority
+        if state.phase is not Phase.OPEN or not self._is_past_closing_time():
+            return None
+        statement_count = len(self._list_statements())
+        if self._context.replica.is_leader and statement_count < majority:
+            return (
+                f"{statement_count} of the {majority} required servers report that the closing "
+                "time has passed; check the servers' clocks"
+            )
+        return (
+            f"closing waits for the clocks of {majority} servers and for "
+            f"{len(state.open_clusters)} open clusters"
+        )
+
+    def _is_past_closing_time(self) -> bool:
+        return self._context.runtime.get_wall_time_s() >= self._context.manifest.closes_at_s
+
+    def _poll_clock(self) -> None:
+        context = self._context
+        if context.state.closed_index is not None:
+            return
+        context.runtime.call_later(POLL_INTERVAL_S, self._poll_clock)
+        now_s = context.runtime.get_monotonic_s()
+        elapsed_s = min(now_s - self._polled_at_s, MAX_POLL_GAP_S)
+        self._polled_at_s = now_s
+        is_active = context.state.phase is Phase.OPEN and context.replica.is_live
+        if not is_active or context.state.open_clusters:
+            self._idle_since_s = now_s
+        if is_active:
+            self._send_statement(now_s)
+            if context.replica.is_leader:
+                self._drain_clusters(now_s, elapsed_s)
+
+    def _send_statement(self, now_s: float) -> None:
+        leader_index = self._context.replica.leader_index
+        is_due = now_s - self._sent_at_s >= STATEMENT_INTERVAL_S
+        if is_due and leader_index is not None and self._is_past_closing_time():
+            self._sent_at_s = now_s
+            signature = self._context.identity.signing_key.sign(self._digest)
+            self._context.runtime.send(leader_index, CloseStatement(signature))
+
+    def _drain_clusters(self, now_s: float, elapsed_s: float) -> None:
+        majority = self._context.manifest.majority
+        statements = self._list_statements()
+        if len(statements) < majority:
+            return
+        is_idle = now_s - self._idle_since_s >= MIN_IDLE_S
+        if self._drain_duration_s >= (MIN_DRAIN_S if is_idle else MAX_DRAIN_S):
+            self._submitter.submit_if_due(encode_entry(ElectionClosed(statements[:majority])))
+        self._drain_duration_s += elapsed_s
+
+    def _list_statements(self) -> tuple[ServerSignature, ...]:
+        oldest_s = self._context.runtime.get_monotonic_s() - STATEMENT_TIMEOUT_S
+        return tuple(
+            ServerSignature(server_index, signature)
+            for server_index, signature in sorted(self._signatures.items())
+            if self._receive_times_s[server_index] >= oldest_s
+        )
+
+    def _handle_statement(self, sender_index: int, statement: CloseStatement) -> None:
+        if self._signatures.get(sender_index) != statement.signature:
+            manifest = self._context.manifest
+            verify_server_signature(manifest, sender_index, self._digest, statement.signature)
+            self._signatures[sender_index] = statement.signature
+        self._receive_times_s[sender_index] = self._context.runtime.get_monotonic_s()
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        # A cluster can open and commit between two polls.
+        if isinstance(entry, ClusterOpened) and verdict.is_accepted:
+            self._idle_since_s = self._context.runtime.get_monotonic_s()

@@ -1,0 +1,175 @@
+"""One server's part in the distributed key generation.
+
+The next step is a function of the committed ledger, and the key share is a function of the ledger
+and the identity key. Nothing is stored, so a crash or an empty disk needs no special handling.
+"""
+
+import logging
+
+from ruvera.crypto.group import Point
+from ruvera.crypto.threshold import (
+    create_complaint,
+    create_dealing,
+    prove_key_share,
+    recover_key_share,
+)
+from ruvera.election.entries import (
+    DealerAccused,
+    ElectionOpened,
+    Entry,
+    KeyDealt,
+    KeyShareConfirmed,
+    compute_dealing_digest,
+    compute_key_context,
+    encode_entry,
+)
+from ruvera.election.limits import compute_opening_quorum
+from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.state import Phase
+from ruvera.node.context import NodeContext
+from ruvera.node.submission import RetryingSubmitter
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.05
+# Servers take turns by index. A dealing has 65 bytes for each server and goes to each server, so
+# turns keep the leader's traffic at this rate, and most surplus dealings are never sent.
+DEALING_BYTES_PER_S = 50_000_000
+DEALING_BYTES_PER_SERVER = 65
+# Only a majority must deal. The other servers wait this much longer, and replace missing dealers.
+RESERVE_DEALER_DELAY_S = 0.5
+# A confirmation costs every server 1.5 ms at 200 servers; one batch of all would delay heartbeats.
+CONFIRMATION_INTERVAL_S = 0.01
+# Time for the servers beyond the opening quorum to verify their shares and complain.
+COMPLAINT_WINDOW_S = 2.0
+
+
+class KeyGeneration:
+    """Deals, verifies this server's share, and as the leader proposes ElectionOpened."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._server_index = context.runtime.server_index
+        self._proof_context = compute_key_context(context.manifest.digest, self._server_index)
+        self._submitter = RetryingSubmitter(context)
+        self._wait_start_times_s: dict[str, float] = {}
+        self._dealing_payload: bytes | None = None
+        # The dealer set for which the two fields below were computed.
+        self._dealers: tuple[int, ...] = ()
+        self._key_share: int | None = None
+        self._response_payload: bytes | None = None
+
+    def start(self) -> None:
+        """Poll the ledger until the election is open."""
+        self._context.runtime.call_later(POLL_INTERVAL_S, self._poll_ledger)
+
+    def get_key_share(self) -> int | None:
+        """Return this server's key share, or None if the dealer set is incomplete or invalid."""
+        dealings = self._context.state.dealings
+        if len(dealings) < self._context.manifest.majority:
+            return None
+        if tuple(dealings) != self._dealers:
+            self._dealers = tuple(dealings)
+            self._key_share = self._response_payload = None
+            self._wait_start_times_s.pop("opening", None)
+            try:
+                self._key_share = recover_key_share(
+                    tuple(dealings.values()),
+                    self._server_index,
+                    self._context.identity.exchange_key,
+                )
+            except VerificationError as error:
+                logger.warning("%s", error)
+        return self._key_share
+
+    def describe_blocker(self) -> str | None:
+        """Return what prevents the election from opening, or None once it is open."""
+        state, manifest = self._context.state, self._context.manifest
+        if state.phase is not Phase.KEY_GENERATION:
+            return None
+        if len(state.dealings) < manifest.majority:
+            return (
+                f"key generation has {len(state.dealings)} of the {manifest.majority} required "
+                "dealings; start the servers that are down"
+            )
+        quorum = compute_opening_quorum(manifest)
+        if len(state.confirmed_servers) < quorum:
+            return (
+                f"{len(state.confirmed_servers)} of the {quorum} required servers have confirmed "
+                "their key share; start the servers that are down"
+            )
+        return f"the election key is ready; complaints are accepted for {COMPLAINT_WINDOW_S:g} s"
+
+    def _poll_ledger(self) -> None:
+        state, replica = self._context.state, self._context.replica
+        if state.phase is not Phase.KEY_GENERATION:
+            return
+        self._context.runtime.call_later(POLL_INTERVAL_S, self._poll_ledger)
+        if not replica.is_live:
+            return
+        if len(state.dealings) < self._context.manifest.majority:
+            self._submit_dealing()
+        elif self._server_index not in state.confirmed_servers:
+            self._submit_response()
+        elif replica.is_leader:
+            self._submit_opening()
+
+    def _submit_dealing(self) -> None:
+        state, manifest = self._context.state, self._context.manifest
+        if self._server_index in state.dealings or self._server_index in state.disqualified_dealers:
+            return
+        turn_s = DEALING_BYTES_PER_SERVER * manifest.server_count**2 / DEALING_BYTES_PER_S
+        delay_s = self._server_index * turn_s
+        if self._server_index >= manifest.majority:
+            delay_s += RESERVE_DEALER_DELAY_S
+        if self._has_waited("dealing", delay_s):
+            self._dealing_payload = self._dealing_payload or encode_entry(self._create_dealing())
+            self._submitter.submit_if_due(self._dealing_payload)
+
+    def _create_dealing(self) -> KeyDealt:
+        manifest = self._context.manifest
+        exchange_keys = [Point.decode(server.exchange_key) for server in manifest.servers]
+        rng = self._context.runtime.rng
+        dealing = create_dealing(self._proof_context, exchange_keys, manifest.majority, rng)
+        digest = compute_dealing_digest(manifest.digest, self._server_index, dealing)
+        signature = self._context.identity.signing_key.sign(digest)
+        return KeyDealt(self._server_index, dealing, signature)
+
+    def _submit_response(self) -> None:
+        delay_s = self._server_index * CONFIRMATION_INTERVAL_S
+        if self.get_key_share() is None or self._has_waited("confirmation", delay_s):
+            self._response_payload = self._response_payload or encode_entry(self._create_response())
+            self._submitter.submit_if_due(self._response_payload)
+
+    def _create_response(self) -> Entry:
+        """Return a confirmation of the key share, or a complaint about one invalid dealing."""
+        rng = self._context.runtime.rng
+        key_share = self.get_key_share()
+        if key_share is not None:
+            proof = prove_key_share(self._proof_context, key_share, rng)
+            return KeyShareConfirmed(self._server_index, proof)
+        exchange_secret = self._context.identity.exchange_key
+        for dealer, dealing in self._context.state.dealings.items():
+            complaint = create_complaint(
+                self._proof_context, dealing, self._server_index, exchange_secret, rng
+            )
+            if complaint is not None:
+                logger.warning("server %d dealt an invalid key share", dealer)
+                return DealerAccused(self._server_index, dealer, complaint)
+        raise InvariantError("the key share is invalid although every dealing is valid")
+
+    def _submit_opening(self) -> None:
+        state, manifest = self._context.state, self._context.manifest
+        joint_key = state.get_joint_key()
+        confirmed_count = len(state.confirmed_servers)
+        if joint_key is None or confirmed_count < compute_opening_quorum(manifest):
+            return
+        has_all_confirmations = confirmed_count == manifest.server_count
+        if has_all_confirmations or self._has_waited("opening", COMPLAINT_WINDOW_S):
+            entry = ElectionOpened(joint_key.public_key.encode())
+            self._submitter.submit_if_due(encode_entry(entry))
+
+    def _has_waited(self, step_name: str, delay_s: float) -> bool:
+        """Return whether `delay_s` has passed since the first call with `step_name`."""
+        now_s = self._context.runtime.get_monotonic_s()
+        return now_s - self._wait_start_times_s.setdefault(step_name, now_s) >= delay_s

@@ -1,0 +1,169 @@
+"""Builds ledgers with real keys, proofs and signatures, without servers or devices."""
+
+from collections.abc import Iterable, Sequence
+from random import Random
+
+from ruvera.crypto import threshold
+from ruvera.crypto.elgamal import encode_ciphertexts, seal
+from ruvera.crypto.group import Point, generate_scalar
+from ruvera.crypto.merkle import MerkleTree
+from ruvera.election import entries
+from ruvera.election.checkpoint import (
+    Checkpoint,
+    ProvenEntry,
+    ServerSignature,
+    compute_checkpoint_digest,
+    hash_ledger_leaf,
+    pack_signatures,
+)
+from ruvera.election.entries import Entry, Subtotal, SubtotalCommitted, Verdict
+from ruvera.election.limits import compute_attester_count, compute_holder_count
+from ruvera.ledger.machine import ElectionMachine
+from tests.support.elections import TestElection
+
+
+def sign_as_servers(
+    election: TestElection, digest: bytes, server_indexes: Iterable[int]
+) -> tuple[ServerSignature, ...]:
+    """Return the signature of each of `server_indexes` on `digest`."""
+    return tuple(
+        ServerSignature(index, election.identities[index].signing_key.sign(digest))
+        for index in server_indexes
+    )
+
+
+def attest_subtotal(
+    election: TestElection, subtotal: Subtotal, wall_time_s: int = 0
+) -> SubtotalCommitted:
+    """Return the entry that commits `subtotal`, attested and held by the first servers."""
+    manifest = election.manifest
+    digest = entries.compute_subtotal_digest(manifest.digest, subtotal)
+    attestations = sign_as_servers(election, digest, range(compute_attester_count(manifest)))
+    holders = tuple(range(compute_holder_count(manifest)))
+    return SubtotalCommitted(subtotal, holders, attestations, wall_time_s)
+
+
+def create_subtotal(
+    key: Point, cluster_id: bytes, voters: Sequence[int], slot_values: Sequence[int], rng: Random
+) -> Subtotal:
+    """Return a subtotal without evidence. `slot_values[i]` is the count of option i + 1."""
+    ciphertexts = encode_ciphertexts(
+        seal(key, value, generate_scalar(rng)) for value in slot_values
+    )
+    digests = rng.randbytes(32 * len(voters))
+    return Subtotal(cluster_id, tuple(voters), digests, ciphertexts, rng.randbytes(32))
+
+
+class LedgerBuilder:
+    """Appends and commits entries on behalf of all servers. `log` holds (payload, verdict)."""
+
+    def __init__(self, election: TestElection, seed: int = 0) -> None:
+        self.election = election
+        self.manifest = election.manifest
+        self.rng = Random(seed)
+        self.machine = ElectionMachine(self.manifest)
+        self.state = self.machine.committed
+        self.log: list[tuple[bytes, bytes]] = []
+        self.tree = MerkleTree()
+
+    def append_entry(self, entry: Entry) -> Verdict:
+        payload = entries.encode_entry(entry)
+        verdict = self.machine.append(payload)
+        self.log.append((payload, verdict))
+        self.tree.append(hash_ledger_leaf(payload, verdict))
+        self.machine.commit(len(self.log))
+        return entries.decode_verdict(verdict)
+
+    def get_proof_context(self, server_index: int) -> bytes:
+        return entries.compute_key_context(self.manifest.digest, server_index)
+
+    def create_dealing(self, dealer: int) -> threshold.Dealing:
+        keys = [Point.decode(server.exchange_key) for server in self.manifest.servers]
+        context = self.get_proof_context(dealer)
+        return threshold.create_dealing(context, keys, self.manifest.majority, self.rng)
+
+    def append_dealing(self, dealer: int, dealing: threshold.Dealing | None = None) -> Verdict:
+        dealing = dealing or self.create_dealing(dealer)
+        digest = entries.compute_dealing_digest(self.manifest.digest, dealer, dealing)
+        signature = self.election.identities[dealer].signing_key.sign(digest)
+        return self.append_entry(entries.KeyDealt(dealer, dealing, signature))
+
+    def recover_key_share(self, server_index: int) -> int:
+        dealings = tuple(self.state.dealings.values())
+        secret = self.election.identities[server_index].exchange_key
+        return threshold.recover_key_share(dealings, server_index, secret)
+
+    def confirm_key_share(self, server_index: int) -> Verdict:
+        context = self.get_proof_context(server_index)
+        proof = threshold.prove_key_share(context, self.recover_key_share(server_index), self.rng)
+        return self.append_entry(entries.KeyShareConfirmed(server_index, proof))
+
+    def append_opening(self) -> Verdict:
+        key = self.state.get_joint_key().public_key
+        return self.append_entry(entries.ElectionOpened(key.encode()))
+
+    def open_election(self) -> None:
+        """Run the whole key generation."""
+        for dealer in range(self.manifest.majority):
+            self.append_dealing(dealer)
+        for server_index in range(self.manifest.server_count):
+            self.confirm_key_share(server_index)
+        assert self.append_opening().is_accepted
+
+    def open_cluster(self, voters: Iterable[int], cluster_id: bytes | None = None) -> bytes:
+        cluster_id = cluster_id or self.rng.randbytes(32)
+        holders = tuple(range(compute_holder_count(self.manifest)))
+        entry = entries.ClusterOpened(cluster_id, 0, tuple(voters), holders)
+        assert self.append_entry(entry).is_accepted
+        return cluster_id
+
+    def create_subtotal_entry(
+        self,
+        cluster_id: bytes,
+        voters: Sequence[int],
+        slot_values: Sequence[int] | None = None,
+        wall_time_s: int = 0,
+    ) -> SubtotalCommitted:
+        values = slot_values or [0] * self.manifest.slot_count
+        subtotal = create_subtotal(self.state.election_key, cluster_id, voters, values, self.rng)
+        return attest_subtotal(self.election, subtotal, wall_time_s)
+
+    def count_ballots(
+        self, voters: Sequence[int], slot_values: Sequence[int] | None = None, wall_time_s: int = 0
+    ) -> SubtotalCommitted:
+        """Open and commit one cluster of `voters`."""
+        cluster_id = self.open_cluster(voters)
+        entry = self.create_subtotal_entry(cluster_id, voters, slot_values, wall_time_s)
+        assert self.append_entry(entry).is_accepted
+        return entry
+
+    def close_election(self, server_indexes: Sequence[int] | None = None) -> Verdict:
+        digest = entries.compute_close_digest(self.manifest.digest)
+        signers = server_indexes or range(self.manifest.majority)
+        statements = sign_as_servers(self.election, digest, signers)
+        return self.append_entry(entries.ElectionClosed(statements))
+
+    def append_decryption_share(self, server_index: int) -> Verdict:
+        share = threshold.create_decryption_share(
+            self.get_proof_context(server_index),
+            self.state.encrypted_total.get_ciphertexts(),
+            self.recover_key_share(server_index),
+            self.rng,
+        )
+        return self.append_entry(entries.DecryptionShared(server_index, share))
+
+    def decrypt_total(self) -> None:
+        for server_index in range(self.manifest.majority):
+            assert self.append_decryption_share(server_index).is_accepted
+
+    def create_checkpoint(self, server_indexes: Sequence[int] | None = None) -> Checkpoint:
+        size = len(self.log)
+        root = self.tree.get_root(size)
+        digest = compute_checkpoint_digest(self.manifest.digest, 1, size, root)
+        signers = server_indexes or range(self.manifest.majority)
+        signatures = sign_as_servers(self.election, digest, signers)
+        return Checkpoint(1, size, root, pack_signatures(signatures))
+
+    def prove_entry(self, index: int) -> ProvenEntry:
+        proof = self.tree.prove_inclusion(index, len(self.log))
+        return ProvenEntry(index, *self.log[index], proof, self.create_checkpoint())
