@@ -1,0 +1,249 @@
+"""A typed client of the public HTTP API."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from http import HTTPStatus
+from io import BytesIO
+from random import SystemRandom
+from typing import BinaryIO, Self, TypeVar
+
+import aiohttp
+import msgspec
+
+from ruvera.client.failover import UnreachableError, run_hedged
+from ruvera.client.tls import build_url, connect_authenticated
+from ruvera.crypto.group import Point
+from ruvera.election.checkpoint import Checkpoint, ProvenEntry, verify_checkpoint
+from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.election.receipt import Receipt, verify_election_key, verify_receipt
+from ruvera.election.result import ElectionResult, build_result
+from ruvera.errors import InputError, RuveraError, VerificationError
+from ruvera.server.api_types import (
+    MAX_PAGE_LIMIT,
+    ErrorResponse,
+    LedgerEntry,
+    LedgerPage,
+    StatusResponse,
+    StoredSubtotal,
+    SubtotalPage,
+    TurnoutResponse,
+)
+
+__all__ = ["ApiClient", "ApiError", "UnreachableError"]
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_S = 30.0
+MAX_RESPONSE_BYTES = 64 * 1024 * 1024
+_CONTROL_CHARACTERS = dict.fromkeys([*range(0x20), *range(0x7F, 0xA0)], " ")
+
+
+class ApiError(RuveraError):
+    """A server's final refusal. `status` is the HTTP status and `code` the API's error code."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+        self.code = code
+
+
+class ApiClient:
+    """An async context manager that queries server `server_index`, or else any available server.
+
+    A server that is not ready, or whose response fails verification, counts as unavailable.
+    Each method raises UnreachableError if no server is available within `timeout_s`.
+    """
+
+    def __init__(
+        self,
+        manifest: Manifest,
+        server_index: int | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> None:
+        if server_index is None:
+            self._servers = SystemRandom().sample(manifest.servers, manifest.server_count)
+        elif 0 <= server_index < manifest.server_count:
+            self._servers = [manifest.servers[server_index]]
+        else:
+            raise InputError(
+                f"server_index is {server_index}, expected 0 to {manifest.server_count - 1}"
+            )
+        self._manifest = manifest
+        self._timeout_s = timeout_s
+
+    async def __aenter__(self) -> Self:
+        timeout = aiohttp.ClientTimeout(sock_read=self._timeout_s)
+        self._session = aiohttp.ClientSession(timeout=timeout)
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self._session.close()
+
+    async def get_status(self) -> StatusResponse:
+        """Return one server's view of the election, whether or not that server is ready."""
+
+        def parse_status(data: bytes) -> StatusResponse:
+            status = _decode_json(data, StatusResponse)
+            if status.manifest_digest != self._manifest.digest.hex():
+                raise VerificationError("it runs an election with another manifest")
+            return status
+
+        return await self._fetch_value("/v1/status", parse_status)
+
+    async def get_turnout(self) -> TurnoutResponse:
+        """Return the number of stored ballots over time."""
+        return await self._fetch_json("/v1/turnout", TurnoutResponse)
+
+    async def get_election_key(self) -> Point:
+        """Return the verified election key. Raises ApiError during key generation."""
+        return await self._fetch_value(
+            "/v1/election-key",
+            lambda data: verify_election_key(self._manifest, _decode_json(data, ProvenEntry)),
+        )
+
+    async def get_checkpoint(self) -> Checkpoint:
+        """Return the server's latest checkpoint, verified."""
+
+        def parse_checkpoint(data: bytes) -> Checkpoint:
+            checkpoint = _decode_json(data, Checkpoint)
+            verify_checkpoint(self._manifest, checkpoint)
+            return checkpoint
+
+        return await self._fetch_value("/v1/checkpoint", parse_checkpoint)
+
+    async def get_receipt(self, voter_index: int) -> Receipt | None:
+        """Return the verified receipt of `voter_index`, or None if the server has none."""
+
+        def parse_receipt(data: bytes) -> Receipt:
+            receipt = _decode_json(data, Receipt)
+            if receipt.voter_index != voter_index:
+                raise VerificationError(f"it sent the receipt of voter {receipt.voter_index}")
+            verify_receipt(self._manifest, receipt)
+            return receipt
+
+        try:
+            return await self._fetch_value(f"/v1/receipts/{voter_index}", parse_receipt)
+        except ApiError as error:
+            if error.code == "no_receipt":
+                return None
+            raise
+
+    async def get_result(self) -> ElectionResult:
+        """Return the result. Raises ApiError before decryption. Only the record proves counts."""
+
+        def parse_result(data: bytes) -> ElectionResult:
+            result = _decode_json(data, ElectionResult)
+            if result != build_result(self._manifest, result.counts):
+                raise VerificationError("its result does not follow from the manifest and counts")
+            return result
+
+        return await self._fetch_value("/v1/result", parse_result)
+
+    async def get_evidence(self, cluster_id: bytes) -> bytes:
+        """Return the evidence of a subtotal, for `ruvera.protocol.evidence.verify_evidence`."""
+        return await self.get_bytes(f"/v1/evidence/{cluster_id.hex()}")
+
+    async def iterate_subtotals(self, start: int = 0) -> AsyncIterator[StoredSubtotal]:
+        """Yield the stored subtotals in ledger order, after skipping `start` of them."""
+        next_start: int | None = start
+        while next_start is not None:
+            path = f"/v1/subtotals?start={next_start}&limit={MAX_PAGE_LIMIT}"
+            page = await self._fetch_json(path, SubtotalPage)
+            for subtotal in page.subtotals:
+                yield subtotal
+            next_start = page.next_start
+
+    async def iterate_ledger(self, start: int = 0) -> AsyncIterator[LedgerEntry]:
+        """Yield the committed ledger entries from index `start` on."""
+        next_start: int | None = start
+        while next_start is not None:
+            path = f"/v1/ledger?start={next_start}&limit={MAX_PAGE_LIMIT}"
+            page = await self._fetch_json(path, LedgerPage)
+            for entry in page.entries:
+                yield entry
+            next_start = page.next_start
+
+    async def get_bytes(self, path: str) -> bytes:
+        """Return the response body of `path`, of at most MAX_RESPONSE_BYTES."""
+        return await self._fetch_value(path, bytes)
+
+    async def download(self, path: str, stream: BinaryIO) -> None:
+        """Write the response body of `path`, of any size, to `stream`."""
+        response = await self._run_request(
+            lambda server: self._open_response(server, path), _close_response
+        )
+        async with response:
+            try:
+                async for chunk in response.content.iter_any():
+                    stream.write(chunk)
+            except aiohttp.ClientError as error:
+                raise UnreachableError(f"download of {path} was interrupted: {error}") from error
+
+    async def _fetch_json(self, path: str, body_type: type[T]) -> T:
+        return await self._fetch_value(path, lambda data: _decode_json(data, body_type))
+
+    async def _fetch_value(self, path: str, parse: Callable[[bytes], T]) -> T:
+        async def request_value(server: ServerInfo) -> T:
+            return parse(await _read_body(await self._open_response(server, path)))
+
+        return await self._run_request(request_value)
+
+    async def _run_request(
+        self,
+        request: Callable[[ServerInfo], Awaitable[T]],
+        discard: Callable[[T], Awaitable[None]] | None = None,
+    ) -> T:
+        async def query_server(server: ServerInfo) -> T:
+            try:
+                value = await request(server)
+            except (aiohttp.ClientError, VerificationError, ConnectionError) as error:
+                raise ConnectionError(f"server {server.name}: {error}") from error
+            # Asking the same server first reuses its connection and keeps pages consistent.
+            self._servers.sort(key=lambda other: other is not server)
+            return value
+
+        try:
+            async with asyncio.timeout(self._timeout_s):
+                return await run_hedged(tuple(self._servers), query_server, discard)
+        except TimeoutError:
+            raise UnreachableError(f"no server answered within {self._timeout_s:g} s") from None
+
+    async def _open_response(self, server: ServerInfo, path: str) -> aiohttp.ClientResponse:
+        url = build_url(server, path)
+        response = await connect_authenticated(
+            server, lambda tls: self._session.get(url, ssl=tls, allow_redirects=False)
+        )
+        status = response.status
+        if status == HTTPStatus.OK:
+            return response
+        body = _decode_json(await _read_body(response), ErrorResponse)
+        message = remove_control_characters(body.message)
+        if status >= HTTPStatus.INTERNAL_SERVER_ERROR or status == HTTPStatus.TOO_MANY_REQUESTS:
+            raise ConnectionError(message)
+        raise ApiError(status, body.error, message)
+
+
+def remove_control_characters(text: str) -> str:
+    """Return `text` from a server or a manifest in a form that cannot control a terminal."""
+    return text.translate(_CONTROL_CHARACTERS)
+
+
+async def _read_body(response: aiohttp.ClientResponse) -> bytes:
+    body = BytesIO()
+    async with response:
+        async for chunk in response.content.iter_any():
+            body.write(chunk)
+            if body.tell() > MAX_RESPONSE_BYTES:
+                raise VerificationError(f"response is larger than {MAX_RESPONSE_BYTES} bytes")
+    return body.getvalue()
+
+
+async def _close_response(response: aiohttp.ClientResponse) -> None:
+    response.close()
+
+
+def _decode_json(data: bytes, body_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(data, type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise VerificationError(f"malformed {body_type.__name__}: {error}") from error

@@ -1,0 +1,122 @@
+"""Server selection, backoff and hedged requests."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from itertools import count
+from random import Random
+from typing import TypeVar
+
+from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.errors import RuveraError
+
+T = TypeVar("T")
+
+HEDGE_DELAY_S = 1.0
+HEDGE_DELAY_FACTOR = 1.5
+IMMEDIATE_RETRY_COUNT = 3
+INITIAL_BACKOFF_S = 0.25
+MAX_BACKOFF_S = 3.0
+MAX_OVERLOAD_BACKOFF_S = 20.0
+_MAX_EXPONENT = 16
+
+
+class UnreachableError(RuveraError):
+    """Every server that was tried failed to answer."""
+
+
+def iterate_servers(manifest: Manifest, region: int | None, rng: Random) -> Iterator[ServerInfo]:
+    """Yield servers forever, the first from `region` and each next one from another region.
+
+    Failures are correlated within a region, so its other servers are the worst second choice.
+    """
+    servers_by_region: dict[int, list[ServerInfo]] = {}
+    for server in manifest.servers:
+        servers_by_region.setdefault(server.region, []).append(server)
+    if region is None or region not in servers_by_region:
+        region = rng.choice(manifest.servers).region
+    first_group = servers_by_region.pop(region)
+    groups = [first_group, *rng.sample(list(servers_by_region.values()), len(servers_by_region))]
+    for index in count(rng.getrandbits(32)):
+        for servers in groups:
+            yield servers[index % len(servers)]
+
+
+class Backoff:
+    """Jittered exponential delays between the connections of one cast."""
+
+    def __init__(self, rng: Random) -> None:
+        self._rng = rng
+        self.reset()
+
+    def reset(self) -> None:
+        """Forget earlier failures."""
+        self._failure_count = 0
+        self._overload_count = 0
+
+    def record_failure(self, retry_after_s: float = 0.0) -> float:
+        """Return the delay before the next connection, at least the server's `retry_after_s`."""
+        exponent = min(self._failure_count - IMMEDIATE_RETRY_COUNT, _MAX_EXPONENT)
+        self._failure_count += 1
+        delay_s = 0.0 if exponent < 0 else min(INITIAL_BACKOFF_S * 2.0**exponent, MAX_BACKOFF_S)
+        if retry_after_s > 0:
+            overload_delay_s = retry_after_s * 2.0 ** min(self._overload_count, _MAX_EXPONENT)
+            self._overload_count += 1
+            delay_s = max(delay_s, retry_after_s, min(overload_delay_s, MAX_OVERLOAD_BACKOFF_S))
+        return delay_s * self._rng.uniform(1, 2)
+
+
+async def run_hedged(
+    servers: Iterable[ServerInfo],
+    request: Callable[[ServerInfo], Awaitable[T]],
+    discard: Callable[[T], Awaitable[None]] | None = None,
+) -> T:
+    """Return the first result of `request` on any of `servers`, or raise UnreachableError.
+
+    The next request starts when one raises OSError, or after a growing hedge delay. A slow
+    request is not cancelled by its hedge, since the slow link may be the client's own. `discard`
+    releases each result that is not returned.
+    """
+    remaining_servers = iter(servers)
+    tasks: list[asyncio.Future[T]] = []
+    last_failure = "no server is left to try"
+    hedge_delay_s = HEDGE_DELAY_S
+    try:
+        while (server := next(remaining_servers, None)) or tasks:
+            if server is not None:
+                tasks.append(asyncio.ensure_future(request(server)))
+            await asyncio.wait(tasks, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
+            finished = next((task for task in tasks if task.done()), None)
+            if finished is None:
+                hedge_delay_s *= HEDGE_DELAY_FACTOR
+                continue
+            try:
+                result = finished.result()
+            except OSError as error:
+                tasks.remove(finished)
+                last_failure = str(error) or type(error).__name__
+                continue
+            # `finished` stays in `tasks` across this await, so a cancellation discards its result.
+            await _cancel_tasks(tasks, discard, finished)
+            tasks.clear()
+            return result
+    finally:
+        await _cancel_tasks(tasks, discard)
+    raise UnreachableError(f"no server is available; last failure: {last_failure}")
+
+
+async def _cancel_tasks(
+    tasks: list[asyncio.Future[T]],
+    discard: Callable[[T], Awaitable[None]] | None,
+    retained_task: asyncio.Future[T] | None = None,
+) -> None:
+    """Cancel and remove each of `tasks` but `retained_task`, and discard its result if any."""
+    cancelled_tasks = [task for task in tasks if task is not retained_task]
+    if not cancelled_tasks:
+        return
+    for task in cancelled_tasks:
+        task.cancel()
+    await asyncio.wait(cancelled_tasks)
+    for task in cancelled_tasks:
+        tasks.remove(task)
+        if not task.cancelled() and task.exception() is None and discard is not None:
+            await discard(task.result())

@@ -1,0 +1,44 @@
+"""Server authentication: the certificate in the manifest, or a public one for the host name."""
+
+import ssl
+from collections.abc import Awaitable, Callable
+from functools import cache, lru_cache
+from typing import TypeVar
+
+from ruvera.election.manifest import MAX_SERVER_COUNT, ServerInfo
+
+T = TypeVar("T")
+
+
+def build_url(server: ServerInfo, path: str) -> str:
+    """Return the HTTPS URL of `path` on `server`."""
+    host = f"[{server.host}]" if ":" in server.host else server.host
+    return f"https://{host}:{server.port}{path}"
+
+
+async def connect_authenticated(
+    server: ServerInfo, connect: Callable[[ssl.SSLContext], Awaitable[T]]
+) -> T:
+    """Return the result of `connect` with a TLS context that authenticates `server`.
+
+    A server that browsers use presents a publicly trusted certificate instead of the pinned one.
+    """
+    try:
+        return await connect(_get_pinned_context(server.certificate))
+    except ssl.SSLCertVerificationError:
+        return await connect(_get_public_context())
+
+
+@lru_cache(maxsize=MAX_SERVER_COUNT)
+def _get_pinned_context(certificate: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # The only trusted certificate identifies the server, whatever its address.
+    context.check_hostname = False
+    context.load_verify_locations(cadata=certificate)
+    return context
+
+
+@cache
+def _get_public_context() -> ssl.SSLContext:
+    return ssl.create_default_context()

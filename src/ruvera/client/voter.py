@@ -1,0 +1,189 @@
+"""The voter client: it runs one Device over the network until the cast has a result."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from itertools import islice
+from random import Random, SystemRandom
+from typing import NamedTuple
+
+from ruvera.client.failover import (
+    Backoff,
+    UnreachableError,
+    iterate_servers,
+    run_hedged,
+)
+from ruvera.client.state_store import StateStore
+from ruvera.client.transport import Connection, Connector, open_websocket
+from ruvera.crypto.group import Point
+from ruvera.election.credentials import Credential
+from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.errors import RuveraError, VerificationError
+from ruvera.protocol.device import Device, Stage, Step
+from ruvera.protocol.outcome import CastResult
+
+logger = logging.getLogger(__name__)
+
+CAST_TIMEOUT_S = 285.0
+CONNECT_TIMEOUT_S = 20.0
+MAX_CONCURRENT_CONNECTS = 4
+# TCP, TLS 1.3 and the WebSocket upgrade take one round trip each.
+CONNECT_ROUND_TRIP_COUNT = 3
+DEAL_COMPUTE_TIME_S = 0.02
+FRAME_SLACK_S = 0.75
+MAX_FRAME_SLACK_S = 12.0
+READ_GRACE_S = 0.05
+
+DeviceFactory = Callable[[Manifest, Point, Credential, bytes | None, Random], Device]
+
+
+@dataclass(frozen=True, slots=True)
+class CastProgress:
+    """The state of a cast. `server` is the gateway, or None while the client is connecting."""
+
+    stage: Stage
+    server: ServerInfo | None
+
+
+class _Gateway(NamedTuple):
+    server: ServerInfo
+    connection: Connection
+    round_trip_s: float
+
+
+class VoterClient:
+    """Casts the ballot of one voter. `election_key` comes from `ApiClient.get_election_key`.
+
+    The client prefers servers of the region index `region`. Each instance has its own
+    connection, so one process can run many at once.
+    """
+
+    def __init__(
+        self,
+        manifest: Manifest,
+        election_key: Point,
+        credential: Credential,
+        store: StateStore,
+        *,
+        region: int | None = None,
+        connector: Connector = open_websocket,
+        device_class: DeviceFactory = Device,
+        rng: Random | None = None,
+        on_progress: Callable[[CastProgress], None] | None = None,
+    ) -> None:
+        self._manifest = manifest
+        self._store = store
+        self._region = region
+        self._connector = connector
+        self._rng = rng or SystemRandom()
+        self._on_progress = on_progress
+        self._progress: CastProgress | None = None
+        self._result: CastResult | None = None
+        self._backoff = Backoff(self._rng)
+        self._frame_slack_s = FRAME_SLACK_S
+        self._cast_lock = asyncio.Lock()
+        self.device = device_class(manifest, election_key, credential, store.load(), self._rng)
+
+    async def cast(self, choice: int | None) -> CastResult:
+        """Vote for the option index `choice`, or resume the stored cast if it is None.
+
+        Returns within CAST_TIMEOUT_S. The ballot is saved only if the result has a receipt.
+        After a cancellation or a crash, a client with the same store can resume.
+        """
+        async with self._cast_lock:
+            self._backoff.reset()
+            step = self._apply_step(self.device.cast(choice))
+            servers = iterate_servers(self._manifest, self._region, self._rng)
+            deadline_s = asyncio.get_running_loop().time() + CAST_TIMEOUT_S
+            while self._result is None:
+                try:
+                    async with asyncio.timeout_at(deadline_s):
+                        if step.retry_after_s is not None:
+                            await asyncio.sleep(self._backoff.record_failure(step.retry_after_s))
+                        step = await self._run_connection(servers)
+                except TimeoutError:
+                    # The deadline may pass while the connection closes, after the result.
+                    if self._result is None:
+                        self._apply_step(self.device.give_up())
+            return self._result
+
+    async def _run_connection(self, servers: Iterator[ServerInfo]) -> Step:
+        """Use one gateway. Return a step with either a result or `retry_after_s`."""
+        self._report_progress(None)
+        try:
+            gateway = await run_hedged(
+                islice(servers, MAX_CONCURRENT_CONNECTS),
+                self._connect_gateway,
+                lambda unused: unused.connection.close(),
+            )
+        except UnreachableError as error:
+            logger.info("%s", error)
+            return Step(retry_after_s=0)
+        try:
+            return await self._exchange_frames(gateway)
+        except TimeoutError:
+            # On a link with low bandwidth, a fixed slack would interrupt the same frame forever.
+            self._frame_slack_s = min(2 * self._frame_slack_s, MAX_FRAME_SLACK_S)
+            logger.info("server %s sent no frame in time", gateway.server.name)
+        except OSError as error:
+            logger.info("connection to server %s was lost: %s", gateway.server.name, error)
+        except VerificationError as error:
+            logger.warning("server %s sent an invalid frame: %r", gateway.server.name, str(error))
+        finally:
+            await gateway.connection.close()
+        return Step(retry_after_s=0)
+
+    async def _connect_gateway(self, server: ServerInfo) -> _Gateway:
+        loop = asyncio.get_running_loop()
+        start_s = loop.time()
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            connection = await self._connector(server)
+        return _Gateway(server, connection, (loop.time() - start_s) / CONNECT_ROUND_TRIP_COUNT)
+
+    async def _exchange_frames(self, gateway: _Gateway) -> Step:
+        response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
+        step = Step(frames=(self.device.build_hello(response_time_ms),))
+        while step.result is None and step.retry_after_s is None:
+            self._report_progress(gateway.server)
+            timeout_s = step.next_frame_s + self._frame_slack_s + 2 * gateway.round_trip_s
+            frame = await _send_and_receive(gateway.connection, step.frames, timeout_s)
+            previous_stage = self.device.stage
+            step = self._apply_step(self.device.handle_frame(frame))
+            if self.device.stage is not previous_stage:
+                self._backoff.reset()
+        return step
+
+    def _apply_step(self, step: Step) -> Step:
+        if step.state is not None:
+            try:
+                self._store.save(step.state)
+            except OSError as error:
+                # Failing over instead would send frames that the stored state does not cover.
+                raise RuveraError(f"cannot save the device state: {error}") from error
+        self._result = step.result
+        return step
+
+    def _report_progress(self, server: ServerInfo | None) -> None:
+        if self._on_progress is None:
+            return
+        progress = CastProgress(self.device.stage, server)
+        if progress != self._progress:
+            self._progress = progress
+            self._on_progress(progress)
+
+
+async def _send_and_receive(
+    connection: Connection, frames: tuple[bytes, ...], timeout_s: float
+) -> bytes:
+    loop = asyncio.get_running_loop()
+    async with asyncio.timeout(None) as timeout:
+        # After this process was paused, the timer is due while the frame waits in the socket.
+        # Expiring in two phases lets the event loop read it first.
+        timer = loop.call_later(timeout_s, lambda: timeout.reschedule(loop.time() + READ_GRACE_S))
+        try:
+            for frame in frames:
+                await connection.send(frame)
+            return await connection.receive()
+        finally:
+            timer.cancel()
