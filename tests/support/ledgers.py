@@ -3,11 +3,14 @@
 from collections.abc import Iterable, Sequence
 from random import Random
 
+from msgspec.structs import replace
+
 from ruvera.crypto import threshold
 from ruvera.crypto.elgamal import encode_ciphertexts, seal
-from ruvera.crypto.group import Point, generate_scalar
+from ruvera.crypto.group import SCALAR_SIZE, Point, generate_scalar
 from ruvera.crypto.merkle import MerkleTree
-from ruvera.election import entries
+from ruvera.crypto.signing import SigningKey
+from ruvera.election import cluster, entries
 from ruvera.election.checkpoint import (
     Checkpoint,
     ProvenEntry,
@@ -54,6 +57,13 @@ def create_subtotal(
     return Subtotal(cluster_id, tuple(voters), digests, ciphertexts, rng.randbytes(32))
 
 
+def corrupt_key_share(dealing: threshold.Dealing, receiver_index: int) -> threshold.Dealing:
+    """Return `dealing` with one bit of the share of `receiver_index` inverted."""
+    shares = bytearray(dealing.encrypted_shares)
+    shares[(receiver_index + 1) * SCALAR_SIZE - 1] ^= 1
+    return replace(dealing, encrypted_shares=bytes(shares))
+
+
 class LedgerBuilder:
     """Appends and commits entries on behalf of all servers. `log` holds (payload, verdict)."""
 
@@ -87,6 +97,12 @@ class LedgerBuilder:
         digest = entries.compute_dealing_digest(self.manifest.digest, dealer, dealing)
         signature = self.election.identities[dealer].signing_key.sign(digest)
         return self.append_entry(entries.KeyDealt(dealer, dealing, signature))
+
+    def accuse_dealer(self, accuser: int, dealer: int, dealing: threshold.Dealing) -> Verdict:
+        context = self.get_proof_context(accuser)
+        secret = self.election.identities[accuser].exchange_key
+        complaint = threshold.create_complaint(context, dealing, accuser, secret, self.rng)
+        return self.append_entry(entries.DealerAccused(accuser, dealer, complaint))
 
     def recover_key_share(self, server_index: int) -> int:
         dealings = tuple(self.state.dealings.values())
@@ -137,6 +153,20 @@ class LedgerBuilder:
         assert self.append_entry(entry).is_accepted
         return entry
 
+    def create_dissolve_proof(
+        self, member_count: int, signature_count: int
+    ) -> tuple[bytes, cluster.DissolveProof]:
+        """Return the ID of a new roster, and a proof signed by its first members."""
+        members = [SigningKey(self.rng.randbytes(32)) for _ in range(member_count)]
+        keys = cluster.RosterKeys(bytes(32), tuple(member.public_key for member in members))
+        cluster_id = cluster.compute_cluster_id(self.manifest.digest, keys)
+        digest = cluster.compute_dissolve_digest(cluster_id)
+        signatures = tuple(
+            cluster.MemberSignature(position, member.sign(digest))
+            for position, member in enumerate(members[:signature_count], start=1)
+        )
+        return cluster_id, cluster.DissolveProof(keys, signatures)
+
     def close_election(self, server_indexes: Sequence[int] | None = None) -> Verdict:
         digest = entries.compute_close_digest(self.manifest.digest)
         signers = server_indexes or range(self.manifest.majority)
@@ -167,3 +197,28 @@ class LedgerBuilder:
     def prove_entry(self, index: int) -> ProvenEntry:
         proof = self.tree.prove_inclusion(index, len(self.log))
         return ProvenEntry(index, *self.log[index], proof, self.create_checkpoint())
+
+
+def build_complete_ledger(election: TestElection) -> LedgerBuilder:
+    """Return a ledger with every entry type, for 5 servers, 40 voters and 3 options.
+
+    The counts are (9, 12, 6).
+    """
+    ledger = LedgerBuilder(election)
+    ledger.append_entry(entries.TermStarted(1, 0))
+    ledger.append_entry(entries.Rejoined(2, bytes(16)))
+    invalid_dealing = corrupt_key_share(ledger.create_dealing(4), 1)
+    ledger.append_dealing(4, invalid_dealing)
+    ledger.accuse_dealer(1, 4, invalid_dealing)
+    ledger.open_election()
+    cluster_id, proof = ledger.create_dissolve_proof(10, 7)
+    ledger.open_cluster(range(10), cluster_id)
+    ledger.append_entry(entries.ClusterReassigned(cluster_id, 3, 1))
+    ledger.append_entry(entries.ClusterAborted(cluster_id, proof, (8, 9), (7,)))
+    ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10), [10, 0]))
+    ledger.count_ballots(range(12), [5, 4], wall_time_s=1_800_000_000)
+    ledger.count_ballots(range(12, 27), [7, 2], wall_time_s=1_900_000_000)
+    ledger.open_cluster(range(26, 40))
+    ledger.close_election()
+    ledger.decrypt_total()
+    return ledger

@@ -1,0 +1,178 @@
+"""The ledger's rules for reservations, subtotals and aborts."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned, Rejection
+from ruvera.election.limits import compute_dissolve_quorum
+from ruvera.ledger.state import MAX_INCIDENT_COUNT, OpenCluster
+from tests.support.elections import create_test_election
+from tests.support.ledgers import LedgerBuilder, attest_subtotal
+
+OPENS_AT_S = 1_000_000
+ELECTION = create_test_election(5, 60, opens_at_s=OPENS_AT_S, closes_at_s=OPENS_AT_S + 86_400)
+CLUSTER_ID = bytes(range(32))
+
+
+@pytest.fixture
+def ledger():
+    builder = LedgerBuilder(ELECTION)
+    builder.open_election()
+    return builder
+
+
+def commit_subtotal(ledger, cluster_id, voters):
+    return ledger.append_entry(ledger.create_subtotal_entry(cluster_id, voters))
+
+
+def abort_cluster(ledger, cluster_id, proof=None):
+    return ledger.append_entry(ClusterAborted(cluster_id, proof, (), ()))
+
+
+def test_no_cluster_opens_before_the_key_exists():
+    verdict = LedgerBuilder(ELECTION).append_entry(ClusterOpened(CLUSTER_ID, 0, (0, 1), (0,)))
+    assert verdict.rejection == Rejection.WRONG_PHASE
+
+
+def test_only_free_voters_are_reserved(ledger):
+    ledger.count_ballots(range(10))
+    other_id = ledger.open_cluster(range(10, 20))
+    entry = ClusterOpened(CLUSTER_ID, 2, (30, 9, 10, 31), (2, 3))
+    assert ledger.append_entry(entry).unreserved_voters == (9, 10)
+    assert ledger.state.open_clusters[CLUSTER_ID] == OpenCluster(2, 0, (30, 31), (2, 3))
+    assert ledger.append_entry(entry).rejection == Rejection.DUPLICATE
+    abort_cluster(ledger, CLUSTER_ID)
+    assert ledger.append_entry(entry).rejection == Rejection.DUPLICATE
+    assert ledger.state.get_reserving_cluster(10) == other_id
+    assert [ledger.state.is_exposed(voter) for voter in (9, 10, 30)] == [False, False, True]
+    assert [ledger.state.was_reserved(voter) for voter in (30, 32)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"coordinator": 5}, {"voter_indexes": (60,)}, {"voter_indexes": (1, 1)}, {"holders": (5,)}],
+)
+def test_cluster_with_an_invalid_index_is_rejected(ledger, fields):
+    entry = replace(ClusterOpened(CLUSTER_ID, 0, (0, 1), (0,)), **fields)
+    assert ledger.append_entry(entry).rejection == Rejection.VERIFICATION_FAILED
+
+
+def test_subtotal_counts_its_voters_once_and_frees_the_others(ledger):
+    cluster_id = ledger.open_cluster(range(11))
+    entry = ledger.create_subtotal_entry(cluster_id, range(10))
+    index = len(ledger.log)
+    assert ledger.append_entry(entry).is_accepted
+    assert ledger.append_entry(entry).rejection == Rejection.CLUSTER_NOT_OPEN
+    assert abort_cluster(ledger, cluster_id).rejection == Rejection.CLUSTER_NOT_OPEN
+    state = ledger.state
+    assert (state.ballot_count, list(state.subtotal_indexes)) == (10, [index])
+    assert [state.get_receipt_index(voter) for voter in (0, 10)] == [index, None]
+    assert [state.get_absence_count(voter) for voter in (0, 10)] == [0, 1]
+    assert state.is_free(10) and not state.is_exposed(10)
+
+
+def test_set_of_nine_is_refused(ledger):
+    cluster_id = ledger.open_cluster(range(20))
+    assert commit_subtotal(ledger, cluster_id, range(9)).rejection == Rejection.SET_TOO_SMALL
+    assert not commit_subtotal(ledger, cluster_id, [*range(9), 0]).is_accepted
+    assert ledger.state.ballot_count == 0
+
+
+def test_overlapping_set_is_refused(ledger):
+    ledger.count_ballots(range(10))
+    cluster_id = ledger.open_cluster(range(9, 30))
+    verdict = commit_subtotal(ledger, cluster_id, range(9, 30))
+    assert verdict.rejection == Rejection.VOTER_NOT_RESERVED
+    assert commit_subtotal(ledger, cluster_id, range(10, 30)).is_accepted
+
+
+def test_subtotal_after_an_abort_is_refused(ledger):
+    cluster_id = ledger.open_cluster(range(10))
+    abort_cluster(ledger, cluster_id)
+    assert commit_subtotal(ledger, cluster_id, range(10)).rejection == Rejection.CLUSTER_NOT_OPEN
+
+
+def test_set_needs_ten_unexposed_voters(ledger):
+    abort_cluster(ledger, ledger.open_cluster(range(10)))
+    cluster_id = ledger.open_cluster(range(20))
+    assert commit_subtotal(ledger, cluster_id, range(19)).rejection == Rejection.TOO_FEW_UNEXPOSED
+    assert commit_subtotal(ledger, cluster_id, range(20)).is_accepted
+
+
+@pytest.mark.parametrize("case", ["valid", "short", "duplicate", "other_cluster", "forged"])
+def test_only_a_valid_dissolve_proof_prevents_exposure(ledger, case):
+    cluster_id, proof = ledger.create_dissolve_proof(25, compute_dissolve_quorum(25))
+    *others, last = proof.signatures
+    proof = {
+        "valid": proof,
+        "short": replace(proof, signatures=others),
+        "duplicate": replace(proof, signatures=[*others, others[0]]),
+        "other_cluster": ledger.create_dissolve_proof(25, 25)[1],
+        "forged": replace(proof, signatures=[*others, replace(last, position=25)]),
+    }[case]
+    ledger.open_cluster(range(25), cluster_id)
+    assert abort_cluster(ledger, cluster_id, proof).is_accepted
+    assert ledger.state.is_free(0)
+    assert ledger.state.is_exposed(0) == (case != "valid")
+
+
+def test_subtotal_needs_three_distinct_attestations_of_its_content(ledger):
+    cluster_id = ledger.open_cluster(range(10))
+    entry = ledger.create_subtotal_entry(cluster_id, range(10))
+    first, second, third = entry.attestations
+    for attestations in [
+        (first, second),
+        (first, second, second),
+        (first, second, replace(third, server_index=4)),
+        (first, second, replace(third, server_index=5)),
+        ledger.create_subtotal_entry(cluster_id, range(10), [7]).attestations,
+    ]:
+        verdict = ledger.append_entry(replace(entry, attestations=attestations))
+        assert verdict.rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_entry(entry).is_accepted
+
+
+@pytest.mark.parametrize(
+    "fields", [{"ciphertexts": b"\x04" * 130}, {"ciphertexts": b""}, {"commitment_digests": b""}]
+)
+def test_attested_but_malformed_subtotal_is_refused(ledger, fields):
+    entry = ledger.create_subtotal_entry(ledger.open_cluster(range(10)), range(10))
+    entry = attest_subtotal(ELECTION, replace(entry.subtotal, **fields))
+    assert ledger.append_entry(entry).rejection == Rejection.VERIFICATION_FAILED
+
+
+def test_each_epoch_has_one_successor(ledger):
+    cluster_id = ledger.open_cluster(range(10))
+    rejections = [
+        ledger.append_entry(ClusterReassigned(cluster_id, coordinator, epoch)).rejection
+        for coordinator, epoch in [(1, 2), (2, 1), (3, 1), (4, 2)]
+    ]
+    assert rejections == [Rejection.WRONG_EPOCH, None, Rejection.WRONG_EPOCH, None]
+    assert ledger.state.open_clusters[cluster_id] == OpenCluster(4, 2, tuple(range(10)), (0, 1, 2))
+    abort_cluster(ledger, cluster_id)
+    verdict = ledger.append_entry(ClusterReassigned(cluster_id, 1, 1))
+    assert verdict.rejection == Rejection.CLUSTER_NOT_OPEN
+
+
+def test_reassigning_an_unknown_cluster_fences_its_opening(ledger):
+    assert ledger.append_entry(ClusterReassigned(CLUSTER_ID, 3, 1)).is_accepted
+    late = ClusterOpened(CLUSTER_ID, 0, tuple(range(10)), (0,))
+    assert ledger.append_entry(late).rejection == Rejection.DUPLICATE
+    assert commit_subtotal(ledger, CLUSTER_ID, range(10)).rejection == Rejection.VOTER_NOT_RESERVED
+    assert abort_cluster(ledger, CLUSTER_ID).is_accepted
+
+
+def test_incident_counts_saturate_and_apply_only_to_reserved_voters(ledger):
+    for abort_count in range(1, MAX_INCIDENT_COUNT + 3):
+        ledger.append_entry(ClusterAborted(ledger.open_cluster([0, 1]), None, (0, 0, 2), (1, 999)))
+        expected = min(abort_count, MAX_INCIDENT_COUNT)
+        assert [ledger.state.get_absence_count(voter) for voter in range(3)] == [expected, 0, 0]
+        assert [ledger.state.get_report_count(voter) for voter in range(3)] == [0, expected, 0]
+
+
+def test_turnout_clamps_times_to_the_voting_period(ledger):
+    for index, wall_time_s in enumerate([-(2**63), OPENS_AT_S + 299, OPENS_AT_S + 300, 2**63]):
+        ledger.count_ballots(range(10 * index, 10 * index + 10), wall_time_s=wall_time_s)
+    turnout = ledger.state.turnout
+    assert (turnout.start_s, turnout.bucket_duration_s) == (OPENS_AT_S, 300)
+    assert turnout.ballot_counts == [20, 10, *[0] * 285, 10]
