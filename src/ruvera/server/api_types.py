@@ -72,6 +72,13 @@ class TurnoutResponse(Struct, frozen=True):
     samples: list[TurnoutSample]
 
 
+class RollMembership(Struct, frozen=True):
+    """GET /v1/roll/{voter_index}: a voter's key and its Merkle proof to the manifest's root."""
+
+    public_key: bytes
+    proof: bytes
+
+
 class LedgerEntry(Struct, frozen=True):
     """A committed entry and its verdict, exactly as the ledger's Merkle tree hashes them."""
 

@@ -1,0 +1,104 @@
+"""`ruvera init` and `ruvera server`."""
+
+from pathlib import Path
+
+import click
+
+from ruvera.election.files import write_new_file
+from ruvera.errors import InputError
+from ruvera.server.process import ServerOptions, load_configuration, run_server
+from ruvera.server.storage import initialize_data_directory
+from ruvera.server.tls import CertificateFiles
+
+_EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+_election_option = click.option(
+    "--election",
+    "election_directory",
+    required=True,
+    type=_EXISTING_DIRECTORY,
+    help="Directory with manifest.json and roll.bin.",
+)
+_keys_option = click.option(
+    "--keys",
+    "key_directory",
+    required=True,
+    type=_EXISTING_DIRECTORY,
+    help="This server's key directory.",
+)
+_data_option = click.option(
+    "--data",
+    "data_directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="This server's data directory. Created if it is missing.",
+)
+
+
+@click.command("init")
+@_election_option
+@_keys_option
+@_data_option
+def initialize_server(election_directory: Path, key_directory: Path, data_directory: Path) -> None:
+    """Prepare a data directory, once, before the election's first start.
+
+    Never run this for a server that lost its disk: start that server with an empty data
+    directory, and it catches up from the others.
+    """
+    options = ServerOptions(election_directory, key_directory, data_directory)
+    manifest = load_configuration(options).manifest
+    # An initialized directory claims that the server never voted. The marker outlives a lost disk.
+    marker_path = key_directory / f"initialized-{manifest.digest.hex()[:16]}"
+    if marker_path.exists():
+        raise InputError(
+            f"this server was already initialized for this election ({marker_path} exists); "
+            "run `ruvera server`, which also recovers from an empty data directory"
+        )
+    write_new_file(marker_path, b"")
+    try:
+        initialize_data_directory(data_directory, manifest)
+    except BaseException:
+        marker_path.unlink()
+        raise
+    click.echo(f"Initialized {data_directory}")
+
+
+@click.command("server")
+@_election_option
+@_keys_option
+@_data_option
+@click.option("--listen", "listen_host", metavar="HOST", help="Address to bind.  [default: all]")
+@click.option(
+    "--browser-certificate",
+    type=_EXISTING_FILE,
+    help="Publicly trusted PEM chain, presented to clients that ask for one of its DNS names.",
+)
+@click.option("--browser-key", type=_EXISTING_FILE, help="PEM key of --browser-certificate.")
+@click.option(
+    "--log-level",
+    type=click.Choice(["debug", "info", "warning", "error"]),
+    default="info",
+    show_default=True,
+    help="Lowest level of the JSON log on stderr.",
+)
+def start_server(
+    election_directory: Path,
+    key_directory: Path,
+    data_directory: Path,
+    listen_host: str | None,
+    browser_certificate: Path | None,
+    browser_key: Path | None,
+    log_level: str,
+) -> None:
+    """Run one tally server until SIGTERM or SIGINT."""
+    browser_files = None
+    if browser_certificate and browser_key:
+        browser_files = CertificateFiles(browser_certificate, browser_key)
+    elif browser_certificate or browser_key:
+        raise click.UsageError("--browser-certificate and --browser-key must be given together")
+    run_server(
+        ServerOptions(
+            election_directory, key_directory, data_directory, listen_host, browser_files, log_level
+        )
+    )

@@ -1,0 +1,65 @@
+"""Measures event loop lag, and refuses connections before their TLS handshake under overload."""
+
+import resource
+import socket
+import time
+
+from ruvera.node.gateway import Gateway
+from ruvera.runtime import Runtime, call_periodically
+
+MAX_FILE_DESCRIPTORS = 8192
+# Under overload this many connections a second still get a handshake, so that the API stays
+# reachable and some devices get an explicit retry-after, at about 5% of a core.
+OVERLOAD_HANDSHAKES_PER_S = 50
+LAG_SAMPLE_INTERVAL_S = 0.05
+LAG_SMOOTHING_FACTOR = 0.25
+# One long stall, such as a paused process, is not sustained overload.
+MAX_LAG_SAMPLE_S = 1.0
+
+
+def raise_descriptor_limit() -> int:
+    """Raise the soft limit on open files toward MAX_FILE_DESCRIPTORS; return the usable count."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    usable_count = MAX_FILE_DESCRIPTORS
+    if hard_limit != resource.RLIM_INFINITY:
+        usable_count = min(usable_count, hard_limit)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, usable_count), hard_limit))
+    return usable_count
+
+
+class AdmissionControl:
+    """Decides which connections to the public port get a TLS handshake.
+
+    There is no limit per address, because many voters share one behind a carrier's NAT.
+    """
+
+    def __init__(self, runtime: Runtime, gateway: Gateway, descriptor_limit: int) -> None:
+        self.refused_count = 0
+        self._gateway = gateway
+        # The highest quarter of the descriptors stays free for peer connections and files.
+        self._max_descriptor = descriptor_limit * 3 // 4
+        self._last_sample_s = time.monotonic()
+        self._handshake_tokens = float(OVERLOAD_HANDSHAKES_PER_S)
+        call_periodically(runtime, LAG_SAMPLE_INTERVAL_S, self._sample_lag)
+
+    def should_admit(self, tcp_socket: socket.socket) -> bool:
+        """Return whether to serve the newly accepted `tcp_socket`."""
+        # POSIX assigns the lowest free descriptor, so its number is a count of open ones.
+        is_at_capacity = tcp_socket.fileno() >= self._max_descriptor
+        required_tokens = 1 if self._gateway.is_overloaded else 0
+        if is_at_capacity or self._handshake_tokens < required_tokens:
+            self.refused_count += 1
+            return False
+        self._handshake_tokens -= required_tokens
+        return True
+
+    def _sample_lag(self) -> None:
+        elapsed_s = time.monotonic() - self._last_sample_s
+        self._last_sample_s += elapsed_s
+        lag_s = min(max(elapsed_s - LAG_SAMPLE_INTERVAL_S, 0.0), MAX_LAG_SAMPLE_S)
+        gateway = self._gateway
+        gateway.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - gateway.event_loop_lag_s)
+        self._handshake_tokens = min(
+            self._handshake_tokens + elapsed_s * OVERLOAD_HANDSHAKES_PER_S,
+            OVERLOAD_HANDSHAKES_PER_S,
+        )

@@ -1,0 +1,160 @@
+"""The SQLite file of a data directory: schema, lock, checksums and error messages."""
+
+import fcntl
+import sqlite3
+import zlib
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
+
+from ruvera.errors import InputError, RuveraError
+from ruvera.runtime import DeleteRange, Put, Table
+
+FORMAT_VERSION = 1
+DATABASE_FILE_NAME = "tally.sqlite"
+LOCK_FILE_NAME = "lock"
+
+
+class StorageError(RuveraError):
+    """The data directory is full, corrupt or unreadable."""
+
+
+class Database:
+    """Synchronous access to one data directory, locked against other processes.
+
+    One connection performs all writes and WAL checkpoints. A second, query-only connection sees
+    only committed data, and can read while `commit` runs on another thread.
+    """
+
+    def __init__(self, data_directory: Path, manifest_digest: bytes) -> None:
+        self._directory = data_directory
+        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with ExitStack() as resources, self._translate_errors():
+            self._acquire_lock(resources)
+            self._writer = self._connect(resources)
+            self._check_format(manifest_digest)
+            self._reader = self._connect(resources)
+            self._reader.execute("PRAGMA query_only = ON")
+            self._resources = resources.pop_all()
+
+    def close(self) -> None:
+        """Close both connections, discard an uncommitted transaction and release the lock."""
+        self._resources.close()
+
+    def get(self, table: Table, key: bytes) -> bytes | None:
+        """Return the committed value of `key`, or None."""
+        rows = self._select_rows(table, "key = ?", (key,))
+        return rows[0][1] if rows else None
+
+    def scan(self, table: Table, first_key: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        """Return up to `limit` committed (key, value) pairs from `first_key` on, in key order."""
+        return self._select_rows(table, "key >= ? ORDER BY key LIMIT ?", (first_key, limit))
+
+    def stage(self, operations: Iterable[Put | DeleteRange]) -> None:
+        """Begin a transaction and apply `operations` to SQLite's page cache."""
+        with self._translate_errors():
+            self._writer.execute("BEGIN IMMEDIATE")
+            for operation in operations:
+                if isinstance(operation, Put):
+                    checksum = _compute_checksum(operation.key, operation.value)
+                    self._writer.execute(
+                        f"REPLACE INTO {operation.table.value} VALUES (?, ?, ?)",
+                        (operation.key, checksum, operation.value),
+                    )
+                else:
+                    self._writer.execute(
+                        f"DELETE FROM {operation.table.value} WHERE key BETWEEN ? AND ?",
+                        (operation.first_key, operation.last_key),
+                    )
+
+    def commit(self) -> None:
+        """Write and fsync the staged transaction. Any one thread may call this."""
+        with self._translate_errors():
+            self._writer.commit()
+
+    def _acquire_lock(self, resources: ExitStack) -> None:
+        lock_file = resources.enter_context((self._directory / LOCK_FILE_NAME).open("ab"))
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(
+                f"data directory {self._directory} is in use by another process"
+            ) from None
+
+    def _connect(self, resources: ExitStack) -> sqlite3.Connection:
+        connection = sqlite3.connect(
+            self._directory / DATABASE_FILE_NAME, isolation_level=None, check_same_thread=False
+        )
+        return resources.enter_context(closing(connection))
+
+    def _check_format(self, manifest_digest: bytes) -> None:
+        (version,) = self._writer.execute("PRAGMA user_version").fetchone()
+        if version not in (0, FORMAT_VERSION):
+            raise InputError(
+                f"data directory {self._directory} has format version {version}; "
+                f"this release reads version {FORMAT_VERSION}"
+            )
+        # Without cache_spill, `stage` never writes to the disk, so it can run on the event loop.
+        self._writer.executescript(
+            "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA cache_spill = OFF;"
+            "PRAGMA journal_mode = WAL;"
+        )
+        if version == 0:
+            self._create_schema(manifest_digest)
+        stored_digests = self._writer.execute("SELECT manifest_digest FROM election").fetchall()
+        if stored_digests != [(manifest_digest,)]:
+            raise InputError(
+                f"data directory {self._directory} belongs to another election: "
+                f"it was not created for the manifest with digest {manifest_digest.hex()}"
+            )
+
+    def _create_schema(self, manifest_digest: bytes) -> None:
+        self._writer.execute("BEGIN IMMEDIATE")
+        # Rowid tables append large values in arrival order; only the key index is random access.
+        for table in Table:
+            self._writer.execute(
+                f"CREATE TABLE {table.value} "
+                "(key BLOB PRIMARY KEY NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL)"
+            )
+        self._writer.execute("CREATE TABLE election (manifest_digest BLOB NOT NULL)")
+        self._writer.execute("INSERT INTO election VALUES (?)", (manifest_digest,))
+        self._writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        self._writer.commit()
+
+    def _select_rows(
+        self, table: Table, condition: str, parameters: tuple[bytes | int, ...]
+    ) -> list[tuple[bytes, bytes]]:
+        with self._translate_errors():
+            rows = self._reader.execute(
+                f"SELECT key, value, checksum FROM {table.value} WHERE {condition}", parameters
+            ).fetchall()
+        for key, value, checksum in rows:
+            has_blobs = isinstance(key, bytes) and isinstance(value, bytes)
+            if not has_blobs or _compute_checksum(key, value) != checksum:
+                raise self._build_corruption_error(f"checksum mismatch in table {table.value}")
+        return [(key, value) for key, value, _ in rows]
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.ProgrammingError:
+            raise
+        except sqlite3.DatabaseError as error:
+            error_name = getattr(error, "sqlite_errorname", "")
+            if error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
+                raise self._build_corruption_error(str(error)) from error
+            raise StorageError(
+                f"cannot use data directory {self._directory}: {error}; "
+                "check the disk's free space, health and permissions, then restart the server"
+            ) from error
+
+    def _build_corruption_error(self, cause: str) -> StorageError:
+        return StorageError(
+            f"data directory {self._directory} is corrupt ({cause}); move it away and restart "
+            "the server without `ruvera init`, so that it catches up from the other servers"
+        )
+
+
+def _compute_checksum(key: bytes, value: bytes) -> int:
+    return zlib.crc32(value, zlib.crc32(key))

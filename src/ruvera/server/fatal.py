@@ -1,0 +1,32 @@
+"""Stops the process after a disk failure or a bug in server logic."""
+
+import logging
+import os
+from collections.abc import Callable
+from typing import NoReturn, TypeVar, TypeVarTuple
+
+from ruvera.errors import RuveraError
+
+logger = logging.getLogger(__name__)
+
+ArgumentsT = TypeVarTuple("ArgumentsT")
+ResultT = TypeVar("ResultT")
+
+
+def abort_process(error: Exception) -> NoReturn:
+    """Log `error` and exit with status 1.
+
+    An orderly shutdown would run queued callbacks on state that may be half updated, and could
+    acknowledge a write that failed. To the other servers this exit is a crash, which is safe.
+    """
+    traceback_source = None if isinstance(error, RuveraError) else error
+    logger.critical("server stopped: %s", error, exc_info=traceback_source)
+    os._exit(1)
+
+
+def call_or_abort(callback: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT) -> ResultT:
+    """Return `callback(*arguments)`, or abort the process if it raises."""
+    try:
+        return callback(*arguments)
+    except Exception as error:
+        abort_process(error)

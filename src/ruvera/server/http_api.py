@@ -1,0 +1,186 @@
+"""The routes of the public, read-only HTTP API. docs/http-api.md describes each."""
+
+import re
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
+
+from ruvera.election.checkpoint import Checkpoint
+from ruvera.election.manifest import encode_manifest
+from ruvera.election.receipt import encode_receipt
+from ruvera.election.record import generate_archive, generate_record
+from ruvera.election.result import build_result
+from ruvera.election.roll import ROLL_FILE
+from ruvera.node.context import NodeContext
+from ruvera.node.node import TallyNode
+from ruvera.server import views
+from ruvera.server.api_types import DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT, RollMembership
+from ruvera.server.downloads import Downloads, NodeRecordSource, split_into_chunks
+from ruvera.server.responses import (
+    ApiError,
+    add_common_headers,
+    build_json_response,
+    convert_errors,
+    parse_integer,
+)
+
+_BINARY_CONTENT_TYPE = "application/octet-stream"
+_CLUSTER_ID_PATTERN = re.compile(r"[0-9a-fA-F]{64}")
+
+
+def create_application(node: TallyNode, metrics: CollectorRegistry) -> web.Application:
+    """Return the aiohttp application that serves the API of `node`."""
+    handlers = _Handlers(node, metrics)
+    application = web.Application(middlewares=[convert_errors])
+    application.on_response_prepare.append(add_common_headers)
+    application.add_routes(
+        [
+            web.get("/healthz", handlers.get_health),
+            web.get("/readyz", handlers.get_readiness),
+            web.get("/metrics", handlers.get_metrics),
+            web.get("/v1/manifest", handlers.get_manifest),
+            web.get("/v1/status", handlers.get_status),
+            web.get("/v1/roll", handlers.get_roll, allow_head=False),
+            web.get("/v1/roll/{voter_index}", handlers.get_roll_membership),
+            web.get("/v1/election-key", handlers.get_election_key),
+            web.get("/v1/turnout", handlers.get_turnout),
+            web.get("/v1/ledger", handlers.get_ledger),
+            web.get("/v1/checkpoint", handlers.get_checkpoint),
+            web.get("/v1/subtotals", handlers.get_subtotals),
+            web.get("/v1/evidence/{cluster_id}", handlers.get_evidence),
+            web.get("/v1/receipts/{voter_index}", handlers.get_receipt),
+            web.get("/v1/result", handlers.get_result),
+            web.get("/v1/record", handlers.get_record, allow_head=False),
+        ]
+    )
+    return application
+
+
+class _Handlers:
+    """Ledger data is read only through `_get_ready_context`, so a stale server never answers."""
+
+    def __init__(self, node: TallyNode, metrics: CollectorRegistry) -> None:
+        self._node = node
+        self._metrics = metrics
+        self._manifest = node.context.manifest
+        self._manifest_json = msgspec.Raw(encode_manifest(self._manifest))
+        self._roll = node.context.roll
+        self._source = NodeRecordSource(node)
+        self._downloads = Downloads()
+
+    async def get_health(self, _: web.Request) -> web.Response:
+        return build_json_response({"status": "ok"})
+
+    async def get_readiness(self, _: web.Request) -> web.Response:
+        if not self._get_ready_context().replica.is_live:
+            raise self._build_error(503, "no_quorum", "this server has no contact with a majority")
+        return build_json_response({"status": "ok"})
+
+    async def get_metrics(self, _: web.Request) -> web.Response:
+        headers = {"Content-Type": CONTENT_TYPE_LATEST}
+        return web.Response(body=generate_latest(self._metrics), headers=headers)
+
+    async def get_manifest(self, _: web.Request) -> web.Response:
+        return build_json_response(self._manifest_json)
+
+    async def get_status(self, _: web.Request) -> web.Response:
+        node = self._node
+        return build_json_response(views.build_status(node.context, node.describe_blockers()))
+
+    async def get_roll(self, request: web.Request) -> web.StreamResponse:
+        chunks = split_into_chunks(self._roll.data)
+        return await self._downloads.stream_file(request, ROLL_FILE, _BINARY_CONTENT_TYPE, chunks)
+
+    async def get_roll_membership(self, request: web.Request) -> web.Response:
+        index = self._parse_voter_index(request)
+        return build_json_response(
+            RollMembership(self._roll.get_public_key(index), self._roll.prove_membership(index))
+        )
+
+    async def get_election_key(self, _: web.Request) -> web.Response:
+        context = self._get_ready_context()
+        if context.state.opened_index is None:
+            raise self._build_error(409, "not_available", "the election key is not generated yet")
+        return build_json_response(context.replica.prove_entry(context.state.opened_index))
+
+    async def get_turnout(self, _: web.Request) -> web.Response:
+        return build_json_response(views.build_turnout(self._get_ready_context()))
+
+    async def get_ledger(self, request: web.Request) -> web.Response:
+        page = views.build_ledger_page(self._get_ready_context(), *_parse_page(request))
+        return build_json_response(page)
+
+    async def get_checkpoint(self, _: web.Request) -> web.Response:
+        return build_json_response(self._get_checkpoint())
+
+    async def get_subtotals(self, request: web.Request) -> web.Response:
+        page = views.build_subtotal_page(self._get_ready_context(), *_parse_page(request))
+        return build_json_response(page)
+
+    async def get_evidence(self, request: web.Request) -> web.Response:
+        cluster_id = request.match_info["cluster_id"]
+        if not _CLUSTER_ID_PATTERN.fullmatch(cluster_id):
+            raise ApiError(400, "bad_request", "cluster_id must be 64 hexadecimal digits")
+        context = self._get_ready_context()
+        end_index = context.state.get_cluster_end_index(bytes.fromhex(cluster_id))
+        entry = None if end_index is None else views.read_subtotal_entry(context, end_index)
+        if entry is None:
+            raise ApiError(404, "no_subtotal", f"no subtotal is stored for cluster {cluster_id}")
+        evidence = await self._source.fetch_evidence(entry)
+        return web.Response(body=evidence, content_type=_BINARY_CONTENT_TYPE)
+
+    async def get_receipt(self, request: web.Request) -> web.Response:
+        voter_index = self._parse_voter_index(request)
+        context = self._get_ready_context()
+        if receipt := self._node.build_receipt(voter_index):
+            return build_json_response(msgspec.Raw(encode_receipt(receipt)))
+        # A partitioned server cannot know whether the majority has stored the ballot since.
+        if not context.replica.is_live and context.state.closed_index is None:
+            raise self._build_error(503, "no_quorum", "this server's ledger may be out of date")
+        raise ApiError(404, "no_receipt", f"no ballot is stored for voter {voter_index}")
+
+    async def get_result(self, _: web.Request) -> web.Response:
+        return build_json_response(build_result(self._manifest, self._get_counts()))
+
+    async def get_record(self, request: web.Request) -> web.StreamResponse:
+        counts, checkpoint = self._get_counts(), self._get_checkpoint()
+        record = generate_record(self._manifest, self._roll, checkpoint, counts, self._source)
+        chunks = generate_archive(record)
+        return await self._downloads.stream_file(request, "record.zip", "application/zip", chunks)
+
+    def _get_ready_context(self) -> NodeContext:
+        if not self._node.context.replica.is_ready:
+            raise self._build_error(503, "not_ready", "this server has not caught up yet")
+        return self._node.context
+
+    def _get_checkpoint(self) -> Checkpoint:
+        checkpoint = self._get_ready_context().replica.checkpoint
+        if checkpoint is None:
+            raise self._build_error(409, "not_available", "the ledger has no checkpoint yet")
+        return checkpoint
+
+    def _get_counts(self) -> tuple[int, ...]:
+        counts = self._get_ready_context().state.counts
+        if counts is None:
+            message = "there is no result until the election is closed and its total is decrypted"
+            raise self._build_error(409, "not_available", message)
+        return counts
+
+    def _parse_voter_index(self, request: web.Request) -> int:
+        voter_index = parse_integer("voter_index", request.match_info["voter_index"])
+        if voter_index >= self._roll.size:
+            message = f"voter {voter_index} is outside the roll of {self._roll.size} voters"
+            raise ApiError(404, "not_on_roll", message)
+        return voter_index
+
+    def _build_error(self, status: int, code: str, message: str) -> ApiError:
+        return ApiError(status, code, "; ".join([message, *self._node.describe_blockers()]))
+
+
+def _parse_page(request: web.Request) -> tuple[int, int]:
+    limit_text = request.query.get("limit", str(DEFAULT_PAGE_LIMIT))
+    return (
+        parse_integer("start", request.query.get("start", "0")),
+        parse_integer("limit", limit_text, 1, MAX_PAGE_LIMIT),
+    )

@@ -1,0 +1,64 @@
+"""Structured logs: one JSON object per line on stderr."""
+
+import json
+import logging
+from collections import Counter
+from datetime import UTC, datetime
+
+MAX_RECORDS_PER_WINDOW = 50
+WINDOW_S = 10
+
+
+class JsonFormatter(logging.Formatter):
+    """Formats a record as JSON, which also escapes any text that came from a client."""
+
+    def __init__(self, server_name: str) -> None:
+        super().__init__()
+        self._server_name = server_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        fields: dict[str, object] = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "server": self._server_name,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        if suppressed_count := getattr(record, "suppressed_count", 0):
+            fields["suppressed_count"] = suppressed_count
+        if record.exc_info:
+            fields["traceback"] = self.formatException(record.exc_info)
+        return json.dumps(fields)
+
+
+class RateLimitFilter(logging.Filter):
+    """Limits each logging statement, so that bad input cannot fill the disk with warnings."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._window_index = 0
+        self._emitted_counts: Counter[tuple[str, int]] = Counter()
+        self._suppressed_counts: Counter[tuple[str, int]] = Counter()
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        window_index = int(record.created // WINDOW_S)
+        if window_index != self._window_index:
+            self._window_index = window_index
+            self._emitted_counts.clear()
+        call_site = (record.pathname, record.lineno)
+        if self._emitted_counts[call_site] >= MAX_RECORDS_PER_WINDOW:
+            self._suppressed_counts[call_site] += 1
+            return False
+        self._emitted_counts[call_site] += 1
+        record.suppressed_count = self._suppressed_counts.pop(call_site, 0)
+        return True
+
+
+def configure_logging(server_name: str, level: str) -> None:
+    """Send this package's records from `level` up, and other libraries' warnings, to stderr."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter(server_name))
+    handler.addFilter(RateLimitFilter())
+    logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
+    logging.getLogger("ruvera").setLevel(level.upper())
+    logging.captureWarnings(True)

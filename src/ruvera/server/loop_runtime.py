@@ -1,0 +1,97 @@
+"""The Runtime interface on an asyncio event loop and the peer transport."""
+
+import asyncio
+import logging
+import operator
+import time
+from collections.abc import Callable, Iterable
+from functools import reduce
+from random import Random, SystemRandom
+from typing import Any
+
+from ruvera.errors import InvariantError, VerificationError
+from ruvera.runtime import MessageT
+from ruvera.serialization import Decoder, Record, encode
+from ruvera.server.fatal import abort_process, call_or_abort
+from ruvera.server.peer_transport import PeerTransport
+
+logger = logging.getLogger(__name__)
+
+_TIMER_RESOLUTION_S = 0.001
+
+
+class LoopRuntime:
+    """Runs a node's timers and message handlers. See ruvera.runtime.Runtime for the contract."""
+
+    def __init__(self, transport: PeerTransport) -> None:
+        self.server_index = transport.server_index
+        self.rng: Random = SystemRandom()
+        self._transport = transport
+        self._loop = asyncio.get_running_loop()
+        self._handlers: dict[type[Record], Callable[[int, Any], None]] = {}
+        self._decoder: Decoder[Record] | None = None
+        self._is_closed = False
+
+    def close(self) -> None:
+        """Run no further timer or handler, so that storage can be closed."""
+        self._is_closed = True
+
+    def get_monotonic_s(self) -> float:
+        """Return seconds since an arbitrary origin."""
+        return time.monotonic()
+
+    def get_wall_time_s(self) -> float:
+        """Return this server's Unix time."""
+        return time.time()
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        """Run `callback` once, after at least `delay_s`."""
+        if delay_s <= 0:
+            self._loop.call_soon(self._fire_timer, 0.0, callback)
+        else:
+            due_s = time.monotonic() + delay_s
+            self._loop.call_later(delay_s + _TIMER_RESOLUTION_S, self._fire_timer, due_s, callback)
+
+    def subscribe(
+        self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]
+    ) -> None:
+        """Call `handler(sender_index, message)` for each received message of `message_type`."""
+        if message_type in self._handlers:
+            raise InvariantError(f"message type {message_type.__name__} already has a handler")
+        self._handlers[message_type] = handler
+        self._decoder = None
+
+    def send(self, receiver_index: int, message: Record) -> None:
+        """Send `message` to one server, which may be this one."""
+        self.broadcast((receiver_index,), message)
+
+    def broadcast(self, receiver_indexes: Iterable[int], message: Record) -> None:
+        """Send `message` to several servers, encoding it once."""
+        payload = encode(message)
+        for receiver_index in receiver_indexes:
+            if receiver_index == self.server_index:
+                self._loop.call_soon(self.dispatch_frame, receiver_index, payload)
+            else:
+                self._transport.send(receiver_index, payload)
+
+    def dispatch_frame(self, sender_index: int, payload: bytes | memoryview) -> None:
+        """Decode `payload` and pass it to the handler of its message type."""
+        if self._is_closed:
+            return
+        try:
+            if self._decoder is None:
+                self._decoder = Decoder(reduce(operator.or_, self._handlers), "peer message")
+            message = self._decoder.decode(payload)
+            self._handlers[type(message)](sender_index, message)
+        except VerificationError as error:
+            logger.warning("dropped a message from server %d: %s", sender_index, error)
+        except Exception as error:
+            abort_process(error)
+
+    def _fire_timer(self, due_s: float, callback: Callable[[], None]) -> None:
+        # libuv counts a delay from the start of the loop iteration, so its timers can fire early.
+        remaining_s = due_s - time.monotonic()
+        if remaining_s > 0:
+            self.call_later(remaining_s, callback)
+        elif not self._is_closed:
+            call_or_abort(callback)

@@ -1,0 +1,191 @@
+"""A full mesh of mutual-TLS connections between the tally servers."""
+
+import asyncio
+import logging
+import random
+import socket
+import ssl
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.server.peer_connection import (
+    LENGTH_PREFIX,
+    MAX_PEER_FRAME_BYTES,
+    PeerConnection,
+)
+from ruvera.server.sockets import (
+    TlsListener,
+    connect_socket,
+    set_unacknowledged_timeout,
+    start_client_tls,
+)
+from ruvera.server.tls import PeerContexts
+
+logger = logging.getLogger(__name__)
+
+MAX_SEND_BUFFER_BYTES = 2 * MAX_PEER_FRAME_BYTES
+# The kernel closes a connection whose data stays unacknowledged for this long. Otherwise its
+# retransmission backoff would grow to 2 minutes during a partition. Unlike a heartbeat, this
+# sends no packets and never mistakes a busy event loop for a dead link.
+UNACKNOWLEDGED_TIMEOUT_MS = 3000
+DIAL_STAGGER_S = 0.005
+MIN_REDIAL_INTERVAL_S = 0.1
+MAX_REDIAL_INTERVAL_S = 1.5
+
+
+@dataclass(slots=True)
+class _Link:
+    """The connections to one peer, newest last, and the frames that wait for the next flush."""
+
+    connections: list[PeerConnection] = field(default_factory=list)
+    pending_frames: bytearray = field(default_factory=bytearray)
+
+
+class PeerTransport:
+    """Sends and receives frames, best effort, identifying each sender by its certificate.
+
+    Either server of a pair dials whenever it has no connection, because after a partition or a
+    power loss only one of them may know. Frames go out on the newest connection. If both dial at
+    once both connections stay open, so no tie-break is needed and no frame is lost.
+    """
+
+    def __init__(self, manifest: Manifest, server_index: int, contexts: PeerContexts) -> None:
+        self.server_index = server_index
+        self.dropped_frame_count = 0
+        self._manifest = manifest
+        self._contexts = contexts
+        self._loop = asyncio.get_running_loop()
+        self._indexes_by_certificate = {
+            ssl.PEM_cert_to_DER_cert(server.certificate): index
+            for index, server in enumerate(manifest.servers)
+            if index != server_index
+        }
+        self._links = {index: _Link() for index in self._indexes_by_certificate.values()}
+        self._links_to_flush: list[_Link] = []
+        self._dial_tasks: list[asyncio.Task[None]] = []
+
+    @property
+    def connected_peer_count(self) -> int:
+        """The number of servers with an established connection."""
+        return sum(1 for link in self._links.values() if link.connections)
+
+    def start(
+        self, listening_socket: socket.socket, on_frame: Callable[[int, memoryview], None]
+    ) -> None:
+        """Accept peers on `listening_socket`, dial all peers, and pass frames to `on_frame`."""
+        self._on_frame = on_frame
+        set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
+        self._listener = TlsListener(
+            listening_socket,
+            self._contexts.server,
+            lambda: PeerConnection(self, self._manifest.digest, None),
+        )
+        self._dial_tasks = [
+            asyncio.create_task(self._maintain_link(index)) for index in self._links
+        ]
+
+    def close(self) -> None:
+        """Stop listening and dialing, and close every connection."""
+        self._listener.close()
+        for task in self._dial_tasks:
+            task.cancel()
+        for link in self._links.values():
+            _abort_connections(link, keep_count=0)
+
+    def send(self, receiver_index: int, payload: bytes) -> None:
+        """Queue `payload`. All frames of one event loop iteration share one write per peer."""
+        if len(payload) > MAX_PEER_FRAME_BYTES:
+            logger.error("dropped a frame of %d bytes for server %d", len(payload), receiver_index)
+            self.dropped_frame_count += 1
+            return
+        link = self._links[receiver_index]
+        buffered_bytes = len(link.pending_frames) + len(payload)
+        if link.connections:
+            buffered_bytes += link.connections[-1].transport.get_write_buffer_size()
+        if buffered_bytes > MAX_SEND_BUFFER_BYTES:
+            self.dropped_frame_count += 1
+            return
+        if not link.pending_frames:
+            self._schedule_flush(link)
+        link.pending_frames += LENGTH_PREFIX.pack(len(payload))
+        link.pending_frames += payload
+
+    def deliver(self, sender_index: int, payload: memoryview) -> None:
+        """Pass a received frame to the runtime."""
+        self._on_frame(sender_index, payload)
+
+    def register_connection(self, connection: PeerConnection) -> int:
+        """Make `connection` the newest one to the owner of its certificate."""
+        ssl_object = connection.transport.get_extra_info("ssl_object")
+        peer_index = self._indexes_by_certificate.get(ssl_object.getpeercert(binary_form=True))
+        if peer_index is None or connection.dialed_index not in (None, peer_index):
+            raise VerificationError("the peer's certificate is not the one that the manifest pins")
+        link = self._links[peer_index]
+        _abort_connections(link, keep_count=1)
+        link.connections.append(connection)
+        self._schedule_flush(link)
+        return peer_index
+
+    def unregister_connection(self, peer_index: int, connection: PeerConnection) -> None:
+        """Forget `connection`. If it was the newest, also close the older one: it may be stale."""
+        link = self._links[peer_index]
+        if link.connections and connection is link.connections[-1]:
+            logger.info("lost the connection to server %d", peer_index)
+            link.connections.pop()
+            _abort_connections(link, keep_count=0)
+        elif connection in link.connections:
+            link.connections.remove(connection)
+
+    def _schedule_flush(self, link: _Link) -> None:
+        if not self._links_to_flush:
+            self._loop.call_soon(self._flush_links)
+        self._links_to_flush.append(link)
+
+    def _flush_links(self) -> None:
+        links, self._links_to_flush = self._links_to_flush, []
+        for link in links:
+            if link.connections and link.pending_frames:
+                frames, link.pending_frames = link.pending_frames, bytearray()
+                transport = link.connections[-1].transport
+                if not transport.is_closing():
+                    transport.write(frames)
+
+    async def _maintain_link(self, peer_index: int) -> None:
+        link = self._links[peer_index]
+        ring_distance = (peer_index - self.server_index) % self._manifest.server_count
+        await asyncio.sleep(ring_distance * DIAL_STAGGER_S)
+        interval_s = MIN_REDIAL_INTERVAL_S
+        while True:
+            next_attempt_s = self._loop.time() + random.uniform(interval_s / 2, interval_s)
+            if link.connections:
+                await link.connections[-1].closed.wait()
+                interval_s = MIN_REDIAL_INTERVAL_S
+            else:
+                await self._dial_peer(peer_index)
+                interval_s = min(2 * interval_s, MAX_REDIAL_INTERVAL_S)
+            if not link.connections:
+                link.pending_frames.clear()  # A frame waits for one attempt at most.
+                await asyncio.sleep(next_attempt_s - self._loop.time())
+
+    async def _dial_peer(self, peer_index: int) -> None:
+        """Make one attempt to connect, and return once its handshake has succeeded or failed."""
+        server = self._manifest.servers[peer_index]
+        connection = PeerConnection(self, self._manifest.digest, peer_index)
+        try:
+            connected_socket = await connect_socket(server.host, server.peer_port)
+            set_unacknowledged_timeout(connected_socket, UNACKNOWLEDGED_TIMEOUT_MS)
+            await start_client_tls(connected_socket, self._contexts.client, connection)
+        except ssl.SSLCertVerificationError as error:
+            logger.warning("server %d presented an invalid certificate: %s", peer_index, error)
+        except OSError as error:
+            logger.debug("cannot connect to server %d: %r", peer_index, error)
+        else:
+            await connection.handshake_ended.wait()
+
+
+def _abort_connections(link: _Link, keep_count: int) -> None:
+    """Close all but the newest `keep_count` connections of `link`."""
+    while len(link.connections) > keep_count:
+        link.connections.pop(0).transport.abort()

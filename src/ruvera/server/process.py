@@ -1,0 +1,130 @@
+"""Assembles one tally server and runs it until SIGTERM or SIGINT."""
+
+import asyncio
+import logging
+import signal
+from contextlib import AsyncExitStack, closing
+from dataclasses import dataclass
+from pathlib import Path
+
+import uvloop
+
+from ruvera.election.identity import ServerIdentity, find_server_index, load_identity
+from ruvera.election.manifest import Manifest, load_manifest
+from ruvera.election.roll import Roll
+from ruvera.errors import InputError
+from ruvera.node.node import TallyNode
+from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
+from ruvera.server.database import Database
+from ruvera.server.fatal import call_or_abort
+from ruvera.server.http_api import create_application
+from ruvera.server.logs import configure_logging
+from ruvera.server.loop_runtime import LoopRuntime
+from ruvera.server.metrics import ServerCollector
+from ruvera.server.peer_transport import PeerTransport
+from ruvera.server.public_port import serve_public_port
+from ruvera.server.sockets import create_listening_socket
+from ruvera.server.storage import GroupCommitStorage
+from ruvera.server.tls import CertificateFiles, create_peer_contexts, create_public_context
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class ServerOptions:
+    """The options of `ruvera server`. A `listen_host` of None means every address."""
+
+    election_directory: Path
+    key_directory: Path
+    data_directory: Path
+    listen_host: str | None = None
+    browser_certificate: CertificateFiles | None = None
+    log_level: str = "info"
+
+
+@dataclass(frozen=True, slots=True)
+class ServerConfiguration:
+    """The content of the election and key directories, checked against each other."""
+
+    manifest: Manifest
+    roll: Roll
+    identity: ServerIdentity
+    server_index: int
+
+
+def load_configuration(options: ServerOptions) -> ServerConfiguration:
+    """Read the directories in `options`, or raise InputError. Nothing is written."""
+    if options.key_directory.resolve().is_relative_to(options.data_directory.resolve()):
+        raise InputError(
+            f"key directory {options.key_directory} must be outside data directory "
+            f"{options.data_directory}, so that the keys survive the loss of the data"
+        )
+    manifest = load_manifest(options.election_directory)
+    roll = Roll.open(options.election_directory)
+    if (roll.size, roll.root) != (manifest.roll_size, manifest.roll_root):
+        raise InputError(
+            f"the roll in {options.election_directory} has the fingerprint {roll.root.hex()}, "
+            f"but the manifest expects {manifest.roll_root.hex()}"
+        )
+    identity = load_identity(options.key_directory)
+    return ServerConfiguration(manifest, roll, identity, find_server_index(manifest, identity))
+
+
+def run_server(
+    options: ServerOptions, transport_class: type[PeerTransport] = PeerTransport
+) -> None:
+    """Run a tally server in this process, and return after SIGTERM or SIGINT."""
+    configuration = load_configuration(options)
+    server = configuration.manifest.servers[configuration.server_index]
+    configure_logging(server.name, options.log_level)
+    uvloop.run(_serve_until_signal(options, configuration, transport_class))
+    logger.info("server stopped")
+
+
+async def start_components(
+    resources: AsyncExitStack,
+    options: ServerOptions,
+    configuration: ServerConfiguration,
+    transport_class: type[PeerTransport],
+) -> None:
+    """Start a server on the running event loop. Closing `resources` stops it."""
+    manifest, server_index = configuration.manifest, configuration.server_index
+    server = manifest.servers[server_index]
+    descriptor_limit = raise_descriptor_limit()
+    peer_contexts = create_peer_contexts(manifest, options.key_directory)
+    public_context = create_public_context(
+        options.key_directory, server.host, options.browser_certificate
+    )
+
+    database = resources.enter_context(closing(Database(options.data_directory, manifest.digest)))
+    storage = resources.enter_context(closing(GroupCommitStorage(database)))
+    transport = transport_class(manifest, server_index, peer_contexts)
+    runtime = resources.enter_context(closing(LoopRuntime(transport)))
+    node = TallyNode(runtime, storage, manifest, configuration.roll, configuration.identity)
+    call_or_abort(node.start)
+
+    # Listening starts after the ledger's replay, so that until then clients fail over at once.
+    peer_socket, public_socket = (
+        resources.enter_context(create_listening_socket(options.listen_host, port))
+        for port in (server.peer_port, server.port)
+    )
+    transport.start(peer_socket, runtime.dispatch_frame)
+    resources.callback(transport.close)
+    admission = AdmissionControl(runtime, node.gateway, descriptor_limit)
+    metrics = ServerCollector(node, transport, storage, admission).create_registry()
+    application = create_application(node, metrics)
+    await resources.enter_async_context(
+        serve_public_port(public_socket, public_context, application, node.gateway, admission)
+    )
+    logger.info("listening on port %d and peer port %d", server.port, server.peer_port)
+
+
+async def _serve_until_signal(
+    options: ServerOptions, configuration: ServerConfiguration, transport_class: type[PeerTransport]
+) -> None:
+    stop_requested = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+    async with AsyncExitStack() as resources:
+        await start_components(resources, options, configuration, transport_class)
+        await stop_requested.wait()

@@ -1,0 +1,64 @@
+"""JSON responses, errors and parameter parsing for the HTTP API."""
+
+import re
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from ruvera.errors import RuveraError
+from ruvera.server.api_types import ErrorResponse
+
+MAX_INDEX = 2**31 - 1
+RETRY_AFTER_S = 1
+_INTEGER_PATTERN = re.compile(r"[0-9]{1,10}")
+
+
+class ApiError(RuveraError):
+    """A refused request, with its HTTP status and a stable code."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+        self.code = code
+
+
+def build_json_response(body: object, status: int = 200) -> web.Response:
+    """Return a response with `body` as JSON. Wrap encoded JSON in msgspec.Raw."""
+    return web.Response(
+        body=msgspec.json.encode(body), status=status, content_type="application/json"
+    )
+
+
+def parse_integer(name: str, text: str, minimum: int = 0, maximum: int = MAX_INDEX) -> int:
+    """Return the value of the request parameter `name`, or raise ApiError."""
+    if not _INTEGER_PATTERN.fullmatch(text) or not minimum <= int(text) <= maximum:
+        message = f"{name} must be an integer from {minimum} to {maximum}, got {text[:40]!r}"
+        raise ApiError(400, "bad_request", message)
+    return int(text)
+
+
+@web.middleware
+async def convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Give every refusal an ErrorResponse body."""
+    try:
+        return await handler(request)
+    except ApiError as error:
+        response = build_json_response(ErrorResponse(error.code, str(error)), error.status)
+        if error.status == 503:
+            response.headers["Retry-After"] = str(RETRY_AFTER_S)
+    except web.HTTPError as error:
+        code = error.reason.lower().replace(" ", "_")
+        message = f"{error.reason}: {request.method} {request.path[:100]!a}"
+        response = build_json_response(ErrorResponse(code, message), error.status)
+        if "Allow" in error.headers:
+            response.headers["Allow"] = error.headers["Allow"]
+    return response
+
+
+async def add_common_headers(_: web.Request, response: web.StreamResponse) -> None:
+    """Allow any origin: all data is public, and the pages come from another host."""
+    response.headers["Access-Control-Allow-Origin"] = "*"
+    response.headers["Cache-Control"] = "no-store"
+    response.headers["X-Content-Type-Options"] = "nosniff"
+    response.headers["Server"] = "ruvera"

@@ -1,0 +1,150 @@
+"""Accepts and opens TLS connections."""
+
+import asyncio
+import logging
+import random
+import socket
+import ssl
+import sys
+from collections.abc import Callable
+
+from ruvera.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+CONNECT_TIMEOUT_S = 1.5
+HANDSHAKE_TIMEOUT_S = 20.0
+LISTEN_BACKLOG = 4096
+# A handshake takes about 1 ms, so a burst of connections cannot delay peer messages for long.
+MAX_HANDSHAKES_PER_ITERATION = 16
+MAX_ACCEPTS_PER_ITERATION = 256
+ACCEPT_RETRY_DELAY_S = 0.1
+
+
+def create_listening_socket(host: str | None, port: int) -> socket.socket:
+    """Listen on `port` of `host`, or of every IPv4 and IPv6 address if `host` is None."""
+    try:
+        if host is None:
+            is_dual_stack = socket.has_dualstack_ipv6()
+            family = socket.AF_INET6 if is_dual_stack else socket.AF_INET
+        else:
+            is_dual_stack = False
+            family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        return socket.create_server(
+            (host or "", port), family=family, backlog=LISTEN_BACKLOG, dualstack_ipv6=is_dual_stack
+        )
+    except OSError as error:
+        raise InputError(f"cannot listen on port {port}: {error.strerror}") from error
+
+
+def set_unacknowledged_timeout(tcp_socket: socket.socket, timeout_ms: int) -> None:
+    """Let the kernel close a connection whose data stays unacknowledged for `timeout_ms`.
+
+    Accepted sockets inherit the option from the listening socket.
+    """
+    if sys.platform == "linux":
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+
+
+async def connect_socket(host: str, port: int) -> socket.socket:
+    """Return a TCP connection to one address of `host`, or raise OSError."""
+    loop = asyncio.get_running_loop()
+    # A random choice lets repeated attempts try every address of a name.
+    addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    family, _, _, _, address = random.choice(addresses)
+    tcp_socket = socket.socket(family, proto=socket.IPPROTO_TCP)
+    try:
+        tcp_socket.setblocking(False)
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await loop.sock_connect(tcp_socket, address)
+    except BaseException:
+        tcp_socket.close()
+        raise
+    return tcp_socket
+
+
+async def start_client_tls(
+    tcp_socket: socket.socket, context: ssl.SSLContext, protocol: asyncio.Protocol
+) -> None:
+    """Run the client's TLS handshake on `tcp_socket` and attach `protocol`, or raise OSError."""
+    await asyncio.get_running_loop().create_connection(
+        lambda: protocol,
+        sock=tcp_socket,
+        ssl=context,
+        server_hostname="",
+        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+    )
+
+
+class TlsListener:
+    """Accepts TLS connections, and closes those that `should_admit` refuses before any handshake.
+
+    asyncio's own server has no such hook, and the handshake is the cost that overload must avoid.
+    """
+
+    def __init__(
+        self,
+        listening_socket: socket.socket,
+        context: ssl.SSLContext,
+        create_protocol: Callable[[], asyncio.Protocol],
+        should_admit: Callable[[socket.socket], bool] = lambda _: True,
+        max_pending_handshakes: int = 1024,
+    ) -> None:
+        self._socket = listening_socket
+        self._context = context
+        self._create_protocol = create_protocol
+        self._should_admit = should_admit
+        self._max_pending_handshakes = max_pending_handshakes
+        self._handshakes: set[asyncio.Task[None]] = set()
+        self._loop = asyncio.get_running_loop()
+        self._is_closed = False
+        listening_socket.setblocking(False)
+        self._start_accepting()
+
+    def close(self) -> None:
+        """Stop accepting and cancel pending handshakes. Established connections stay open."""
+        self._is_closed = True
+        self._loop.remove_reader(self._socket)
+        self._socket.close()
+        for handshake in self._handshakes:
+            handshake.cancel()
+
+    def _start_accepting(self) -> None:
+        if not self._is_closed:
+            self._loop.add_reader(self._socket, self._accept_connections)
+
+    def _accept_connections(self) -> None:
+        handshake_limit = len(self._handshakes) + MAX_HANDSHAKES_PER_ITERATION
+        for _ in range(MAX_ACCEPTS_PER_ITERATION):
+            try:
+                tcp_socket, _ = self._socket.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:
+                # Without a free descriptor the socket stays readable, and the loop would spin.
+                logger.warning("cannot accept a connection: %s", error)
+                self._loop.remove_reader(self._socket)
+                self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._start_accepting)
+                return
+            self._admit_or_refuse(tcp_socket)
+            if len(self._handshakes) >= handshake_limit:
+                return
+
+    def _admit_or_refuse(self, tcp_socket: socket.socket) -> None:
+        if len(self._handshakes) < self._max_pending_handshakes and self._should_admit(tcp_socket):
+            handshake = self._loop.create_task(self._run_handshake(tcp_socket))
+            self._handshakes.add(handshake)
+            handshake.add_done_callback(self._handshakes.discard)
+        else:
+            tcp_socket.close()
+
+    async def _run_handshake(self, tcp_socket: socket.socket) -> None:
+        try:
+            await self._loop.connect_accepted_socket(
+                self._create_protocol,
+                tcp_socket,
+                ssl=self._context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+            )
+        except OSError as error:
+            logger.debug("TLS handshake failed: %r", error)

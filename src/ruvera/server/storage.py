@@ -1,0 +1,99 @@
+"""The Storage interface on SQLite, with group commit."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+from ruvera.election.manifest import Manifest
+from ruvera.ledger.replica import initialize_storage
+from ruvera.runtime import DeleteRange, Put, Table
+from ruvera.server.database import Database, StorageError
+from ruvera.server.fatal import abort_process, call_or_abort
+
+MAX_PENDING_BYTES = 256 * 2**20
+
+
+class GroupCommitStorage:
+    """Commits all writes that arrive during one fsync in the next transaction.
+
+    Statements run on the event loop and only COMMIT runs on the worker thread, which therefore
+    acquires the GIL once per transaction instead of once per statement.
+    """
+
+    def __init__(self, database: Database) -> None:
+        self.commit_count = 0
+        self._database = database
+        self._loop = asyncio.get_running_loop()
+        self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="commit")
+        self._operations: list[Put | DeleteRange] = []
+        self._callbacks: list[Callable[[], None]] = []
+        self._pending_bytes = 0
+        self._is_committing = False
+        self._is_closed = False
+
+    def get(self, table: Table, key: bytes) -> bytes | None:
+        """Return the durable value of `key`, or None."""
+        return call_or_abort(self._database.get, table, key)
+
+    def scan(self, table: Table, first_key: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        """Return up to `limit` durable (key, value) pairs from `first_key` on, in key order."""
+        return call_or_abort(self._database.scan, table, first_key, limit)
+
+    def write(
+        self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
+    ) -> None:
+        """Apply `operations` atomically and in call order; call `on_durable` after fsync."""
+        self._operations.extend(operations)
+        if on_durable is not None:
+            self._callbacks.append(on_durable)
+        self._pending_bytes += sum(len(item.value) for item in operations if isinstance(item, Put))
+        if self._pending_bytes > MAX_PENDING_BYTES:
+            abort_process(
+                StorageError(f"the disk has stalled with over {MAX_PENDING_BYTES} bytes unwritten")
+            )
+        if not self._is_committing:
+            self._is_committing = True
+            self._loop.call_soon(call_or_abort, self._begin_commit)
+
+    def close(self) -> None:
+        """Wait for the running commit. Later writes are dropped and never reported durable."""
+        self._is_closed = True
+        self._executor.shutdown()
+
+    def _begin_commit(self) -> None:
+        self._is_committing = bool(self._operations or self._callbacks) and not self._is_closed
+        if self._is_committing:
+            self._database.stage(self._operations)
+            self._executor.submit(call_or_abort, self._commit_on_worker, self._callbacks)
+            self._operations, self._callbacks, self._pending_bytes = [], [], 0
+
+    def _commit_on_worker(self, callbacks: list[Callable[[], None]]) -> None:
+        self._database.commit()
+        self._loop.call_soon_threadsafe(call_or_abort, self._finish_commit, callbacks)
+
+    def _finish_commit(self, callbacks: list[Callable[[], None]]) -> None:
+        if self._is_closed:
+            return
+        self._begin_commit()
+        for callback in callbacks:
+            callback()
+
+
+class _BlockingStorage(Database):
+    """Storage for `ruvera init`, which has no event loop."""
+
+    def write(
+        self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
+    ) -> None:
+        self.stage(operations)
+        self.commit()
+        if on_durable is not None:
+            on_durable()
+
+
+def initialize_data_directory(data_directory: Path, manifest: Manifest) -> None:
+    """Prepare `data_directory` for the first start of the election in `manifest`."""
+    with closing(_BlockingStorage(data_directory, manifest.digest)) as storage:
+        initialize_storage(storage, manifest)

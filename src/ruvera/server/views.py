@@ -1,0 +1,120 @@
+"""Builds the HTTP API's response bodies from a node's committed state."""
+
+from itertools import accumulate
+
+from ruvera.election.entries import SubtotalCommitted, decode_entry
+from ruvera.errors import InvariantError
+from ruvera.node.context import NodeContext
+from ruvera.server.api_types import (
+    LedgerEntry,
+    LedgerPage,
+    RegionStatus,
+    ServerStatus,
+    StatusResponse,
+    StoredSubtotal,
+    SubtotalPage,
+    TurnoutResponse,
+    TurnoutSample,
+)
+
+# These bounds keep the time for one page to a few milliseconds of the event loop.
+MAX_PAGE_BYTES = 2**20
+MAX_PAGE_BALLOTS = 5000
+
+
+def build_status(context: NodeContext, blockers: list[str]) -> StatusResponse:
+    """Return the status. Ledger data is withheld until the server has caught up."""
+    manifest, replica, state = context.manifest, context.replica, context.state
+    live_indexes = set(replica.live_servers) if replica.is_live else set()
+    regions = []
+    for region_index, region_name in enumerate(manifest.region_names):
+        servers = [
+            ServerStatus(index, server.name, index in live_indexes)
+            for index, server in enumerate(manifest.servers)
+            if server.region == region_index
+        ]
+        live_count = sum(server.is_live for server in servers)
+        regions.append(RegionStatus(region_name, len(servers), live_count, servers))
+    return StatusResponse(
+        server_index=context.runtime.server_index,
+        manifest_digest=manifest.digest.hex(),
+        time_s=context.runtime.get_wall_time_s(),
+        opens_at_s=manifest.opens_at_s,
+        closes_at_s=manifest.closes_at_s,
+        is_ready=replica.is_ready,
+        phase=state.phase.value if replica.is_ready else None,
+        ballot_count=state.ballot_count if replica.is_ready else None,
+        roll_size=manifest.roll_size,
+        ledger_size=replica.committed_size if replica.is_ready else None,
+        term=replica.term,
+        leader_index=replica.leader_index,
+        server_count=manifest.server_count,
+        live_server_count=len(live_indexes),
+        majority=manifest.majority,
+        has_quorum=replica.is_live,
+        regions=regions,
+        blockers=blockers,
+    )
+
+
+def build_turnout(context: NodeContext) -> TurnoutResponse:
+    """Return the cumulative ballot count at the opening and at the end of each time bucket."""
+    turnout = context.state.turnout
+    samples = []
+    for bucket_count, total in enumerate(accumulate(turnout.ballot_counts, initial=0)):
+        time_s = int(turnout.start_s + bucket_count * turnout.bucket_duration_s)
+        samples.append(TurnoutSample(time_s, total))
+        if total == context.state.ballot_count:
+            break
+    return TurnoutResponse(context.state.ballot_count, context.manifest.roll_size, samples)
+
+
+def build_ledger_page(context: NodeContext, start: int, limit: int) -> LedgerPage:
+    """Return up to `limit` committed entries from index `start` on."""
+    total_count = context.replica.committed_size
+    pairs = context.replica.read_entries(start, limit) if start < total_count else []
+    entries = []
+    page_bytes = 0
+    for index, (payload, verdict) in enumerate(pairs, start):
+        entries.append(LedgerEntry(index, payload, verdict))
+        page_bytes += len(payload)
+        if page_bytes >= MAX_PAGE_BYTES:
+            break
+    return LedgerPage(entries, total_count, _get_next_start(start + len(entries), total_count))
+
+
+def build_subtotal_page(context: NodeContext, start: int, limit: int) -> SubtotalPage:
+    """Return up to `limit` accepted subtotals, skipping the first `start`."""
+    ledger_indexes = context.state.subtotal_indexes
+    subtotals = []
+    ballot_count = 0
+    for ledger_index in ledger_indexes[start : start + limit]:
+        subtotals.append(_build_stored_subtotal(context, ledger_index))
+        ballot_count += len(subtotals[-1].voter_indexes)
+        if ballot_count >= MAX_PAGE_BALLOTS:
+            break
+    next_start = _get_next_start(start + len(subtotals), len(ledger_indexes))
+    return SubtotalPage(subtotals, len(ledger_indexes), next_start)
+
+
+def read_subtotal_entry(context: NodeContext, ledger_index: int) -> SubtotalCommitted | None:
+    """Return the committed entry at `ledger_index`, or None if it has another type."""
+    ((payload, _),) = context.replica.read_entries(ledger_index, 1)
+    entry = decode_entry(payload)
+    return entry if isinstance(entry, SubtotalCommitted) else None
+
+
+def _build_stored_subtotal(context: NodeContext, ledger_index: int) -> StoredSubtotal:
+    entry = read_subtotal_entry(context, ledger_index)
+    if entry is None:
+        raise InvariantError(f"ledger entry {ledger_index} is not a subtotal")
+    subtotal = entry.subtotal
+    voters = list(subtotal.voter_indexes)
+    commitments = [subtotal.get_commitment_digest(voter).hex() for voter in voters]
+    return StoredSubtotal(
+        ledger_index, subtotal.cluster_id.hex(), voters, commitments, subtotal.ciphertexts
+    )
+
+
+def _get_next_start(end: int, total_count: int) -> int | None:
+    return end if end < total_count else None
