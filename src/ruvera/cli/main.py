@@ -9,7 +9,16 @@ from ruvera.errors import RuveraError
 
 # A command's module is imported only when the command runs, which keeps start-up short.
 COMMANDS = {
+    "export": "ruvera.cli.audit:export_election",
+    "keys": "ruvera.cli.keys:keys_group",
+    "manifest": "ruvera.cli.manifest:manifest_group",
+    "roll": "ruvera.cli.roll:roll_group",
+    "verify": "ruvera.cli.audit:verify_election",
     "init": "ruvera.cli.server:initialize_server",
+    "receipt": "ruvera.cli.receipt:show_receipt",
+    "result": "ruvera.cli.result:show_result",
+    "status": "ruvera.cli.status:show_status",
+    "vote": "ruvera.cli.vote:cast_vote",
     "server": "ruvera.cli.server:start_server",
 }
 

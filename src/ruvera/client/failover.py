@@ -13,6 +13,7 @@ T = TypeVar("T")
 
 HEDGE_DELAY_S = 1.0
 HEDGE_DELAY_FACTOR = 1.5
+MAX_HEDGE_DELAY_S = 4.0
 IMMEDIATE_RETRY_COUNT = 3
 INITIAL_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 3.0
@@ -87,7 +88,7 @@ async def run_hedged(
             await asyncio.wait(tasks, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
             finished = next((task for task in tasks if task.done()), None)
             if finished is None:
-                hedge_delay_s *= HEDGE_DELAY_FACTOR
+                hedge_delay_s = min(hedge_delay_s * HEDGE_DELAY_FACTOR, MAX_HEDGE_DELAY_S)
                 continue
             try:
                 result = finished.result()

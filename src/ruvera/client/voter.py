@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 
 CAST_TIMEOUT_S = 285.0
 CONNECT_TIMEOUT_S = 20.0
-MAX_CONCURRENT_CONNECTS = 4
+MAX_CONCURRENT_CONNECTS = 8
 # TCP, TLS 1.3 and the WebSocket upgrade take one round trip each.
 CONNECT_ROUND_TRIP_COUNT = 3
 DEAL_COMPUTE_TIME_S = 0.02

@@ -1,0 +1,72 @@
+"""Options and output that the commands `vote`, `receipt`, `status` and `result` share."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TypeVar
+
+import click
+
+from ruvera.client.api import ApiClient, remove_control_characters
+from ruvera.election.files import encode_json_document
+from ruvera.election.manifest import Manifest, load_manifest
+
+T = TypeVar("T")
+
+manifest_option = click.option(
+    "--election",
+    "manifest",
+    required=True,
+    type=click.Path(exists=True, path_type=Path),
+    callback=lambda _context, _parameter, path: load_manifest(path),
+    help="Election directory, or the path of its manifest.json.",
+)
+server_option = click.option(
+    "--server",
+    "server_index",
+    type=int,
+    metavar="INDEX",
+    help="Ask only this server. By default any available server answers.",
+)
+code_option = click.option(
+    "--code",
+    envvar="RUVERA_CODE",
+    show_envvar=True,
+    help="Voting code or personal link. Omit it to get a prompt, which keeps the code out of "
+    "the shell history and the process list.",
+)
+json_option = click.option("--json", "use_json", is_flag=True, help="Print JSON.")
+
+
+def query_api(
+    manifest: Manifest, server_index: int | None, request: Callable[[ApiClient], Awaitable[T]]
+) -> T:
+    """Run `request` on a new ApiClient and return its result."""
+
+    async def run_request() -> T:
+        async with ApiClient(manifest, server_index) as api:
+            return await request(api)
+
+    return asyncio.run(run_request())
+
+
+def prompt_code() -> str:
+    """Read a voting code without echo."""
+    code: str = click.prompt("Voting code", hide_input=True, err=True)
+    return code
+
+
+def print_line(text: str, *, err: bool = False) -> None:
+    """Print `text`, which may contain a server's or an officer's words, as one line."""
+    click.echo(remove_control_characters(text), err=err)
+
+
+def print_json(document: object) -> None:
+    """Print `document` as indented JSON."""
+    click.echo(encode_json_document(document), nl=False)
+
+
+def format_time(time_s: float) -> str:
+    """Return the Unix time `time_s` as a UTC date and time."""
+    return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")

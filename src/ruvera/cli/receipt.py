@@ -1,0 +1,148 @@
+"""`ruvera receipt`: fetch, save and check receipts."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import click
+
+from ruvera.cli.client_support import (
+    code_option,
+    json_option,
+    manifest_option,
+    print_json,
+    print_line,
+    prompt_code,
+    query_api,
+    server_option,
+)
+from ruvera.election.credentials import parse_code
+from ruvera.election.files import write_new_file
+from ruvera.election.manifest import Manifest
+from ruvera.election.receipt import Receipt, decode_receipt, encode_receipt, verify_receipt
+from ruvera.errors import InputError, RuveraError, VerificationError
+
+MAX_RECEIPT_FILE_BYTES = 1024 * 1024
+
+
+@dataclass(frozen=True, slots=True)
+class ReceiptSummary:
+    """What a verified receipt proves. Digests are hexadecimal, as in GET /v1/subtotals."""
+
+    voter_index: int
+    cluster_id: str
+    commitment: str
+    ledger_index: int
+    ballot_count: int
+
+
+def _validate_output_path(
+    _context: click.Context, _parameter: click.Parameter, path: Path | None
+) -> Path | None:
+    if path is not None and path.exists():
+        raise InputError(f"output file {path} already exists; nothing was done")
+    if path is not None and not path.parent.is_dir():
+        raise InputError(f"output directory {path.parent} does not exist; nothing was done")
+    return path
+
+
+output_option = click.option(
+    "--output",
+    "output_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    callback=_validate_output_path,
+    help="Save the receipt to this new file.",
+)
+
+
+@click.command()
+@manifest_option
+@click.argument(
+    "receipt_file", required=False, type=click.Path(exists=True, dir_okay=False, path_type=Path)
+)
+@code_option
+@click.option("--voter", "voter_index", type=int, metavar="INDEX", help="Index on the roll.")
+@server_option
+@output_option
+@json_option
+def show_receipt(
+    manifest: Manifest,
+    receipt_file: Path | None,
+    code: str | None,
+    voter_index: int | None,
+    server_index: int | None,
+    output_path: Path | None,
+    use_json: bool,
+) -> None:
+    """Fetch and verify a voter's receipt, or check RECEIPT_FILE offline.
+
+    With both a file and a voter, the file must be that voter's receipt.
+    """
+    if voter_index is None and code is not None:
+        voter_index = parse_code(code).voter_index
+    if receipt_file is not None:
+        receipt = _load_receipt(receipt_file, voter_index)
+    else:
+        receipt = _fetch_receipt(manifest, server_index, voter_index)
+    summary = summarize_receipt(manifest, receipt)
+    if use_json:
+        print_json(summary)
+    else:
+        print_line("The receipt is valid: a majority of the servers stores this ballot.")
+        print_receipt(summary)
+    if output_path is not None:
+        save_receipt(receipt, output_path)
+
+
+def summarize_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptSummary:
+    """Verify `receipt` and return what it proves."""
+    try:
+        details = verify_receipt(manifest, receipt)
+    except VerificationError as error:
+        raise VerificationError(f"the receipt is not valid: {error}") from error
+    return ReceiptSummary(
+        voter_index=receipt.voter_index,
+        cluster_id=details.cluster_id.hex(),
+        commitment=details.commitment_digest.hex(),
+        ledger_index=details.ledger_index,
+        ballot_count=details.ballot_count,
+    )
+
+
+def print_receipt(summary: ReceiptSummary) -> None:
+    """Print the fields of `summary`."""
+    print_line(f"  Voter index:  {summary.voter_index}")
+    print_line(f"  Commitment:   {summary.commitment}")
+    print_line(f"  Cluster:      {summary.cluster_id} ({summary.ballot_count} ballots)")
+    print_line(f"  Ledger index: {summary.ledger_index}")
+
+
+def save_receipt(receipt: Receipt, output_path: Path) -> None:
+    """Write `receipt` to the new file `output_path`."""
+    write_new_file(output_path, encode_receipt(receipt))
+    print_line(f"Saved the receipt to {output_path}", err=True)
+
+
+def _load_receipt(path: Path, expected_voter_index: int | None) -> Receipt:
+    with path.open("rb") as stream:
+        data = stream.read(MAX_RECEIPT_FILE_BYTES + 1)
+    if len(data) > MAX_RECEIPT_FILE_BYTES:
+        raise InputError(f"{path} is not a receipt: it exceeds {MAX_RECEIPT_FILE_BYTES} bytes")
+    receipt = decode_receipt(data)
+    if expected_voter_index not in (None, receipt.voter_index):
+        raise InputError(
+            f"{path} is a receipt of voter {receipt.voter_index}, expected {expected_voter_index}"
+        )
+    return receipt
+
+
+def _fetch_receipt(
+    manifest: Manifest, server_index: int | None, voter_index: int | None
+) -> Receipt:
+    if voter_index is None:
+        voter_index = parse_code(prompt_code()).voter_index
+    if not 0 <= voter_index < manifest.roll_size:
+        raise InputError(f"voter index is {voter_index}, expected 0 to {manifest.roll_size - 1}")
+    receipt = query_api(manifest, server_index, lambda api: api.get_receipt(voter_index))
+    if receipt is None:
+        raise RuveraError(f"no receipt: the server has no saved ballot of voter {voter_index}")
+    return receipt

@@ -1,0 +1,85 @@
+"""`ruvera result`: the final counts and the decision."""
+
+import asyncio
+from http import HTTPStatus
+
+import click
+
+from ruvera.cli.client_support import (
+    format_time,
+    json_option,
+    manifest_option,
+    print_json,
+    print_line,
+    server_option,
+)
+from ruvera.client.api import ApiClient, ApiError
+from ruvera.election.manifest import Manifest
+from ruvera.election.result import ElectionResult
+from ruvera.errors import RuveraError, VerificationError
+
+
+@click.command()
+@manifest_option
+@server_option
+@click.option("--all-servers", is_flag=True, help="Ask every server, and fail if any two disagree.")
+@json_option
+def show_result(
+    manifest: Manifest, server_index: int | None, all_servers: bool, use_json: bool
+) -> None:
+    """Print the result of a closed election."""
+    if all_servers and server_index is not None:
+        raise click.UsageError("--all-servers and --server are mutually exclusive")
+    result = asyncio.run(
+        _compare_results(manifest) if all_servers else _fetch_result(manifest, server_index)
+    )
+    if use_json:
+        print_json(result)
+        return
+    print_line(result.question)
+    label_width = max(map(len, result.options))
+    for option, count in zip(result.options, result.counts, strict=True):
+        fraction = count / max(result.ballot_count, 1)
+        print_line(f"  {option:{label_width}} {count:10,} {fraction:7.1%}")
+    print_line(f"Turnout: {result.ballot_count:,} of {manifest.roll_size:,}")
+    print_line(result.outcome.summary)
+
+
+async def _fetch_result(manifest: Manifest, server_index: int | None) -> ElectionResult:
+    async with ApiClient(manifest, server_index) as api:
+        try:
+            return await api.get_result()
+        except ApiError as error:
+            if error.status != HTTPStatus.CONFLICT:
+                raise
+            raise RuveraError(
+                "there is no result yet: it is decrypted after voting closes at "
+                f"{format_time(manifest.closes_at_s)}; `ruvera status` shows any blocker"
+            ) from error
+
+
+async def _compare_results(manifest: Manifest) -> ElectionResult:
+    """Return the result of every server that has one, and list the other servers on stderr."""
+    names_by_result: dict[ElectionResult, list[str]] = {}
+
+    async def record_result(server_index: int) -> None:
+        name = manifest.servers[server_index].name
+        try:
+            result = await _fetch_result(manifest, server_index)
+        except RuveraError as error:
+            print_line(f"{name}: {error}", err=True)
+        else:
+            names_by_result.setdefault(result, []).append(name)
+
+    await asyncio.gather(*map(record_result, range(manifest.server_count)))
+    if not names_by_result:
+        raise RuveraError("no server reported a result")
+    if len(names_by_result) > 1:
+        reports = (
+            f"{list(result.counts)} on {', '.join(sorted(names))}"
+            for result, names in names_by_result.items()
+        )
+        raise VerificationError(f"the servers report different counts: {'; '.join(reports)}")
+    result, names = names_by_result.popitem()
+    print_line(f"{len(names)} of {manifest.server_count} servers report this result.", err=True)
+    return result

@@ -1,0 +1,69 @@
+"""`ruvera status`: phase, turnout, quorum and blockers."""
+
+import click
+
+from ruvera.cli.client_support import (
+    format_time,
+    json_option,
+    manifest_option,
+    print_json,
+    print_line,
+    query_api,
+    server_option,
+)
+from ruvera.client.api import ApiClient
+from ruvera.election.manifest import Manifest
+from ruvera.server.api_types import StatusResponse
+
+_PHASE_DESCRIPTIONS = {
+    None: "unknown, because this server is not ready",
+    "key_generation": "not open; the servers are generating the election key",
+    "open": "open",
+    "closed": "closed; the servers are decrypting the total",
+    "decrypted": "closed; `ruvera result` prints the result",
+}
+
+
+@click.command()
+@manifest_option
+@server_option
+@json_option
+def show_status(manifest: Manifest, server_index: int | None, use_json: bool) -> None:
+    """Print the phase, turnout and quorum of an election, and anything that blocks it."""
+    status = query_api(manifest, server_index, ApiClient.get_status)
+    if use_json:
+        print_json(status)
+        return
+    print_line(manifest.question)
+    print_line(f"Phase:    {_describe_phase(status)}")
+    print_line(
+        f"Period:   {format_time(manifest.opens_at_s)} to {format_time(manifest.closes_at_s)}"
+    )
+    if status.ballot_count is not None:
+        fraction = status.ballot_count / manifest.roll_size
+        print_line(f"Turnout:  {status.ballot_count:,} of {manifest.roll_size:,} ({fraction:.1%})")
+    _print_servers(status)
+    for blocker in status.blockers:
+        print_line(f"Blocked:  {blocker}")
+
+
+def _describe_phase(status: StatusResponse) -> str:
+    # In the ledger, "open" only means that the election key exists.
+    if status.phase == "open" and status.time_s < status.opens_at_s:
+        return "not open; the election key is ready"
+    if status.phase == "open" and status.time_s >= status.closes_at_s:
+        return "closing; the last clusters are finishing"
+    return _PHASE_DESCRIPTIONS[status.phase]
+
+
+def _print_servers(status: StatusResponse) -> None:
+    leader = "none" if status.leader_index is None else f"server {status.leader_index}"
+    print_line(f"Leader:   {leader} in term {status.term}, as server {status.server_index} reports")
+    print_line(
+        f"Quorum:   {'yes' if status.has_quorum else 'no'}; {status.live_server_count} of "
+        f"{status.server_count} servers are live and {status.majority} are required"
+    )
+    for region in status.regions:
+        names = [server.name for server in region.servers if not server.is_live]
+        suffix = f"; not live: {', '.join(names)}" if names and region.live_server_count else ""
+        print_line(f"  {region.name}: {region.live_server_count} of {region.server_count}{suffix}")

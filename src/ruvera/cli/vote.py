@@ -1,0 +1,156 @@
+"""`ruvera vote`: cast one ballot."""
+
+import asyncio
+from http import HTTPStatus
+from pathlib import Path
+
+import click
+
+from ruvera.cli.client_support import (
+    code_option,
+    format_time,
+    json_option,
+    manifest_option,
+    print_json,
+    print_line,
+    prompt_code,
+    query_api,
+)
+from ruvera.cli.receipt import output_option, print_receipt, save_receipt, summarize_receipt
+from ruvera.client.api import ApiClient, ApiError
+from ruvera.client.state_store import open_file_store
+from ruvera.client.voter import CastProgress, VoterClient
+from ruvera.crypto.group import Point
+from ruvera.election.credentials import parse_code
+from ruvera.election.manifest import Manifest
+from ruvera.errors import InputError, RuveraError
+from ruvera.protocol.device import Stage
+from ruvera.protocol.outcome import CastResult, Outcome
+
+EXIT_CODES = {
+    Outcome.RECEIPT: 0,
+    Outcome.ALREADY_VOTED: 0,
+    Outcome.REJECTED: 1,
+    Outcome.CLOSED: 1,
+    Outcome.VOTE_AGAIN: 3,
+}
+_STAGE_DESCRIPTIONS = {
+    Stage.JOINED: "waiting for other voters",
+    Stage.DEALT: "exchanging shares",
+    Stage.CONFIRMED: "waiting for the cluster's confirmations",
+    Stage.RELEASED: "waiting for the receipt",
+}
+
+
+@click.command()
+@manifest_option
+@code_option
+@click.option("--choice", help="Text of the option, in any case. Omit it to get a prompt.")
+@click.option("--resume", is_flag=True, help="Continue an interrupted vote with its stored choice.")
+@click.option("--region", help="Name of the nearest region, whose servers are tried first.")
+@click.option(
+    "--state",
+    "state_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    default=lambda: click.get_app_dir("ruvera"),
+    show_default="~/.config/ruvera",
+    help="Directory of the device state.",
+)
+@output_option
+@json_option
+def cast_vote(
+    manifest: Manifest,
+    code: str | None,
+    choice: str | None,
+    resume: bool,
+    region: str | None,
+    state_directory: Path,
+    output_path: Path | None,
+    use_json: bool,
+) -> None:
+    """Cast a ballot and wait up to 5 minutes for its verified receipt.
+
+    Exits with 0 if there is a receipt, 3 if you must vote again, and 1 after a refusal or error.
+    """
+    if resume and choice is not None:
+        raise click.UsageError("--resume and --choice are mutually exclusive")
+    region_index = None if region is None else _find_label(manifest.region_names, region, "region")
+    credential = parse_code(prompt_code() if code is None else code)
+    option_index = None if resume else _read_choice(manifest, choice)
+    with open_file_store(state_directory, manifest, credential.voter_index) as store:
+        election_key = _fetch_election_key(manifest)
+        try:
+            client = VoterClient(
+                manifest,
+                election_key,
+                credential,
+                store,
+                region=region_index,
+                on_progress=_print_progress,
+            )
+        except RuveraError as error:
+            raise InputError(f"{store.path}: {error}") from error
+        try:
+            result = asyncio.run(client.cast(option_index))
+        except KeyboardInterrupt:
+            raise RuveraError(
+                "interrupted before a receipt arrived; continue with `ruvera vote --resume`"
+            ) from None
+    _print_result(manifest, result, use_json)
+    if result.receipt is not None and output_path is not None:
+        save_receipt(result.receipt, output_path)
+    raise click.exceptions.Exit(EXIT_CODES[result.outcome])
+
+
+def _find_label(labels: tuple[str, ...], text: str, description: str) -> int:
+    for index, label in enumerate(labels):
+        if label.strip().casefold() == text.strip().casefold():
+            return index
+    raise InputError(f"{description} is {text!r}, expected one of {', '.join(map(repr, labels))}")
+
+
+def _read_choice(manifest: Manifest, choice: str | None) -> int:
+    # Numbers are not accepted: a voter who counted from 0 instead of 1 would cast a wrong ballot.
+    if choice is None:
+        print_line(manifest.question, err=True)
+        for option in manifest.options:
+            print_line(f"  {option}", err=True)
+        choice = str(click.prompt("Type your choice", err=True))
+    return _find_label(manifest.options, choice, "choice")
+
+
+def _fetch_election_key(manifest: Manifest) -> Point:
+    try:
+        return query_api(manifest, None, ApiClient.get_election_key)
+    except ApiError as error:
+        if error.status != HTTPStatus.CONFLICT:
+            raise
+        raise RuveraError(
+            "Voting has not opened yet: the servers are still generating the election key. "
+            "This ballot is not saved."
+        ) from error
+
+
+def _print_progress(progress: CastProgress) -> None:
+    if progress.server is None:
+        activity = "connecting"
+    else:
+        activity = f"{_STAGE_DESCRIPTIONS[progress.stage]} (through {progress.server.name})"
+    print_line(f"Not saved yet: {activity}", err=True)
+
+
+def _print_result(manifest: Manifest, result: CastResult, use_json: bool) -> None:
+    summary = None if result.receipt is None else summarize_receipt(manifest, result.receipt)
+    message = result.message
+    if result.reason in ("not_open", "closed"):
+        message += (
+            f" The voting period is {format_time(manifest.opens_at_s)}"
+            f" to {format_time(manifest.closes_at_s)}."
+        )
+    if use_json:
+        fields = {"outcome": result.outcome, "reason": result.reason, "message": message}
+        print_json({**fields, "receipt": summary})
+        return
+    print_line(message, err=summary is None)
+    if summary is not None:
+        print_receipt(summary)
