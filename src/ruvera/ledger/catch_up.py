@@ -1,0 +1,148 @@
+"""Fetches missed entries and checkpoints from a peer, and serves such requests.
+
+One request is outstanding at a time, so the receiver sets the rate.
+"""
+
+from ruvera.election.checkpoint import verify_checkpoint
+from ruvera.ledger.context import ReplicaContext
+from ruvera.ledger.follower import Follower
+from ruvera.ledger.log import NO_VERDICT
+from ruvera.ledger.messages import FetchReply, FetchRequest, LogRecord
+
+MAX_FETCH_ENTRIES = 1024
+MAX_FETCH_BYTES = 1024 * 1024
+FETCH_TIMEOUT_S = 0.4
+# Most gaps are rounds that were only reordered, and close within this time.
+REORDER_DELAY_S = 0.02
+# The leader is asked for a gap of this size or more only after other peers have failed.
+LARGE_GAP_ENTRIES = 512
+
+
+class CatchUp:
+    """Both sides of the transfer of a log slice."""
+
+    def __init__(self, context: ReplicaContext, follower: Follower) -> None:
+        self._context = context
+        self._follower = follower
+        self._is_check_scheduled = False
+        self._source = context.server_index
+        self._failure_count = 0
+        self._request: FetchRequest | None = None
+
+    def cancel_request(self) -> None:
+        """Drop the outstanding request, whose term has ended."""
+        self._request = None
+        self._failure_count = 0
+
+    def schedule_gap_check(self) -> None:
+        """Fetch what the leader is now known to have, unless it arrives in REORDER_DELAY_S."""
+        size, committed_size = self._follower.leader_size, self._follower.leader_committed_size
+        if self._is_check_scheduled or self._request is not None:
+            return
+        if not self._should_fetch(size, committed_size):
+            self._failure_count = 0
+            return
+        self._is_check_scheduled = True
+        term = self._context.term
+
+        def check_gap() -> None:
+            self._is_check_scheduled = False
+            if term == self._context.term and self._should_fetch(size, committed_size):
+                self._source = self._choose_source()
+                self._send_request(self._context.matched_size, self._context.log.committed_size)
+            self.schedule_gap_check()
+
+        self._context.runtime.call_later(REORDER_DELAY_S, check_gap)
+
+    def handle_fetch_request(self, sender: int, request: FetchRequest) -> None:
+        """Reply with the requested entries that are known to be in the leader's log."""
+        context, log, first_index = self._context, self._context.log, request.first_index
+        if request.term != context.term or first_index > context.matched_size:
+            context.runtime.send(sender, FetchReply(request.term, first_index, 0, (), 0, None))
+            return
+        end_index = min(context.matched_size, first_index + MAX_FETCH_ENTRIES)
+        records = _limit_bytes(log.read_records(first_index, end_index))
+        reply = FetchReply(
+            term=context.term,
+            first_index=first_index,
+            previous_term=log.get_last_term(first_index),
+            records=tuple(records),
+            committed_size=log.committed_size,
+            checkpoint=log.find_checkpoint(request.committed_size + 1, first_index + len(records)),
+        )
+        context.runtime.send(sender, reply)
+
+    def handle_fetch_reply(self, sender: int, reply: FetchReply) -> None:
+        """Merge a slice, even a late one, and request the next."""
+        if reply.term != self._context.term:
+            return
+        if reply.checkpoint is not None:
+            verify_checkpoint(self._context.manifest, reply.checkpoint)
+        has_content = bool(reply.records) or reply.checkpoint is not None
+        is_usable = has_content and not self._context.log.is_backlogged
+        request = self._request
+        if request and sender == self._source and reply.first_index == request.first_index:
+            self._request = None
+            self._failure_count = 0 if is_usable else self._failure_count + 1
+            end_index = reply.first_index + len(reply.records)
+            if is_usable and self._follower.leader_size - end_index >= LARGE_GAP_ENTRIES:
+                # Requested before the merge, so that the transfer overlaps with it.
+                self._send_request(end_index, self._context.log.committed_size)
+        if is_usable:
+            self._merge_reply(reply)
+        self.schedule_gap_check()
+
+    def _merge_reply(self, reply: FetchReply) -> None:
+        # A majority has computed the verdicts of committed entries. This server may be among the
+        # first to sign the others, and so judges those itself.
+        records = [
+            record
+            if index < reply.committed_size
+            else LogRecord(record.term, record.payload, NO_VERDICT)
+            for index, record in enumerate(reply.records, reply.first_index)
+        ]
+        if self._follower.merge_records(reply.first_index, reply.previous_term, records):
+            if reply.checkpoint is not None and reply.checkpoint.size <= self._context.matched_size:
+                self._context.commit(reply.checkpoint)
+            self._follower.apply_buffered_rounds()
+
+    def _should_fetch(self, size: int, committed_size: int) -> bool:
+        context = self._context
+        if context.log.is_backlogged or not context.has_leader:
+            return False  # A later Append resumes the transfer.
+        return context.matched_size < size or context.log.committed_size < committed_size
+
+    def _choose_source(self) -> int:
+        """Return a live peer of this region; after failures, another one or the leader."""
+        context = self._context
+        leader, region = context.term_owner, context.get_region(context.server_index)
+        peers = [i for i in context.live_servers if i not in (leader, context.server_index)]
+        nearby_peers = [peer for peer in peers if context.get_region(peer) == region]
+        if self._follower.leader_size - context.matched_size >= LARGE_GAP_ENTRIES:
+            tiers = [nearby_peers, nearby_peers, peers, [leader]]
+        else:
+            tiers = [nearby_peers, [leader], peers]
+        tiers = [tier for tier in tiers if tier]
+        return context.runtime.rng.choice(tiers[self._failure_count % len(tiers)])
+
+    def _send_request(self, first_index: int, committed_size: int) -> None:
+        request = self._request = FetchRequest(self._context.term, first_index, committed_size)
+        self._context.runtime.send(self._source, request)
+        # The timeout grows with each failure, so that a slow link is not sent duplicates forever.
+        timeout_s = FETCH_TIMEOUT_S * min(1 + self._failure_count, 8)
+        self._context.runtime.call_later(timeout_s, lambda: self._expire_request(request))
+
+    def _expire_request(self, request: FetchRequest) -> None:
+        if request is self._request:
+            self._request = None
+            self._failure_count += 1
+            self.schedule_gap_check()
+
+
+def _limit_bytes(records: list[LogRecord]) -> list[LogRecord]:
+    byte_count = 0
+    for record_count, record in enumerate(records, 1):
+        byte_count += len(record.payload) + len(record.verdict)
+        if byte_count >= MAX_FETCH_BYTES:
+            return records[:record_count]
+    return records

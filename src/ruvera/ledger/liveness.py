@@ -1,0 +1,61 @@
+"""The leader's failure detector."""
+
+from collections.abc import Collection
+from math import inf
+
+from ruvera.ledger.context import ReplicaContext
+from ruvera.ledger.messages import Acknowledgement
+
+LIVE_TIMEOUT_S = 1.5
+QUORUM_TIMEOUT_S = 2.5
+# A server that acknowledges rounds older than this is behind, and so not live.
+MAX_LAG_S = 3.0
+# After this time without an acknowledgement, a server is also sent heartbeats directly.
+SILENCE_TIMEOUT_S = 0.5
+# How long a server that was live under the previous leader stays so without any reply.
+NEW_TERM_GRACE_S = 0.4
+
+
+class FailureDetector:
+    """Tracks the acknowledgements of one term."""
+
+    def __init__(self, context: ReplicaContext, voters: Collection[int]) -> None:
+        self._context = context
+        server_count = context.manifest.server_count
+        now_s = context.clock.get_time_s()
+        # The send time of the latest round that each server acknowledged.
+        self.last_round_s = [-inf] * server_count
+        self._last_contact_s = [now_s] * server_count
+        self._live_until_s = [-inf] * server_count
+        for server in voters:
+            self.last_round_s[server] = now_s
+        for server in context.live_servers:
+            timeout_s = LIVE_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
+            self._live_until_s[server] = now_s + timeout_s
+
+    def record_acknowledgement(self, item: Acknowledgement, now_s: float) -> None:
+        """Record that `item` arrived at `now_s`."""
+        self._last_contact_s[item.server] = now_s
+        if item.sent_at_s > self.last_round_s[item.server]:
+            self.last_round_s[item.server] = item.sent_at_s
+        if item.is_member and now_s - item.sent_at_s < MAX_LAG_S:
+            self._live_until_s[item.server] = now_s + LIVE_TIMEOUT_S
+
+    def evict_server(self, server: int) -> None:
+        """Remove `server` from the live servers."""
+        self._live_until_s[server] = -inf
+
+    def list_live_servers(self, now_s: float) -> tuple[int, ...]:
+        """Return the members that are caught up and acknowledged recently, in order."""
+        return tuple(index for index, end_s in enumerate(self._live_until_s) if now_s < end_s)
+
+    def list_silent_servers(self, now_s: float) -> list[int]:
+        """Return the peers that have not acknowledged for SILENCE_TIMEOUT_S."""
+        oldest_s = now_s - SILENCE_TIMEOUT_S
+        return [peer for peer in self._context.peers if self._last_contact_s[peer] < oldest_s]
+
+    def has_quorum(self, now_s: float) -> bool:
+        """Return whether a majority acknowledged within QUORUM_TIMEOUT_S."""
+        oldest_s = now_s - QUORUM_TIMEOUT_S
+        contact_count = sum(contact_s > oldest_s for contact_s in self._last_contact_s)
+        return contact_count >= self._context.manifest.majority
