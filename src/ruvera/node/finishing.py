@@ -1,0 +1,80 @@
+"""The stages that finish or dissolve a cluster, under its first coordinator or a successor."""
+
+from ruvera.node.evidence_replication import EvidenceReplication
+from ruvera.node.round import Ending, Round, Stage
+from ruvera.protocol.collectors import ReleaseCollector
+from ruvera.protocol.frames import Certificate, ClusterReply, DissolveRequest, Progress, Release
+from ruvera.protocol.roster import map_positions
+from ruvera.serialization import encode
+
+
+class Certifying(Stage):
+    """Withholds the certificate until a successor could finish the cluster with it."""
+
+    def __init__(
+        self, cluster_round: Round, replication: EvidenceReplication, certificate: Certificate
+    ) -> None:
+        super().__init__(cluster_round)
+        self._replication = replication
+        self._certificate = certificate
+
+    def advance(self) -> None:
+        if self._replication.is_draft_replicated:
+            self.round.enter_stage(Releasing(self.round, self._replication, self._certificate))
+        else:
+            self._replication.retry_if_overdue()
+
+
+class Releasing(Stage):
+    """Sends the certificate and waits for a threshold of correct releases."""
+
+    def __init__(
+        self, cluster_round: Round, replication: EvidenceReplication, certificate: Certificate
+    ) -> None:
+        super().__init__(cluster_round)
+        self._request = encode(certificate)
+        self._replication = replication
+        self._positions = map_positions(replication.verified_draft.draft.headers)
+        self._releases = ReleaseCollector(replication.verified_draft, certificate)
+
+    def build_request(self, voter: int) -> bytes | None:
+        return None if self._positions.get(voter) in self._releases.partial_sums else self._request
+
+    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
+        if isinstance(reply, Release) and voter in self._positions:
+            self._releases.add_release(self._positions[voter], reply)
+
+    def advance(self) -> None:
+        if self._releases.result is not None:
+            subtotal, completion = self._releases.result
+            self._replication.send_completion(subtotal, encode(completion))
+            self.round.enter_stage(Attesting(self.round, self._replication))
+
+
+class Attesting(Stage):
+    """Waits until the evidence is durable and attested."""
+
+    def __init__(self, cluster_round: Round, replication: EvidenceReplication) -> None:
+        super().__init__(cluster_round)
+        self._replication = replication
+
+    def advance(self) -> None:
+        if entry := self._replication.build_entry():
+            self.round.enter_stage(Ending(self.round, entry))
+        else:
+            self._replication.retry_if_overdue()
+
+
+class Dissolving(Stage):
+    """Asks every member for its Dissolve statement."""
+
+    def __init__(self, cluster_round: Round) -> None:
+        super().__init__(cluster_round)
+        self.has_released_member = False
+        self._request = encode(DissolveRequest(cluster_round.cluster_id))
+
+    def build_request(self, voter: int) -> bytes | None:
+        return self._request
+
+    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
+        self.has_released_member |= isinstance(reply, Progress) and reply.has_released

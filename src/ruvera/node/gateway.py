@@ -1,0 +1,223 @@
+"""The gateway: it admits devices, relays their frames, and reads their outcome from its ledger."""
+
+from dataclasses import dataclass
+
+from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
+from ruvera.node.admission import RefusalError, authenticate_hello, verify_new_join
+from ruvera.node.context import NodeContext
+from ruvera.node.dissolve_outbox import DissolveOutbox
+from ruvera.node.evidence_fetcher import EvidenceFetcher
+from ruvera.node.live_clock import LiveClock
+from ruvera.node.member_relay import MemberRelay
+from ruvera.node.messages import ForwardRequest
+from ruvera.node.placement import Placement
+from ruvera.node.receipts import build_receipt
+from ruvera.node.session import Connection, Session
+from ruvera.node.ticket_sender import TicketSender
+from ruvera.protocol import frames
+from ruvera.protocol.evidence import extract_certificate
+from ruvera.runtime import call_periodically
+from ruvera.serialization import encode
+
+TICK_INTERVAL_S = 0.2
+# Long enough for a leader election. After that, a server in another region may do better.
+OUTAGE_TOLERANCE_S = 1.5
+OUTAGE_DISSOLVE_S = 120.0
+LOBBY_TIMEOUT_S = 240.0
+
+MAX_SESSION_COUNT = 4000
+MAX_SESSIONS_PER_VOTER = 3
+MAX_EVENT_LOOP_LAG_S = 0.1
+OVERLOAD_RETRY_MS = 2000
+
+
+@dataclass(slots=True, eq=False)
+class AdmittedJoin:
+    """The join that a session serves."""
+
+    session: Session
+    relay: MemberRelay
+    tickets: TicketSender
+    admitted_s: float
+    is_ending: bool = False
+
+
+class Gateway:
+    """The devices that are connected to this server."""
+
+    def __init__(
+        self, context: NodeContext, placement: Placement, evidence: EvidenceFetcher
+    ) -> None:
+        self.event_loop_lag_s = 0.0
+        self._context = context
+        self._placement = placement
+        self._evidence = evidence
+        self._clock = LiveClock(context)
+        self._outbox = DissolveOutbox(context)
+        self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
+        self._sessions: dict[Session, AdmittedJoin | None] = {}
+        self._dissolving_voters: dict[Session, int] = {}
+        self._joins_by_id: dict[bytes, AdmittedJoin] = {}
+        self._joins_by_voter: dict[int, list[AdmittedJoin]] = {}
+        context.runtime.subscribe(ForwardRequest, self._handle_request)
+        context.machine.subscribe(self._handle_entry)
+
+    @property
+    def session_count(self) -> int:
+        """The number of connected devices."""
+        return len(self._sessions)
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether new voters are told to retry later, so that admitted ones can finish."""
+        return (
+            self.event_loop_lag_s > MAX_EVENT_LOOP_LAG_S or self.session_count > MAX_SESSION_COUNT
+        )
+
+    def start(self) -> None:
+        """Start the timers."""
+        self._outbox.start()
+        call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+
+    def open_session(self, connection: Connection) -> Session:
+        """Return the session that the driver feeds with the frames of `connection`."""
+        session = Session(self._context.runtime, connection, self._handle_frame, self._end_session)
+        self._sessions[session] = None
+        return session
+
+    def _get_outage_s(self) -> float:
+        now_s = self._context.runtime.get_monotonic_s()
+        if self._context.replica.is_live:
+            self._last_live_s = now_s
+        return now_s - self._last_live_s
+
+    def _is_unavailable(self) -> bool:
+        return not self._context.replica.is_ready or self._get_outage_s() >= OUTAGE_TOLERANCE_S
+
+    def _handle_frame(
+        self, session: Session, frame: frames.Hello | frames.ClusterReply, data: bytes
+    ) -> None:
+        if isinstance(frame, frames.Hello):
+            try:
+                self._handle_hello(session, frame)
+            except RefusalError as error:
+                session.finish(frames.Refused(error.reason))
+        elif join := self._sessions[session]:
+            if frame.cluster_id == join.relay.cluster_id:
+                join.relay.forward_reply(data)
+        elif session in self._dissolving_voters:
+            if isinstance(frame, frames.Dissolve):
+                self._outbox.add_statement(self._dissolving_voters[session], frame.cluster_id, data)
+            session.finish(frames.RetryAfter(0))
+
+    def _handle_hello(self, session: Session, hello: frames.Hello) -> None:
+        context, voter = self._context, hello.join.header.voter_index
+        join_id = authenticate_hello(context, hello)
+        if self._is_unavailable():
+            if hello.cluster_id is not None and self._get_outage_s() >= OUTAGE_DISSOLVE_S:
+                self._dissolving_voters[session] = voter
+                session.send_frame(encode(frames.DissolveRequest(hello.cluster_id)))
+            else:
+                session.finish(frames.RetryAfter(0))
+            return
+        if receipt := build_receipt(context, voter):
+            session.finish(frames.Counted(receipt))
+            return
+        if previous := self._joins_by_id.get(join_id):
+            previous.session.finish(frames.RetryAfter(0))
+        is_new_voter = hello.cluster_id is None and not context.state.was_reserved(voter)
+        voter_session_count = len(self._joins_by_voter.get(voter, ()))
+        if (is_new_voter and self.is_overloaded) or voter_session_count >= MAX_SESSIONS_PER_VOTER:
+            session.finish(frames.RetryAfter(OVERLOAD_RETRY_MS))
+            return
+        if hello.cluster_id is None:
+            verify_new_join(context, hello)
+        self._admit_join(session, hello, join_id)
+
+    def _admit_join(self, session: Session, hello: frames.Hello, join_id: bytes) -> None:
+        context, voter = self._context, hello.join.header.voter_index
+        now_s = self._clock.get_time_s()
+        relay = MemberRelay(context, self._clock, voter, join_id, hello.cluster_id)
+        tickets = TicketSender(context, self._placement, hello, join_id)
+        join = AdmittedJoin(session, relay, tickets, now_s)
+        self._sessions[session] = self._joins_by_id[join_id] = join
+        self._joins_by_voter.setdefault(voter, []).append(join)
+        if context.replica.is_live:
+            self._advance_join(join, now_s)
+
+    def _advance_join(self, join: AdmittedJoin, now_s: float) -> None:
+        """Act on the ledger's state of a voter who is not counted."""
+        state, relay = self._context.state, join.relay
+        if relay.cluster_id is not None:
+            end_index = state.get_cluster_end_index(relay.cluster_id) or state.closed_index
+            if end_index is None:
+                relay.follow_cluster(relay.cluster_id, now_s)
+            elif not join.is_ending:
+                self._exclude_join(join, relay.cluster_id, end_index)
+        elif reserving_cluster := state.get_reserving_cluster(relay.voter_index):
+            join.tickets.reset()
+            relay.follow_cluster(reserving_cluster, now_s)
+        elif state.closed_index is not None or now_s - join.admitted_s >= LOBBY_TIMEOUT_S:
+            join.session.finish(frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS))
+        else:
+            join.tickets.send_if_due()
+
+    def _exclude_join(self, join: AdmittedJoin, cluster_id: bytes, end_index: int) -> None:
+        join.is_ending = True
+        proven = self._context.replica.prove_entry(end_index)
+
+        def send_exclusion(evidence: bytes | None) -> None:
+            if self._sessions.get(join.session) is not join:
+                return
+            certificate = None if evidence is None else extract_certificate(cluster_id, evidence)
+            self._release_join(join)
+            join.session.send_frame(encode(frames.Excluded(cluster_id, proven, certificate)))
+            join.session.expect_hello()
+
+        entry = decode_entry(proven.payload)
+        if isinstance(entry, SubtotalCommitted):
+            self._evidence.fetch(entry, send_exclusion)
+        else:
+            send_exclusion(None)
+
+    def _handle_request(self, sender: int, message: ForwardRequest) -> None:
+        if message.is_roster and self._context.state.get_cluster_end_index(message.cluster_id):
+            return  # A deal in a cluster that has ended could only expose the device.
+        for join_id in message.join_ids:
+            join = self._joins_by_id.get(join_id)
+            if join is not None and join.relay.accept_request(sender, message):
+                join.session.send_frame(message.frame)
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if self._joins_by_voter and isinstance(entry, SubtotalCommitted) and verdict.is_accepted:
+            for voter in sorted(self._joins_by_voter.keys() & entry.subtotal.voter_indexes):
+                if receipt := build_receipt(self._context, voter):
+                    for join in list(self._joins_by_voter[voter]):
+                        join.session.finish(frames.Counted(receipt))
+
+    def _handle_tick(self) -> None:
+        live_time_s, now_s = self._clock.get_time_s(), self._context.runtime.get_monotonic_s()
+        is_live, is_unavailable = self._context.replica.is_live, self._is_unavailable()
+        for session, join in list(self._sessions.items()):
+            if join is not None and is_unavailable:
+                session.finish(frames.RetryAfter(0))
+                continue
+            if join is not None and is_live:
+                self._advance_join(join, live_time_s)
+            session.check_timers(now_s)
+
+    def _release_join(self, join: AdmittedJoin) -> None:
+        relay = join.relay
+        if relay.cluster_id is None:
+            join.tickets.withdraw()
+        self._sessions[join.session] = None
+        del self._joins_by_id[relay.join_id]
+        self._joins_by_voter[relay.voter_index].remove(join)
+        if not self._joins_by_voter[relay.voter_index]:
+            del self._joins_by_voter[relay.voter_index]
+
+    def _end_session(self, session: Session) -> None:
+        if join := self._sessions[session]:
+            self._release_join(join)
+        del self._sessions[session]
+        self._dissolving_voters.pop(session, None)

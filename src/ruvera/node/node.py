@@ -1,0 +1,76 @@
+"""A whole tally server, assembled on an injected runtime and storage."""
+
+from ruvera.election.identity import ServerIdentity
+from ruvera.election.manifest import Manifest
+from ruvera.election.receipt import Receipt
+from ruvera.election.roll import Roll
+from ruvera.ledger.machine import ElectionMachine
+from ruvera.ledger.replica import Replica
+from ruvera.node.closing import Closing
+from ruvera.node.context import NodeContext
+from ruvera.node.coordinator import Coordinator
+from ruvera.node.decryption import Decryption
+from ruvera.node.evidence_fetcher import EvidenceFetcher
+from ruvera.node.evidence_repair import EvidenceRepair
+from ruvera.node.evidence_store import EvidenceStore
+from ruvera.node.gateway import Gateway
+from ruvera.node.key_generation import KeyGeneration
+from ruvera.node.lobby import Lobby
+from ruvera.node.placement import Placement
+from ruvera.node.receipts import build_receipt
+from ruvera.node.sampled_audit import SampledAudit
+from ruvera.node.supervisor import Supervisor
+from ruvera.runtime import Runtime, Storage
+
+
+class TallyNode:
+    """Every service of one server."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        storage: Storage,
+        manifest: Manifest,
+        roll: Roll,
+        identity: ServerIdentity,
+    ) -> None:
+        machine = ElectionMachine(manifest)
+        replica = Replica(runtime, storage, manifest, identity.signing_key, machine)
+        context = NodeContext(runtime, storage, manifest, roll, identity, replica, machine)
+        placement = Placement(context)
+        self.context = context
+        self.evidence = EvidenceFetcher(context)
+        self.evidence_store = EvidenceStore(context)
+        self.evidence_repair = EvidenceRepair(context, self.evidence)
+        self.gateway = Gateway(context, placement, self.evidence)
+        self.lobby = Lobby(context, placement)
+        self.coordinator = Coordinator(context, placement, self.evidence)
+        self.supervisor = Supervisor(context)
+        self.key_generation = KeyGeneration(context)
+        self.closing = Closing(context)
+        self.audit = SampledAudit(context, self.evidence)
+        self.decryption = Decryption(context, self.key_generation, self.audit)
+
+    def start(self) -> None:
+        """Replay the ledger, rejoin, and start the timers of every service."""
+        self.context.replica.start()
+        self.evidence_repair.start()
+        self.gateway.start()
+        self.lobby.start()
+        self.coordinator.start()
+        self.supervisor.start()
+        self.key_generation.start()
+        self.closing.start()
+        self.audit.start()
+        self.decryption.start()
+
+    def build_receipt(self, voter_index: int) -> Receipt | None:
+        """Return the receipt of `voter_index`, or None if the voter is not counted."""
+        return build_receipt(self.context, voter_index)
+
+    def describe_blockers(self) -> list[str]:
+        """Return what keeps this server from answering, or the election from its next phase."""
+        if blocker := self.context.replica.describe_blocker():
+            return [blocker]
+        services = (self.key_generation, self.closing, self.audit, self.decryption)
+        return [blocker for service in services if (blocker := service.describe_blocker())]

@@ -1,0 +1,96 @@
+"""Which servers host lobbies, coordinate clusters and hold evidence.
+
+Every server derives this from the ledger and the leader's list of live servers. Servers that
+disagree for a moment only cost time.
+"""
+
+from collections import deque
+from collections.abc import Collection
+from itertools import zip_longest
+
+from ruvera.election.entries import ClusterOpened, Entry, Verdict
+from ruvera.node.context import NodeContext
+
+RATE_WINDOW_S = 4.0
+# A region adds a lobby for every 400 tickets a second, so that no lobby host becomes hot.
+CLUSTERS_PER_LOBBY_PER_S = 16
+MIN_SERVERS_PER_LOBBY = 4
+
+
+class Placement:
+    """Assigns roles to the live servers."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._regions = [server.region for server in context.manifest.servers]
+        self._own_region = self._regions[context.runtime.server_index]
+        self._active_region = self._regions[0]
+        self._opening_times_s: deque[float] = deque(maxlen=4096)
+        self._view: tuple[tuple[int, ...], int | None] | None = None
+        self._workers: dict[int, list[int]] = {}
+        context.machine.subscribe(self._handle_entry)
+
+    def select_regional_lobby(self) -> int:
+        """Return the lobby for this gateway's new tickets."""
+        workers = self._get_workers(self._own_region)
+        lobby_count = 1 + int(self.get_cluster_rate() / CLUSTERS_PER_LOBBY_PER_S)
+        lobby_count = max(1, min(lobby_count, len(workers) // MIN_SERVERS_PER_LOBBY))
+        return workers[self._context.runtime.rng.randrange(lobby_count) if lobby_count > 1 else 0]
+
+    def get_root_lobby(self) -> int:
+        """Return the lobby that slow lobbies merge into, in the most recently active region."""
+        return self._get_workers(self._active_region)[0]
+
+    def select_coordinator(self) -> int:
+        """Return a random server of this region."""
+        return self._context.runtime.rng.choice(self._get_workers(self._own_region))
+
+    def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
+        """Return up to `count` random live servers, spread over the regions, others' first."""
+        self._refresh_workers()
+        rng = self._context.runtime.rng
+        regions = sorted(
+            self._workers, key=lambda region: (region == self._own_region, rng.random())
+        )
+        samples = [
+            rng.sample(workers, min(len(workers), count + len(excluded)))
+            for workers in map(self._workers.__getitem__, regions)
+        ]
+        candidates = [server for row in zip_longest(*samples) for server in row]
+        candidates.append(self._context.replica.leader_index)
+        return [
+            server
+            for server in dict.fromkeys(candidates)
+            if server is not None and server not in excluded
+        ][:count]
+
+    def get_cluster_rate(self) -> float:
+        """Return the clusters a second that this region has recently opened."""
+        oldest_s = self._context.runtime.get_monotonic_s() - RATE_WINDOW_S
+        while self._opening_times_s and self._opening_times_s[0] < oldest_s:
+            self._opening_times_s.popleft()
+        return len(self._opening_times_s) / RATE_WINDOW_S
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if isinstance(entry, ClusterOpened) and verdict.is_accepted:
+            self._active_region = self._regions[entry.coordinator]
+            if self._active_region == self._own_region and self._context.replica.is_ready:
+                self._opening_times_s.append(self._context.runtime.get_monotonic_s())
+
+    def _get_workers(self, region: int) -> list[int]:
+        self._refresh_workers()
+        return self._workers.get(region) or self._workers[min(self._workers)]
+
+    def _refresh_workers(self) -> None:
+        """Group the live servers by region. The leader takes no role that a neighbour can."""
+        replica = self._context.replica
+        view = (replica.live_servers, replica.leader_index)
+        if view == self._view:
+            return
+        self._view = view
+        self._workers = {}
+        for server in replica.live_servers or (self._context.runtime.server_index,):
+            self._workers.setdefault(self._regions[server], []).append(server)
+        for workers in self._workers.values():
+            if len(workers) > 1 and replica.leader_index in workers:
+                workers.remove(replica.leader_index)

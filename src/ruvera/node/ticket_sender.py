@@ -1,0 +1,79 @@
+"""Keeps the ticket of one waiting device in a lobby."""
+
+from ruvera.node.context import NodeContext
+from ruvera.node.messages import SubmitTickets, Ticket, WithdrawTicket
+from ruvera.node.placement import Placement
+from ruvera.protocol.frames import Hello
+
+REFRESH_INTERVAL_S = 3.0
+FIRST_REPORT_BACKOFF_S = 8.0
+MAX_REPORT_BACKOFF_S = 120.0
+
+# A cluster waits for its slowest dealer. In a busy region, slow devices therefore enter the root
+# lobby together at fixed wall times, so that they delay one cluster between them, not one each.
+SLOW_RESPONSE_TIME_MS = 1500
+SLOW_BATCH_INTERVAL_S = 8.0
+BUSY_CLUSTERS_PER_S = 1.0
+
+
+class TicketSender:
+    """Submits a ticket to the regional lobby, and refreshes it at the root lobby."""
+
+    def __init__(
+        self, context: NodeContext, placement: Placement, hello: Hello, join_id: bytes
+    ) -> None:
+        self._context = context
+        self._placement = placement
+        self._hello = hello
+        self._join_id = join_id
+        self._lobby: int | None = None
+        self._is_batched = (
+            hello.response_time_ms >= SLOW_RESPONSE_TIME_MS
+            and placement.get_cluster_rate() >= BUSY_CLUSTERS_PER_S
+        )
+        self._joined_s = context.runtime.get_monotonic_s()
+        self._earliest_s = self._due_s = self._joined_s + self._compute_delay_s()
+
+    def send_if_due(self) -> None:
+        """Send the ticket if it is due or its lobby has failed."""
+        runtime = self._context.runtime
+        now_s = runtime.get_monotonic_s()
+        if now_s < self._due_s and (
+            self._lobby is None or self._lobby in self._context.replica.live_servers
+        ):
+            return
+        if self._is_batched or now_s - self._earliest_s >= REFRESH_INTERVAL_S:
+            self._lobby = self._placement.get_root_lobby()
+        else:
+            self._lobby = self._placement.select_regional_lobby()
+        self._due_s = now_s + REFRESH_INTERVAL_S
+        ticket = Ticket(
+            self._hello.join,
+            self._join_id,
+            runtime.server_index,
+            self._hello.response_time_ms,
+            int((now_s - self._joined_s) * 1000),
+        )
+        runtime.send(self._lobby, SubmitTickets((ticket,)))
+
+    def reset(self) -> None:
+        """Record that the voter is reserved, which makes every lobby discard the ticket."""
+        self._lobby, self._due_s = None, self._earliest_s
+
+    def withdraw(self) -> None:
+        """Remove the ticket, so that no cluster waits for a device that has left."""
+        if self._lobby is not None:
+            message = WithdrawTicket(self._hello.join.header.voter_index, self._join_id)
+            lobbies = sorted({self._lobby, self._placement.get_root_lobby()})
+            self._context.runtime.broadcast(lobbies, message)
+
+    def _compute_delay_s(self) -> float:
+        context = self._context
+        if report_count := context.state.get_report_count(self._hello.join.header.voter_index):
+            # The backoff also separates the reported voter from its accusers, who rejoin at once.
+            return min(MAX_REPORT_BACKOFF_S, FIRST_REPORT_BACKOFF_S * report_count**2)
+        if self._is_batched:
+            wall_time_s = context.runtime.get_wall_time_s()
+            until_close_s = max(0.0, context.manifest.closes_at_s - wall_time_s)
+            return min(-wall_time_s % SLOW_BATCH_INTERVAL_S, until_close_s)
+        return 0.0

@@ -1,0 +1,166 @@
+"""The coordinator's side of the protocol: it checks and combines deals, confirmations and releases.
+
+Each `add_` method raises VerificationError for an invalid frame and ignores a repeated one.
+"""
+
+from collections.abc import Sequence
+
+from ruvera.crypto.elgamal import Ciphertext, decode_ciphertexts
+from ruvera.crypto.group import Point, decode_points, encode_points, sum_points
+from ruvera.crypto.sharing import evaluate_commitments
+from ruvera.crypto.signing import verify_signature
+from ruvera.election.cluster import MemberSignature
+from ruvera.election.entries import Subtotal
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.protocol.digests import compute_coefficients_digest, compute_set_digest
+from ruvera.protocol.evidence import (
+    EVIDENCE_VERSION,
+    Completion,
+    Dealer,
+    Draft,
+    PartialSum,
+    VerifiedDraft,
+)
+from ruvera.protocol.frames import (
+    Certificate,
+    Deal,
+    DealerCommitments,
+    Join,
+    Proposal,
+    Release,
+    SignedCommitments,
+)
+from ruvera.protocol.roster import Cluster, derive_cluster, map_positions
+from ruvera.protocol.shares import (
+    compute_share_size,
+    decode_coefficients,
+    get_share,
+    verify_deal_signature,
+)
+
+
+class DealCollector:
+    """Holds the deals of one roster, in memory only."""
+
+    def __init__(self, manifest: Manifest, nonce: bytes, joins: Sequence[Join]) -> None:
+        self.headers = tuple(join.header for join in joins)
+        self.cluster = derive_cluster(manifest, nonce, self.headers)
+        self.positions = map_positions(self.headers)
+        self.deals: dict[int, Deal] = {}
+        self._slot_count = manifest.slot_count
+        self._nonce = nonce
+        self._joins = joins
+        self._dealers: dict[int, Dealer] = {}
+        self._coefficients: dict[int, list[Point]] = {}
+
+    def add_deal(self, position: int, deal: Deal) -> None:
+        """Check that `deal` is signed and shares exactly the ballot of the join at `position`."""
+        if position in self.deals:
+            return
+        cluster, slot_count = self.cluster, self._slot_count
+        if len(deal.shares) != cluster.size * compute_share_size(slot_count):
+            raise VerificationError(f"deal of position {position} lacks one share for each member")
+        digest = compute_coefficients_digest(deal.commitments)
+        verify_deal_signature(cluster, position, digest, deal.signature)
+        ballot = self._joins[position - 1].ballot
+        coefficients = decode_coefficients(deal.commitments, cluster, slot_count)
+        for points, sealed_share, commitment in zip(
+            coefficients,
+            decode_ciphertexts(ballot.sealed_share, slot_count),
+            decode_points(ballot.commitments, slot_count),
+            strict=True,
+        ):
+            if points[0] + sealed_share.commitment != commitment:
+                raise VerificationError(f"deal of position {position} does not share its ballot")
+        self.deals[position] = deal
+        self._dealers[position] = Dealer(position, ballot, digest, deal.signature)
+        self._coefficients[position] = [point for points in coefficients for point in points]
+
+    def build_draft(self, positions: Sequence[int]) -> Draft:
+        """Return the draft for the set `positions`, which must be ascending."""
+        columns = zip(*(self._coefficients[position] for position in positions), strict=True)
+        commitments = encode_points([sum_points(column) for column in columns])
+        dealers = tuple(self._dealers[position] for position in positions)
+        return Draft(EVIDENCE_VERSION, self._nonce, self.headers, dealers, commitments)
+
+    def build_proposal(self, draft: Draft, receiver: int) -> Proposal:
+        """Return the proposal of `draft` for the member at position `receiver`."""
+        positions = draft.positions
+        shares = b"".join(
+            get_share(self.deals[position].shares, receiver - 1, self._slot_count)
+            for position in positions
+        )
+        return Proposal(self.cluster.cluster_id, positions, shares, draft.commitments)
+
+    def build_dealer_commitments(self, draft: Draft, receiver: int) -> DealerCommitments:
+        """Return what the member at position `receiver` needs to find an invalid share."""
+        dealers = tuple(
+            SignedCommitments(
+                dealer.position, self.deals[dealer.position].commitments, dealer.signature
+            )
+            for dealer in draft.dealers
+        )
+        proposal = self.build_proposal(draft, receiver)
+        return DealerCommitments(self.cluster.cluster_id, proposal, dealers)
+
+
+class ConfirmationCollector:
+    """Holds the signatures on one set."""
+
+    def __init__(self, cluster: Cluster, positions: tuple[int, ...]) -> None:
+        self.signatures: dict[int, bytes] = {}
+        self._cluster = cluster
+        self._positions = positions
+        self._digest = compute_set_digest(cluster.cluster_id, positions)
+
+    def add_confirmation(self, position: int, signature: bytes) -> None:
+        """Check and keep the confirmation of the member at `position`."""
+        if position not in self.signatures:
+            verify_signature(self._cluster.keys.signing_keys[position - 1], self._digest, signature)
+            self.signatures[position] = signature
+
+    def build_certificate(self) -> Certificate:
+        """Return the certificate. A threshold of members must have confirmed."""
+        selected = sorted(self.signatures.items())[: self._cluster.threshold]
+        signatures = tuple(MemberSignature(*item) for item in selected)
+        return Certificate(self._cluster.cluster_id, self._positions, signatures)
+
+
+class ReleaseCollector:
+    """Holds releases until a threshold of correct ones yields `result`."""
+
+    def __init__(self, draft: VerifiedDraft, certificate: Certificate) -> None:
+        self.result: tuple[Subtotal, Completion] | None = None
+        self.partial_sums: dict[int, PartialSum] = {}
+        self._draft = draft
+        self._certificate = certificate
+        self._releases: dict[int, Sequence[Ciphertext]] = {}
+
+    def add_release(self, position: int, release: Release) -> None:
+        """Check and keep the release of the member at `position`."""
+        if self.result is not None or position in self.partial_sums:
+            return
+        partial_sum = PartialSum(position, release.ciphertexts, release.proof)
+        self.partial_sums[position] = partial_sum
+        self._releases[position] = self._draft.verify_partial_sum(partial_sum)
+        if len(self._releases) < self._draft.cluster.threshold:
+            return
+        try:
+            subtotal = self._draft.assemble_subtotal(self._releases)
+        except VerificationError:
+            self._discard_incorrect_releases()
+            return
+        partial_sums = tuple(self.partial_sums[position] for position in sorted(self._releases))
+        self.result = subtotal, Completion(self._certificate.signatures, partial_sums)
+
+    def _discard_incorrect_releases(self) -> None:
+        draft = self._draft
+        slot_count = len(draft.commitment_sums)
+        coefficients = decode_coefficients(draft.draft.commitments, draft.cluster, slot_count)
+        self._releases = {
+            position: ciphertexts
+            for position, ciphertexts in self._releases.items()
+            if [ciphertext.commitment for ciphertext in ciphertexts]
+            == [evaluate_commitments(points, position) for points in coefficients]
+        }

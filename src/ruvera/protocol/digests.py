@@ -1,0 +1,53 @@
+"""The digests that the cluster protocol signs or binds its proofs to."""
+
+from ruvera.crypto.hashing import hash_fields
+from ruvera.protocol.frames import JoinHeader, SealedBallot
+
+
+def compute_commitment_digest(ballot: SealedBallot) -> bytes:
+    """Return the digest by which the ledger and the receipt name a ballot commitment."""
+    return hash_fields("commitment", ballot.commitments)
+
+
+def compute_ballot_digest(ballot: SealedBallot) -> bytes:
+    """Return the digest that binds `ballot` to its join header."""
+    return hash_fields("ballot", ballot.commitments, ballot.sealed_share)
+
+
+def compute_join_id(manifest_digest: bytes, header: JoinHeader) -> bytes:
+    """Return the digest that the voter signs. It also identifies the join."""
+    return hash_fields(
+        "join",
+        manifest_digest,
+        header.voter_index,
+        header.attempt,
+        header.signing_key,
+        header.exchange_key,
+        int(header.is_exposed),
+        header.ballot_digest,
+    )
+
+
+def compute_ballot_context(manifest_digest: bytes, voter_index: int, signing_key: bytes) -> bytes:
+    """Return the context of a join's proofs, so that no other voter or attempt can reuse them."""
+    return hash_fields("ballot-context", manifest_digest, voter_index, signing_key)
+
+
+def compute_release_context(cluster_id: bytes, position: int) -> bytes:
+    """Return the context of a release proof. `cluster_id` binds the manifest, voters and keys."""
+    return hash_fields("release-context", cluster_id, position)
+
+
+def compute_coefficients_digest(commitments: bytes) -> bytes:
+    """Return the digest that represents a dealer's coefficient commitments in the evidence."""
+    return hash_fields("coefficients", commitments)
+
+
+def compute_deal_digest(cluster_id: bytes, position: int, coefficients_digest: bytes) -> bytes:
+    """Return the digest that a dealer signs."""
+    return hash_fields("deal", cluster_id, position, coefficients_digest)
+
+
+def compute_set_digest(cluster_id: bytes, positions: tuple[int, ...]) -> bytes:
+    """Return the digest that a member signs to confirm the set `positions`."""
+    return hash_fields("confirm", cluster_id, bytes(positions))

@@ -1,0 +1,242 @@
+"""The frames between a device and its gateway, one binary WebSocket message each."""
+
+from enum import Enum
+from typing import Annotated
+
+from msgspec import Meta
+
+from ruvera.election.checkpoint import ProvenEntry
+from ruvera.election.cluster import MemberSignature, RosterKeys
+from ruvera.election.limits import MAX_CLUSTER_SIZE
+from ruvera.election.receipt import Receipt
+from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature
+
+PROTOCOL_VERSION = 1
+
+# The largest frames are a Deal (40 KB) and DealerCommitments (780 KB) at 50 members and 8 options.
+MAX_DEVICE_FRAME_BYTES = 64 * 1024
+MAX_SERVER_FRAME_BYTES = 1024 * 1024
+
+# A gateway sends its next frame within this time, unless a Waiting frame announces a longer one.
+DEFAULT_NEXT_FRAME_S = 2.0
+
+Position = Annotated[int, Meta(ge=1, le=MAX_CLUSTER_SIZE)]
+Positions = Annotated[tuple[Position, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
+MemberSignatures = Annotated[tuple[MemberSignature, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
+
+
+class JoinHeader(Record, frozen=True):
+    """The part of a join that clustermates see. The voter's roll key signs the other fields."""
+
+    voter_index: Index
+    attempt: Index
+    signing_key: Bytes32
+    exchange_key: Bytes32
+    is_exposed: bool
+    ballot_digest: Bytes32
+    signature: Signature
+
+
+class SealedBallot(Record, frozen=True):
+    """For each slot, the ballot commitment and the share sealed under the election key."""
+
+    commitments: bytes
+    validity_proof: bytes
+    sealed_share: bytes
+    sealed_share_proof: bytes
+
+
+class Join(Record, frozen=True):
+    """One attempt of one voter to take a seat in a cluster."""
+
+    header: JoinHeader
+    ballot: SealedBallot
+
+
+class RosterMember(Record, frozen=True):
+    """A join header with the proof that its voter is on the roll."""
+
+    header: JoinHeader
+    voter_key: Bytes32
+    roll_proof: bytes
+
+
+class SignedCommitments(Record, frozen=True):
+    """One dealer's coefficient commitments with its deal signature."""
+
+    position: Position
+    commitments: bytes
+    signature: Signature
+
+
+# Frames from the gateway.
+
+
+class Roster(Record, frozen=True, tag="roster"):
+    """The members of a cluster in position order."""
+
+    nonce: Bytes32
+    members: Annotated[tuple[RosterMember, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
+
+
+class Proposal(Record, frozen=True, tag="proposal"):
+    """The proposed set, its encrypted shares for the receiver, and its summed commitments."""
+
+    cluster_id: Bytes32
+    positions: Positions
+    shares: bytes
+    commitments: bytes
+
+
+class Certificate(Record, frozen=True, tag="certificate"):
+    """A threshold of confirmations of one set."""
+
+    cluster_id: Bytes32
+    positions: Positions
+    signatures: MemberSignatures
+
+
+class DealerCommitments(Record, frozen=True, tag="dealer_commitments"):
+    """The answer to a Complaint: the proposal again, with each dealer's own commitments."""
+
+    cluster_id: Bytes32
+    proposal: Proposal
+    dealers: Annotated[tuple[SignedCommitments, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
+
+
+class Poll(Record, frozen=True, tag="poll"):
+    """A successor's request for the device's Progress."""
+
+    cluster_id: Bytes32
+
+
+class DissolveRequest(Record, frozen=True, tag="dissolve_request"):
+    """A request for the device's Dissolve."""
+
+    cluster_id: Bytes32
+
+
+class Excluded(Record, frozen=True, tag="excluded"):
+    """The ledger entry that ended the cluster without the voter."""
+
+    cluster_id: Bytes32
+    entry: ProvenEntry
+    certificate: Certificate | None
+
+
+class Counted(Record, frozen=True, tag="counted"):
+    """The receipt of the voter's counted ballot, whichever device cast it."""
+
+    receipt: Receipt
+
+
+class RefusalReason(Enum):
+    """Why a gateway ends a cast without a receipt."""
+
+    UNSUPPORTED_VERSION = "unsupported_version"
+    WRONG_ELECTION = "wrong_election"
+    MALFORMED_FRAME = "malformed_frame"
+    WRONG_CODE = "wrong_code"
+    INVALID_BALLOT = "invalid_ballot"
+    NOT_OPEN = "not_open"
+    CLOSED = "closed"
+    TOO_FEW_VOTERS = "too_few_voters"
+
+
+class Refused(Record, frozen=True, tag="refused"):
+    """A final refusal of the join."""
+
+    reason: RefusalReason
+
+
+class RetryAfter(Record, frozen=True, tag="retry_after"):
+    """This server cannot serve the device. The delay is 0 if another server may do so at once."""
+
+    delay_ms: Annotated[int, Meta(ge=0, le=30_000)]
+
+
+class Waiting(Record, frozen=True, tag="waiting"):
+    """A heartbeat. A device answers with Present if `is_reply_required`."""
+
+    next_frame_ms: Annotated[int, Meta(ge=0, le=30_000)]
+    is_reply_required: bool
+
+
+# Frames from the device.
+
+
+class Hello(Record, frozen=True, tag="hello"):
+    """The first frame of a connection or attempt. `cluster_id` is set once the device has dealt."""
+
+    version: Index
+    manifest_digest: Bytes32
+    join: Join
+    cluster_id: Bytes32 | None
+    response_time_ms: Index
+
+
+class Deal(Record, frozen=True, tag="deal"):
+    """Coefficient commitments, slot by slot, and one encrypted share for each position."""
+
+    cluster_id: Bytes32
+    commitments: bytes
+    shares: bytes
+    signature: Signature
+
+
+class Confirm(Record, frozen=True, tag="confirm"):
+    """The device's signature on the proposed set."""
+
+    cluster_id: Bytes32
+    signature: Signature
+
+
+class Release(Record, frozen=True, tag="release"):
+    """The device's sealed partial sum."""
+
+    cluster_id: Bytes32
+    ciphertexts: bytes
+    proof: bytes
+
+
+class Complaint(Record, frozen=True, tag="complaint"):
+    """The device's partial sum does not match the summed commitments."""
+
+    cluster_id: Bytes32
+
+
+class Report(Record, frozen=True, tag="report"):
+    """The position of a dealer whose share is invalid. It reveals no key and no share."""
+
+    cluster_id: Bytes32
+    position: Position
+
+
+class Progress(Record, frozen=True, tag="progress"):
+    """What the device has confirmed and released in this cluster."""
+
+    cluster_id: Bytes32
+    member_count: Position
+    confirmation: Signature | None
+    has_released: bool
+
+
+class Dissolve(Record, frozen=True, tag="dissolve"):
+    """The statement "I have not released and never will", with the keys that verify it."""
+
+    cluster_id: Bytes32
+    keys: RosterKeys
+    signature: MemberSignature
+
+
+class Present(Record, frozen=True, tag="present"):
+    """The answer to a heartbeat."""
+
+
+ClusterRequest = Proposal | Certificate | DealerCommitments | Poll | DissolveRequest | Excluded
+ServerFrame = Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting
+ClusterReply = Deal | Confirm | Release | Complaint | Report | Progress | Dissolve
+DeviceFrame = Hello | ClusterReply | Present
+
+decode_server_frame = Decoder[ServerFrame](ServerFrame, "server frame").decode
+decode_device_frame = Decoder[DeviceFrame](DeviceFrame, "device frame").decode

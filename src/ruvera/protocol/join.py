@@ -1,0 +1,83 @@
+"""Creation and verification of a join."""
+
+from collections.abc import Sequence
+from random import Random
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from ruvera.crypto.elgamal import (
+    Ciphertext,
+    Opening,
+    commit,
+    decode_ciphertexts,
+    encode_ciphertexts,
+    seal,
+)
+from ruvera.crypto.group import ORDER, Point, decode_points, encode_points, generate_scalar
+from ruvera.crypto.proofs import prove_ballot, prove_sealed, verify_ballot, verify_sealed
+from ruvera.crypto.signing import SigningKey, verify_signature
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.protocol.digests import compute_ballot_context, compute_ballot_digest, compute_join_id
+from ruvera.protocol.frames import JoinHeader, SealedBallot
+
+
+class BallotPoints(NamedTuple):
+    """The decoded points of a verified SealedBallot, one item for each slot."""
+
+    commitments: Sequence[Point]
+    sealed_share: Sequence[Ciphertext]
+
+
+def seal_ballot(
+    election_key: Point, context: bytes, slot_values: Sequence[int], rng: Random
+) -> tuple[SealedBallot, list[Opening]]:
+    """Return the sealed ballot and, for each slot, the remainder to share with the cluster."""
+    openings = [(value, generate_scalar(rng)) for value in slot_values]
+    masks = [(generate_scalar(rng), generate_scalar(rng)) for _ in slot_values]
+    commitments = [commit(election_key, *opening) for opening in openings]
+    sealed_share = [seal(election_key, *mask) for mask in masks]
+    ballot = SealedBallot(
+        encode_points(commitments),
+        prove_ballot(election_key, context, commitments, openings, rng),
+        encode_ciphertexts(sealed_share),
+        prove_sealed(election_key, context, sealed_share, masks, rng),
+    )
+    remainders = [
+        ((value - mask_value) % ORDER, (blinding - mask_blinding) % ORDER)
+        for (value, blinding), (mask_value, mask_blinding) in zip(openings, masks, strict=True)
+    ]
+    return ballot, remainders
+
+
+def sign_header(manifest: Manifest, header: JoinHeader, voter_key: SigningKey) -> JoinHeader:
+    """Return `header` with the signature of `voter_key`."""
+    return replace(header, signature=voter_key.sign(compute_join_id(manifest.digest, header)))
+
+
+def verify_header(manifest: Manifest, header: JoinHeader, voter_key: bytes) -> bytes:
+    """Verify that `voter_key` signed `header`, and return the join ID."""
+    join_id = compute_join_id(manifest.digest, header)
+    try:
+        verify_signature(voter_key, join_id, header.signature)
+    except VerificationError as error:
+        raise VerificationError(f"join of voter {header.voter_index}: {error}") from error
+    return join_id
+
+
+def verify_sealed_ballot(
+    manifest: Manifest, election_key: Point, header: JoinHeader, ballot: SealedBallot
+) -> BallotPoints:
+    """Verify that `ballot` belongs to `header` and that both of its proofs hold."""
+    context = compute_ballot_context(manifest.digest, header.voter_index, header.signing_key)
+    try:
+        if compute_ballot_digest(ballot) != header.ballot_digest:
+            raise VerificationError("the digest differs from the signed ballot_digest")
+        commitments = decode_points(ballot.commitments, manifest.slot_count)
+        sealed_share = decode_ciphertexts(ballot.sealed_share, manifest.slot_count)
+        verify_ballot(election_key, context, commitments, ballot.validity_proof)
+        verify_sealed(election_key, context, sealed_share, ballot.sealed_share_proof)
+    except VerificationError as error:
+        raise VerificationError(f"ballot of voter {header.voter_index}: {error}") from error
+    return BallotPoints(commitments, sealed_share)

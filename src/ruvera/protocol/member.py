@@ -1,0 +1,127 @@
+"""A device's answers to its coordinator after the deal: confirm, release, report or dissolve."""
+
+from dataclasses import dataclass
+from random import Random
+
+from ruvera.crypto.elgamal import encode_ciphertexts, seal
+from ruvera.crypto.proofs import prove_sealed
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.cluster import MemberSignature, compute_dissolve_digest
+from ruvera.errors import VerificationError
+from ruvera.protocol.device_state import Seat
+from ruvera.protocol.digests import (
+    compute_coefficients_digest,
+    compute_release_context,
+    compute_set_digest,
+)
+from ruvera.protocol.frames import (
+    Certificate,
+    Complaint,
+    Confirm,
+    DealerCommitments,
+    Dissolve,
+    Progress,
+    Proposal,
+    Release,
+    Report,
+)
+from ruvera.protocol.roster import verify_certificate, verify_set
+from ruvera.protocol.shares import (
+    InvalidShareError,
+    ShareExchange,
+    decode_openings,
+    encode_openings,
+    verify_deal_signature,
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Member:
+    """Updates `seat` and returns replies. The caller persists `seat` before it sends a reply."""
+
+    seat: Seat
+    exchange: ShareExchange
+    signing_key: SigningKey
+    rng: Random
+
+    def confirm_set(self, proposal: Proposal) -> Confirm | Complaint | Report | Dissolve:
+        """Check `proposal` and sign its set. A member signs one set for a cluster, ever."""
+        seat = self.seat
+        if seat.has_dissolved:
+            return self._sign_dissolve()
+        if seat.confirmed_positions is None:
+            verify_set(seat.cluster, proposal.positions)
+            try:
+                shares = self.exchange.decrypt_shares(proposal)
+            except InvalidShareError as error:
+                return Report(proposal.cluster_id, error.position)
+            partial_sum = self.exchange.sum_shares(shares)
+            if not self.exchange.matches_commitments(partial_sum, proposal.commitments):
+                return Complaint(proposal.cluster_id)
+            seat.confirmed_positions = proposal.positions
+            seat.partial_sum = encode_openings(partial_sum)
+        elif seat.confirmed_positions != proposal.positions:
+            raise VerificationError("the server proposed a second set for one cluster")
+        return Confirm(proposal.cluster_id, self._sign_set(proposal.positions))
+
+    def report_dealer(self, frame: DealerCommitments) -> Report:
+        """Return the first dealer whose share contradicts its own signed commitments."""
+        cluster = self.seat.cluster
+        verify_set(cluster, frame.proposal.positions)
+        if tuple(dealer.position for dealer in frame.dealers) != frame.proposal.positions:
+            raise VerificationError("the dealer commitments do not match the proposed set")
+        shares = self.exchange.decrypt_shares(frame.proposal)
+        for dealer, share in zip(frame.dealers, shares, strict=True):
+            digest = compute_coefficients_digest(dealer.commitments)
+            verify_deal_signature(cluster, dealer.position, digest, dealer.signature)
+            opening = self.exchange.sum_shares([share])
+            if not self.exchange.matches_commitments(opening, dealer.commitments):
+                return Report(frame.cluster_id, dealer.position)
+        raise VerificationError(
+            "every share is valid, so the server summed the commitments wrongly"
+        )
+
+    def release_sum(self, certificate: Certificate) -> Release | Dissolve | None:
+        """Seal the partial sum, if this member confirmed the set and has not dissolved."""
+        seat = self.seat
+        verify_certificate(seat.cluster, certificate)
+        if seat.confirmed_positions not in (None, certificate.positions) or (
+            seat.certificate is not None and seat.certificate.positions != certificate.positions
+        ):
+            raise VerificationError("the server certified a second set for one cluster")
+        seat.certificate = certificate
+        if seat.has_dissolved:
+            return self._sign_dissolve()
+        if seat.confirmed_positions is None:
+            return None
+        seat.has_released = True
+        election_key = self.exchange.election_key
+        openings = decode_openings(seat.partial_sum, self.exchange.slot_count)
+        ciphertexts = [seal(election_key, *opening) for opening in openings]
+        context = compute_release_context(certificate.cluster_id, seat.position)
+        proof = prove_sealed(election_key, context, ciphertexts, openings, self.rng)
+        return Release(certificate.cluster_id, encode_ciphertexts(ciphertexts), proof)
+
+    def describe_progress(self) -> Progress | Dissolve:
+        """Return what a successor needs to finish or dissolve the cluster."""
+        seat = self.seat
+        if seat.has_dissolved:
+            return self._sign_dissolve()
+        positions = seat.confirmed_positions
+        confirmation = None if positions is None else self._sign_set(positions)
+        return Progress(seat.cluster.cluster_id, seat.cluster.size, confirmation, seat.has_released)
+
+    def dissolve_cluster(self) -> Progress | Dissolve:
+        """Promise never to release. A member that has released says so instead."""
+        self.seat.has_dissolved = not self.seat.has_released
+        return self.describe_progress()
+
+    def _sign_set(self, positions: tuple[int, ...]) -> bytes:
+        return self.signing_key.sign(compute_set_digest(self.seat.cluster.cluster_id, positions))
+
+    def _sign_dissolve(self) -> Dissolve:
+        cluster = self.seat.cluster
+        signature = self.signing_key.sign(compute_dissolve_digest(cluster.cluster_id))
+        return Dissolve(
+            cluster.cluster_id, cluster.keys, MemberSignature(self.seat.position, signature)
+        )

@@ -1,0 +1,60 @@
+"""How a cast ends, and what the voter is told."""
+
+from dataclasses import dataclass
+from enum import Enum
+
+from ruvera.election.receipt import Receipt
+
+
+class Outcome(Enum):
+    """The kinds of result of a cast."""
+
+    RECEIPT = "receipt"
+    ALREADY_VOTED = "already_voted"
+    VOTE_AGAIN = "vote_again"
+    REJECTED = "rejected"
+    CLOSED = "closed"
+
+
+@dataclass(frozen=True, slots=True)
+class CastResult:
+    """The result of a cast. `reason` is a stable code, and `receipt` has been verified."""
+
+    outcome: Outcome
+    reason: str
+    message: str
+    receipt: Receipt | None = None
+
+
+_RESULTS = {
+    "saved": (Outcome.RECEIPT, "Your ballot is saved."),
+    "already_voted": (
+        Outcome.ALREADY_VOTED,
+        "An earlier ballot with this code is saved and counts. This is its receipt.",
+    ),
+    "no_receipt": (
+        Outcome.VOTE_AGAIN,
+        "No receipt arrived in time. Vote again; you cannot be counted twice.",
+    ),
+    "too_few_voters": (
+        Outcome.VOTE_AGAIN,
+        "Your ballot is not saved: too few members were voting to keep it secret. "
+        "Vote again while voting is open.",
+    ),
+    "closed": (Outcome.CLOSED, "Voting has closed. This ballot is not saved."),
+    "not_open": (Outcome.REJECTED, "Voting has not opened yet. This ballot is not saved."),
+    "wrong_code": (Outcome.REJECTED, "This voting code is not on the roll of this election."),
+    "invalid_ballot": (Outcome.REJECTED, "The ballot is invalid: its proof does not verify."),
+    "wrong_election": (Outcome.REJECTED, "The server runs an election with another manifest."),
+    "unsupported_version": (
+        Outcome.REJECTED,
+        "The server does not support the protocol version of this client.",
+    ),
+    "malformed_frame": (Outcome.REJECTED, "The server could not decode a frame of this client."),
+}
+
+
+def build_result(reason: str, receipt: Receipt | None = None) -> CastResult:
+    """Return the result for the code `reason`."""
+    outcome, message = _RESULTS[reason]
+    return CastResult(outcome, reason, message, receipt)

@@ -1,0 +1,125 @@
+"""The rules for a roster, a set and a certificate, which devices, servers and auditors share."""
+
+from collections.abc import Sequence
+from itertools import pairwise
+
+from ruvera.crypto.hashing import hash_fields
+from ruvera.election.cluster import RosterKeys, compute_cluster_id, verify_member_signatures
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
+from ruvera.election.manifest import Manifest
+from ruvera.election.roll import Roll, verify_membership
+from ruvera.errors import VerificationError
+from ruvera.protocol.digests import compute_join_id, compute_set_digest
+from ruvera.protocol.frames import Certificate, JoinHeader, Roster, RosterMember
+from ruvera.protocol.join import verify_header
+from ruvera.serialization import Record
+
+
+class Cluster(Record, frozen=True):
+    """What the steps after the roster need to know about it."""
+
+    cluster_id: bytes
+    keys: RosterKeys
+    exposure_flags: tuple[bool, ...]
+
+    @property
+    def size(self) -> int:
+        """The number of members, n."""
+        return len(self.exposure_flags)
+
+    @property
+    def threshold(self) -> int:
+        """The number of confirmations and of releases that complete the cluster, t."""
+        return compute_threshold(self.size)
+
+    @property
+    def positions(self) -> tuple[int, ...]:
+        """The positions 1 to n."""
+        return tuple(range(1, self.size + 1))
+
+
+def derive_cluster(manifest: Manifest, nonce: bytes, headers: Sequence[JoinHeader]) -> Cluster:
+    """Return the cluster of `headers`, after checking its size and that its voters are distinct."""
+    if not MIN_SET_SIZE <= len(headers) <= MAX_CLUSTER_SIZE:
+        raise VerificationError(
+            f"roster has {len(headers)} members, expected {MIN_SET_SIZE} to {MAX_CLUSTER_SIZE}"
+        )
+    if len({header.voter_index for header in headers}) != len(headers):
+        raise VerificationError("roster lists a voter twice")
+    join_ids = b"".join(compute_join_id(manifest.digest, header) for header in headers)
+    keys = RosterKeys(
+        hash_fields("roster", nonce, join_ids), tuple(header.signing_key for header in headers)
+    )
+    exposure_flags = tuple(header.is_exposed for header in headers)
+    return Cluster(compute_cluster_id(manifest.digest, keys), keys, exposure_flags)
+
+
+def map_positions(headers: Sequence[JoinHeader]) -> dict[int, int]:
+    """Return the position of each voter of a roster."""
+    return {header.voter_index: position for position, header in enumerate(headers, 1)}
+
+
+def get_voter_key(roll: Roll, voter_index: int) -> bytes:
+    """Return the roll key of an untrusted `voter_index`."""
+    if voter_index >= roll.size:
+        raise VerificationError(f"voter {voter_index} is not on the roll of {roll.size} members")
+    return roll.get_public_key(voter_index)
+
+
+def build_roster(roll: Roll, nonce: bytes, headers: Sequence[JoinHeader]) -> Roster:
+    """Return the roster frame for `headers`."""
+    members = (
+        RosterMember(
+            header,
+            get_voter_key(roll, header.voter_index),
+            roll.prove_membership(header.voter_index),
+        )
+        for header in headers
+    )
+    return Roster(nonce, tuple(members))
+
+
+def verify_members(manifest: Manifest, roster: Roster) -> None:
+    """Verify that every member of `roster` is on the roll and signed its keys and flag."""
+    for member in roster.members:
+        verify_membership(manifest, member.header.voter_index, member.voter_key, member.roll_proof)
+        verify_header(manifest, member.header, member.voter_key)
+
+
+def verify_positions(cluster: Cluster, positions: Sequence[int]) -> None:
+    """Verify that `positions` are strictly ascending positions of `cluster`."""
+    if any(left >= right for left, right in pairwise((0, *positions, cluster.size + 1))):
+        raise VerificationError(
+            f"positions {list(positions)} are not strictly ascending within 1 to {cluster.size}"
+        )
+
+
+def verify_set(cluster: Cluster, positions: tuple[int, ...]) -> None:
+    """Verify that the sum of the ballots at `positions` may leave the cluster."""
+    verify_positions(cluster, positions)
+    if len(positions) < MIN_SET_SIZE:
+        raise VerificationError(
+            f"set has {len(positions)} members, expected at least {MIN_SET_SIZE}"
+        )
+    verify_freshness(cluster, positions)
+
+
+def verify_freshness(cluster: Cluster, positions: tuple[int, ...]) -> None:
+    """Verify that enough ballots at `positions` appear in no other sum, to prevent differencing."""
+    unexposed_count = sum(not cluster.exposure_flags[position - 1] for position in positions)
+    if unexposed_count < MIN_SET_SIZE:
+        raise VerificationError(
+            f"set has {unexposed_count} unexposed members, expected at least {MIN_SET_SIZE}"
+        )
+
+
+def verify_certificate(cluster: Cluster, certificate: Certificate) -> None:
+    """Verify that exactly a threshold of members confirmed the valid set in `certificate`."""
+    verify_set(cluster, certificate.positions)
+    if len(certificate.signatures) != cluster.threshold:
+        raise VerificationError(
+            f"certificate has {len(certificate.signatures)} signatures, "
+            f"expected {cluster.threshold}"
+        )
+    digest = compute_set_digest(cluster.cluster_id, certificate.positions)
+    verify_member_signatures(cluster.keys, digest, certificate.signatures, cluster.threshold)
