@@ -42,12 +42,17 @@ def decode_versioned_json(
 
 @contextmanager
 def create_file(path: Path, *, is_private: bool = False) -> Iterator[BinaryIO]:
-    """Open the new file `path`, and fsync it on exit. Only its owner can read a private file."""
+    """Open the new file `path`; fsync it on success, and delete it on failure."""
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if is_private else 0o666)
-    with open(descriptor, "wb") as stream:
-        yield stream
-        stream.flush()
-        os.fsync(descriptor)
+    try:
+        with open(descriptor, "wb") as stream:
+            yield stream
+            stream.flush()
+            os.fsync(descriptor)
+    except BaseException:
+        path.unlink()
+        raise
+    sync_directory(path.parent)
 
 
 def write_new_file(path: Path, data: bytes, *, is_private: bool = False) -> None:
@@ -78,7 +83,12 @@ def stage_directory(output_directory: Path) -> Iterator[Path]:
     for path in list(staging_directory.iterdir()):
         path.rename(output_directory / path.name)
     staging_directory.rmdir()
-    descriptor = os.open(output_directory, os.O_RDONLY)
+    sync_directory(output_directory)
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the creation, renaming and deletion of files in `directory` durable."""
+    descriptor = os.open(directory, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from ruvera.crypto.group import SCALAR_SIZE, generate_scalar, multiply_base
+from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SEED_SIZE, SigningKey
 from ruvera.election.files import (
     decode_versioned_json,
@@ -127,6 +128,12 @@ def find_server_index(manifest: Manifest, identity: ServerIdentity) -> int:
         ):
             return index
     raise InputError("the key directory does not belong to any server of this manifest")
+
+
+def compute_key_fingerprint(server: PublicIdentity | ServerInfo) -> str:
+    """Return a 128-bit hexadecimal digest of the public keys, for people to compare."""
+    keys = (server.signing_key, server.exchange_key, server.certificate.encode())
+    return hash_fields("key-fingerprint", *keys)[:16].hex()
 
 
 def encode_host_name(host: str) -> x509.GeneralName:

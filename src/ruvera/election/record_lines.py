@@ -4,13 +4,14 @@ A ledger line holds its entry once, in readable form, and the verifier rebuilds 
 from that form. So what an auditor reads is what was verified.
 """
 
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
 from ruvera.election.checkpoint import hash_ledger_leaf
 from ruvera.election.entries import (
     ENTRY_VERSION,
+    Entry,
     decode_entry,
     decode_verdict,
     encode_entry,
@@ -39,7 +40,7 @@ class EvidenceLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The evidence (base64) of the accepted subtotal at `ledger_index`."""
 
     ledger_index: Index
-    cluster_id: str
+    cluster_id: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
     evidence: bytes
 
 
@@ -53,7 +54,7 @@ def build_ledger_line(index: int, payload: bytes, verdict: bytes) -> LedgerLine:
 
 
 def restore_ledger_entry(line: LedgerLine) -> tuple[bytes, bytes]:
-    """Return the encoded entry and verdict of `line`, or raise VerificationError."""
+    """Return the encoded entry and verdict of `line`. The caller checks `line.leaf_hash`."""
     try:
         if line.type == RAW_ENTRY_TYPE:
             payload = bytes.fromhex(line.entry["payload"])
@@ -63,18 +64,21 @@ def restore_ledger_entry(line: LedgerLine) -> tuple[bytes, bytes]:
     except (KeyError, OverflowError, RecursionError, TypeError, ValueError) as error:
         raise VerificationError(f"a field is malformed: {error}") from error
     expected_line = build_ledger_line(line.index, payload, verdict)
-    if expected_line.leaf_hash != line.leaf_hash:
-        raise VerificationError("its content does not match its leaf_hash")
-    if expected_line != line:
-        raise VerificationError("its field names do not match its type")
+    if msgspec.structs.replace(expected_line, leaf_hash=line.leaf_hash) != line:
+        raise VerificationError("its fields do not match its type")
     return payload, verdict
 
 
-def _describe_payload(payload: bytes) -> tuple[str, dict[str, Any]]:
+def try_decode_entry(payload: bytes) -> Entry | None:
+    """Return the entry in `payload`, or None for a malformed one, which a ledger may hold."""
     try:
-        entry = decode_entry(payload)
+        return decode_entry(payload)
     except VerificationError:
-        entry = None
+        return None
+
+
+def _describe_payload(payload: bytes) -> tuple[str, dict[str, Any]]:
+    entry = try_decode_entry(payload)
     if entry is None or encode_entry(entry) != payload:
         return RAW_ENTRY_TYPE, {"payload": payload.hex()}
     return str(entry.__struct_config__.tag), _convert_to_json(entry)

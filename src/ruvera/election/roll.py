@@ -23,6 +23,8 @@ ROLL_FILE = "roll.bin"
 _MAGIC = b"RUVEROLL"
 _HEADER = struct.Struct(">8sII")
 _KEYS_PER_TASK = 20_000
+# Further processes cost memory and save little, because the rest of an import is serial.
+_MAX_PROCESS_COUNT = 8
 
 
 class Roll:
@@ -32,7 +34,7 @@ class Roll:
         self.data = memoryview(data)
         self.size = _decode_header(self.data)
         levels_offset = _HEADER.size + self.size * PUBLIC_KEY_SIZE
-        expected_size = levels_offset + compute_levels_size(self.size)
+        expected_size = compute_roll_file_size(self.size)
         if len(data) != expected_size:
             raise InputError(
                 f"roll of {self.size} voters has {len(data)} bytes, expected {expected_size}"
@@ -88,6 +90,11 @@ class Roll:
             raise VerificationError(f"voter index {voter_index} is outside a roll of {self.size}")
 
 
+def compute_roll_file_size(roll_size: int) -> int:
+    """Return the byte count of the file of a roll with `roll_size` voters."""
+    return _HEADER.size + roll_size * PUBLIC_KEY_SIZE + compute_levels_size(roll_size)
+
+
 def verify_membership(
     manifest: Manifest, voter_index: int, public_key: bytes, proof: bytes
 ) -> None:
@@ -119,12 +126,12 @@ def verify_roll(manifest: Manifest, roll: Roll) -> None:
 
 
 def derive_public_keys(credentials: Sequence[Credential]) -> list[bytes]:
-    """Return the public key of each credential, using every core for a large roll."""
+    """Return the public key of each credential, using several cores for a large roll."""
     tasks = (
         [(item.voter_index, item.secret) for item in credentials[start : start + _KEYS_PER_TASK]]
         for start in range(0, len(credentials), _KEYS_PER_TASK)
     )
-    max_process_count = len(credentials) // (2 * _KEYS_PER_TASK)
+    max_process_count = min(len(credentials) // (2 * _KEYS_PER_TASK), _MAX_PROCESS_COUNT)
     key_batches = map_in_processes(_derive_key_batch, tasks, max_process_count)
     return [public_key for key_batch in key_batches for public_key in key_batch]
 

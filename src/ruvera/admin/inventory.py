@@ -1,0 +1,96 @@
+"""The inventory of hosts and regions, joined with the servers' public keys."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from cryptography import x509
+
+from ruvera.crypto.group import IDENTITY, Point
+from ruvera.election.files import decode_versioned_json
+from ruvera.election.identity import (
+    IDENTITY_VERSION,
+    PUBLIC_KEYS_FILE,
+    PublicIdentity,
+    encode_host_name,
+)
+from ruvera.election.manifest import ServerInfo, validate_server_name
+from ruvera.errors import InputError, RuveraError
+
+MIN_SERVER_COUNT = 3
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
+class InventoryServer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One server of the inventory."""
+
+    name: str
+    region: Annotated[str, msgspec.Meta(min_length=1)]
+    host: str
+    port: Port = 8443
+    peer_port: Port = 9443
+
+
+class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The content of the inventory file. A server's position in it is its index."""
+
+    servers: tuple[InventoryServer, ...]
+
+    def __post_init__(self) -> None:
+        if len(self.servers) < MIN_SERVER_COUNT:
+            raise InputError(
+                f"an election needs at least {MIN_SERVER_COUNT} servers, got {len(self.servers)}"
+            )
+        owner_names: dict[str, str] = {}
+        for server in self.servers:
+            validate_server_name(server.name)
+            for port in (server.port, server.peer_port):
+                address = f"{server.host.lower()}:{port}"
+                if address in owner_names:
+                    raise InputError(
+                        f"address {address} is used by {owner_names[address]} and by {server.name}"
+                    )
+                owner_names[address] = server.name
+
+    @property
+    def region_names(self) -> tuple[str, ...]:
+        """The regions, in order of first appearance."""
+        return tuple(dict.fromkeys(server.region for server in self.servers))
+
+    def load_servers(self, public_key_directory: Path) -> tuple[ServerInfo, ...]:
+        """Return the manifest's servers, with keys from `public_key_directory`/NAME.json."""
+        region_names = self.region_names
+        return tuple(
+            _load_public_identity(item, public_key_directory).build_server_info(
+                item.name, region_names.index(item.region), item.host, item.port, item.peer_port
+            )
+            for item in self.servers
+        )
+
+
+def _load_public_identity(server: InventoryServer, public_key_directory: Path) -> PublicIdentity:
+    path = public_key_directory / f"{server.name}.json"
+    if not path.is_file():
+        raise InputError(f"{path} is missing; copy {PUBLIC_KEYS_FILE} of {server.name} to it")
+    identity = decode_versioned_json(path.read_bytes(), PublicIdentity, IDENTITY_VERSION, str(path))
+    try:
+        _check_public_identity(server, identity)
+    except (RuveraError, ValueError, x509.ExtensionNotFound) as error:
+        raise InputError(f"{path}: {error}") from error
+    return identity
+
+
+def _check_public_identity(server: InventoryServer, identity: PublicIdentity) -> None:
+    if Point.decode(identity.exchange_key) == IDENTITY:
+        raise InputError("exchange_key is the identity element")
+    certificate = x509.load_pem_x509_certificate(identity.certificate.encode())
+    subject = certificate.subject.rfc4514_string()
+    if subject != f"CN={server.name}":
+        raise InputError(f"keys were generated for {subject!r}, not for the name {server.name!r}")
+    hosts = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    if encode_host_name(server.host) not in hosts:
+        raise InputError(
+            f"keys were generated for the host {', '.join(str(host.value) for host in hosts)!r}, "
+            f"but the inventory has {server.host!r}"
+        )

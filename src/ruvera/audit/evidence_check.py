@@ -1,0 +1,49 @@
+"""Verifies the clusters' signatures and proofs, which is nearly all of an audit's work."""
+
+from collections.abc import Iterator
+from functools import lru_cache, partial
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+from ruvera.crypto.group import Point
+from ruvera.election.entries import Subtotal
+from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
+from ruvera.election.parallel import map_in_processes
+from ruvera.election.roll import Roll
+from ruvera.errors import VerificationError
+from ruvera.protocol.evidence import verify_evidence
+
+_SUBTOTALS_PER_TASK = 16
+_decode_manifest_cached = lru_cache(maxsize=1)(decode_manifest)
+
+
+class SubtotalEvidence(NamedTuple):
+    """An accepted subtotal with its unverified evidence."""
+
+    ledger_index: int
+    election_key: bytes
+    subtotal: Subtotal
+    evidence: bytes
+
+
+def verify_all_evidence(
+    manifest: Manifest, roll_path: Path, items: Iterator[SubtotalEvidence], max_process_count: int
+) -> Iterator[int]:
+    """Verify `items` in worker processes, and yield the ballot count of each verified batch."""
+    batches = iter(lambda: list(islice(items, _SUBTOTALS_PER_TASK)), [])
+    verify_batch = partial(_verify_batch, encode_manifest(manifest), roll_path)
+    return map_in_processes(verify_batch, batches, max_process_count)
+
+
+def _verify_batch(manifest_data: bytes, roll_path: Path, batch: list[SubtotalEvidence]) -> int:
+    manifest, roll = _decode_manifest_cached(manifest_data), Roll.open(roll_path)
+    for ledger_index, election_key, subtotal, evidence in batch:
+        try:
+            verify_evidence(manifest, Point.decode(election_key), subtotal, evidence, roll)
+        except VerificationError as error:
+            raise VerificationError(
+                f"evidence of ledger entry {ledger_index} (cluster {subtotal.cluster_id.hex()}) "
+                f"is invalid: {error}"
+            ) from error
+    return sum(len(item.subtotal.voter_indexes) for item in batch)

@@ -1,0 +1,124 @@
+"""Reads a record from a directory or a ZIP archive, with a bound on every read."""
+
+import io
+import shutil
+import zipfile
+import zlib
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import IO, TypeVar, cast
+
+import msgspec
+
+from ruvera.election.checkpoint import Checkpoint
+from ruvera.election.files import decode_versioned_json
+from ruvera.election.manifest import MANIFEST_FILE, decode_manifest
+from ruvera.election.record import CHECKPOINT_FILE, RECORD_FILES, RESULT_FILE
+from ruvera.election.result import RESULT_VERSION, ElectionResult
+from ruvera.election.roll import ROLL_FILE, compute_roll_file_size
+from ruvera.errors import InputError, VerificationError
+
+T = TypeVar("T")
+
+MAX_DOCUMENT_BYTES = 4 << 20
+_READ_BUFFER_BYTES = 1 << 20
+_ZIP_ENCRYPTED_FLAG = 1
+
+
+class RecordReader:
+    """The unverified content of a record. Its files stay open until `exit_stack` closes."""
+
+    def __init__(self, root: Path | zipfile.Path, exit_stack: ExitStack) -> None:
+        self._root = root
+        self._exit_stack = exit_stack
+        if missing_names := [name for name in RECORD_FILES if not (root / name).is_file()]:
+            raise VerificationError(f"record is missing {', '.join(missing_names)}")
+        try:
+            self.result = decode_versioned_json(
+                self._read_document(RESULT_FILE), ElectionResult, RESULT_VERSION, RESULT_FILE
+            )
+            self.manifest = decode_manifest(self._read_document(MANIFEST_FILE))
+        except InputError as error:
+            raise VerificationError(str(error)) from error
+        checkpoint_data = self._read_document(CHECKPOINT_FILE)
+        self.checkpoint = _decode_json(checkpoint_data, Checkpoint, CHECKPOINT_FILE)
+
+    def read_lines(self, file_name: str, line_type: type[T]) -> Iterator[T]:
+        """Yield each JSON line of `file_name`."""
+        stream = self._open_file(file_name)
+        lines = iter(lambda: stream.readline(MAX_DOCUMENT_BYTES + 1), b"")
+        for line_number, line in enumerate(lines, 1):
+            description = f"{file_name} line {line_number}"
+            _check_size(line, description)
+            yield _decode_json(line, line_type, description)
+
+    def extract_roll(self) -> Path:
+        """Return the path of the roll, or of a temporary copy, for worker processes to map."""
+        path = self._root / ROLL_FILE
+        if isinstance(path, Path):
+            return path
+        file_size = path.root.getinfo(ROLL_FILE).file_size
+        expected_size = compute_roll_file_size(self.manifest.roll_size)
+        if file_size != expected_size:
+            raise VerificationError(f"{ROLL_FILE} has {file_size} bytes, expected {expected_size}")
+        copy_path = Path(self._exit_stack.enter_context(TemporaryDirectory())) / ROLL_FILE
+        with copy_path.open("wb") as stream:
+            shutil.copyfileobj(self._open_file(ROLL_FILE), stream)
+        return copy_path
+
+    def _open_file(self, file_name: str) -> IO[bytes]:
+        stream = self._exit_stack.enter_context((self._root / file_name).open("rb"))
+        # An archive member's own readline works in blocks of 512 bytes.
+        return io.BufferedReader(cast(io.RawIOBase, stream), _READ_BUFFER_BYTES)
+
+    def _read_document(self, file_name: str) -> bytes:
+        data = self._open_file(file_name).read(MAX_DOCUMENT_BYTES + 1)
+        _check_size(data, file_name)
+        return data
+
+
+@contextmanager
+def open_record(path: Path) -> Iterator[RecordReader]:
+    """Open the record directory or archive at `path`."""
+    with ExitStack() as exit_stack:
+        if path.is_dir():
+            yield RecordReader(path, exit_stack)
+            return
+        try:
+            archive = exit_stack.enter_context(zipfile.ZipFile(path))
+            _check_archive_members(archive)
+            yield RecordReader(zipfile.Path(archive), exit_stack)
+        except (
+            zipfile.BadZipFile,
+            zlib.error,
+            EOFError,
+            NotImplementedError,
+            UnicodeDecodeError,
+        ) as error:
+            raise VerificationError(f"{path} is not an intact ZIP archive: {error}") from error
+
+
+def _check_archive_members(archive: zipfile.ZipFile) -> None:
+    # With a duplicate or an alias such as "./result.json", an unzip program could extract a file
+    # other than the verified one.
+    remaining_names = set(RECORD_FILES)
+    for member in archive.infolist():
+        if member.filename not in remaining_names or member.flag_bits & _ZIP_ENCRYPTED_FLAG:
+            raise VerificationError(
+                f"archive member {member.filename!r} is unexpected, duplicated or encrypted"
+            )
+        remaining_names.remove(member.filename)
+
+
+def _check_size(data: bytes, description: str) -> None:
+    if len(data) > MAX_DOCUMENT_BYTES:
+        raise VerificationError(f"{description} exceeds {MAX_DOCUMENT_BYTES} bytes")
+
+
+def _decode_json(data: bytes, value_type: type[T], description: str) -> T:
+    try:
+        return msgspec.json.decode(data, type=value_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise VerificationError(f"{description} is malformed: {error}") from error

@@ -1,0 +1,143 @@
+"""Offline verification of a whole election record."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from ruvera.audit.evidence_check import verify_all_evidence
+from ruvera.audit.ledger_replay import LedgerReplay
+from ruvera.audit.record_reader import RecordReader, open_record
+from ruvera.crypto.merkle import MerkleTree, verify_inclusion
+from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
+from ruvera.election.manifest import MANIFEST_FILE, Manifest
+from ruvera.election.receipt import Receipt, verify_receipt
+from ruvera.election.record import CHECKPOINT_FILE, RESULT_FILE
+from ruvera.election.result import ElectionResult, build_result
+from ruvera.election.roll import ROLL_FILE, Roll, verify_roll
+from ruvera.errors import RuveraError, VerificationError
+from ruvera.ledger.state import ElectionState
+
+ProgressCallback = Callable[[int, int], None]
+
+# A worker process starts in about the time that this many ballots take to verify.
+_MIN_BALLOTS_PER_PROCESS = 500
+
+
+@dataclass(frozen=True, slots=True)
+class VerificationReport:
+    """What a verified record contains."""
+
+    manifest: Manifest
+    result: ElectionResult
+    entry_count: int
+    subtotal_count: int
+
+
+def verify_record(
+    path: Path,
+    on_progress: ProgressCallback | None = None,
+    *,
+    expected_manifest_digest: bytes | None = None,
+    receipts: Sequence[Receipt] = (),
+) -> VerificationReport:
+    """Verify the record directory or archive at `path`, and that it counts each of `receipts`.
+
+    Calls `on_progress(verified_ballot_count, ballot_count)`. Raises a VerificationError that
+    names the first faulty item found.
+    """
+    with open_record(path) as reader:
+        manifest, ballot_count = reader.manifest, reader.result.ballot_count
+        _verify_manifest_and_checkpoint(reader, expected_manifest_digest)
+        roll_path = reader.extract_roll()
+        replay = LedgerReplay(reader, _open_verified_roll(manifest, roll_path))
+        verified_ballot_count = 0
+        for batch_ballot_count in verify_all_evidence(
+            manifest, roll_path, replay.replay_entries(), ballot_count // _MIN_BALLOTS_PER_PROCESS
+        ):
+            verified_ballot_count += batch_ballot_count
+            if on_progress is not None:
+                on_progress(verified_ballot_count, ballot_count)
+    state = replay.state
+    _verify_result(reader.result, state)
+    for receipt in receipts:
+        _verify_receipt_is_counted(manifest, replay.tree, receipt)
+    return VerificationReport(manifest, reader.result, state.size, len(state.subtotal_indexes))
+
+
+def verify_record_is_complete(path: Path) -> Manifest:
+    """Return the record's manifest if it has a whole ledger, all evidence and a decrypted result.
+
+    This is no audit, because the evidence is not verified. It is fast enough for a one-core server.
+    """
+    with open_record(path) as reader:
+        _verify_manifest_and_checkpoint(reader, None)
+        replay = LedgerReplay(reader, _open_verified_roll(reader.manifest, reader.extract_roll()))
+        for _ in replay.replay_entries():
+            pass
+    _verify_result(reader.result, replay.state)
+    return reader.manifest
+
+
+def _verify_manifest_and_checkpoint(reader: RecordReader, expected_digest: bytes | None) -> None:
+    fingerprint = reader.manifest.digest.hex()
+    if expected_digest is not None and expected_digest.hex() != fingerprint:
+        raise VerificationError(
+            f"{MANIFEST_FILE} has the fingerprint {fingerprint}, expected {expected_digest.hex()}"
+        )
+    if reader.result.manifest_digest != fingerprint:
+        raise VerificationError(
+            f"{MANIFEST_FILE} has the fingerprint {fingerprint}, but {RESULT_FILE} has "
+            f"manifest_digest {reader.result.manifest_digest!r}"
+        )
+    try:
+        verify_checkpoint(reader.manifest, reader.checkpoint)
+    except VerificationError as error:
+        raise VerificationError(
+            f"{CHECKPOINT_FILE} is not signed by a majority for this {MANIFEST_FILE}: {error}"
+        ) from error
+
+
+def _open_verified_roll(manifest: Manifest, roll_path: Path) -> Roll:
+    try:
+        roll = Roll.open(roll_path)
+        verify_roll(manifest, roll)
+    except RuveraError as error:
+        raise VerificationError(f"{ROLL_FILE} is invalid: {error}") from error
+    return roll
+
+
+def _verify_result(result: ElectionResult, state: ElectionState) -> None:
+    if state.counts is None:
+        cause = state.decryption_error or f"it ends in the phase {state.phase.value!r}"
+        raise VerificationError(f"the ledger has no result: {cause}")
+    expected = build_result(state.manifest, state.counts)
+    if len(result.counts) == len(expected.counts):
+        for index, option in enumerate(expected.options):
+            if result.counts[index] != expected.counts[index]:
+                raise VerificationError(
+                    f"{RESULT_FILE}: the count of option {index} ({option!r}) is "
+                    f"{result.counts[index]}, but the ledger decrypts to {expected.counts[index]}"
+                )
+    for field_name in ElectionResult.__struct_fields__:
+        value, expected_value = getattr(result, field_name), getattr(expected, field_name)
+        if value != expected_value:
+            raise VerificationError(
+                f"{RESULT_FILE}: {field_name} is {value!r}, expected {expected_value!r}"
+            )
+
+
+def _verify_receipt_is_counted(manifest: Manifest, tree: MerkleTree, receipt: Receipt) -> None:
+    try:
+        details = verify_receipt(manifest, receipt)
+    except VerificationError as error:
+        raise VerificationError(f"receipt of voter {receipt.voter_index}: {error}") from error
+    index, size = details.ledger_index, tree.size
+    leaf_hash = hash_ledger_leaf(receipt.entry.payload, receipt.entry.verdict)
+    try:
+        proof = tree.prove_inclusion(index, size)
+        verify_inclusion(leaf_hash, index, size, proof, tree.get_root(size))
+    except (IndexError, VerificationError) as error:
+        raise VerificationError(
+            f"receipt of voter {receipt.voter_index} is valid, but its ledger entry {index} "
+            f"(cluster {details.cluster_id.hex()}) is missing: servers signed two different ledgers"
+        ) from error

@@ -1,0 +1,84 @@
+"""The `export` and `verify` commands."""
+
+import asyncio
+import re
+import time
+from pathlib import Path
+
+import click
+
+from ruvera.audit.export import export_record
+from ruvera.audit.verify import ProgressCallback, verify_record
+from ruvera.cli.client_support import manifest_option, print_line
+from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
+from ruvera.election.manifest import Manifest
+from ruvera.election.receipt import decode_receipt
+
+_PROGRESS_INTERVAL_S = 2.0
+
+
+@click.command("export")
+@manifest_option
+@click.option(
+    "--output",
+    "output_directory",
+    required=True,
+    type=DIRECTORY,
+    help="New or empty directory for the record.",
+)
+def export_election(manifest: Manifest, output_directory: Path) -> None:
+    """Download the record of a finished election."""
+    asyncio.run(export_record(manifest, output_directory))
+    click.echo(f"Wrote the record. Check it with: ruvera verify {output_directory}")
+
+
+@click.command("verify")
+@click.argument("record_path", metavar="RECORD", type=EXISTING_PATH)
+@click.option("--fingerprint", help="The manifest fingerprint that the officer published.")
+@click.option(
+    "--receipt",
+    "receipt_paths",
+    multiple=True,
+    type=EXISTING_FILE,
+    help="A receipt that the record must count. May be repeated.",
+)
+def verify_election(
+    record_path: Path, fingerprint: str | None, receipt_paths: tuple[Path, ...]
+) -> None:
+    """Verify an election record offline.
+
+    RECORD is a directory from `ruvera export`, or the ZIP archive from the status page.
+    """
+    if fingerprint is not None and not re.fullmatch(r"[0-9a-fA-F]{64}", fingerprint):
+        raise click.BadParameter("expected 64 hexadecimal digits", param_hint="--fingerprint")
+    report = verify_record(
+        record_path,
+        _create_progress_printer(),
+        expected_manifest_digest=bytes.fromhex(fingerprint) if fingerprint else None,
+        receipts=[decode_receipt(path.read_bytes()) for path in receipt_paths],
+    )
+    click.echo(
+        f"The record is valid: {report.result.ballot_count:,} ballots in "
+        f"{report.subtotal_count:,} subtotals, {report.entry_count:,} ledger entries."
+    )
+    remark = "as expected" if fingerprint else "compare it with the published one"
+    click.echo(f"Manifest fingerprint: {report.result.manifest_digest} ({remark})")
+    for path in receipt_paths:
+        print_line(f"Receipt {path} is counted.")
+    click.echo()
+    print_line(report.result.question)
+    for option, count in zip(report.result.options, report.result.counts, strict=True):
+        print_line(f"  {option}: {count:,}")
+    print_line(report.result.outcome.summary)
+
+
+def _create_progress_printer() -> ProgressCallback:
+    next_print_s = time.monotonic() + _PROGRESS_INTERVAL_S
+
+    def print_progress(verified_ballot_count: int, ballot_count: int) -> None:
+        nonlocal next_print_s
+        if time.monotonic() >= next_print_s:
+            next_print_s = time.monotonic() + _PROGRESS_INTERVAL_S
+            click.echo(f"Verified {verified_ballot_count:,} of {ballot_count:,} ballots", err=True)
+
+    return print_progress

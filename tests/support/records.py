@@ -1,0 +1,146 @@
+"""Builds election records with real ballots, proofs and signatures, without servers."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from ruvera.audit.export import write_record
+from ruvera.crypto.elgamal import Opening, encode_ciphertexts, seal
+from ruvera.crypto.group import ORDER, Point
+from ruvera.crypto.proofs import prove_sealed
+from ruvera.crypto.sharing import evaluate_polynomial, generate_polynomial
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.cluster import MemberSignature
+from ruvera.election.credentials import Credential
+from ruvera.election.entries import Subtotal, SubtotalCommitted
+from ruvera.election.manifest import Manifest
+from ruvera.election.record import RecordChunk, generate_archive, generate_record
+from ruvera.election.roll import Roll
+from ruvera.protocol import digests, evidence
+from ruvera.protocol.frames import JoinHeader, SealedBallot
+from ruvera.protocol.join import seal_ballot, sign_header
+from ruvera.protocol.roster import Cluster, derive_cluster
+from ruvera.serialization import encode
+from tests.support.ledgers import LedgerBuilder, attest_subtotal
+
+
+@dataclass(frozen=True)
+class _Member:
+    signing_key: SigningKey
+    header: JoinHeader
+    ballot: SealedBallot
+    remainders: list[Opening]
+
+
+def create_evidence(
+    manifest: Manifest,
+    roll: Roll,
+    key: Point,
+    votes: Sequence[tuple[Credential, int]],
+    rng: Random,
+) -> tuple[Subtotal, bytes]:
+    """Return the subtotal and evidence of one cluster of (credential, choice) pairs.
+
+    Evidence holds no share, so this draws the cluster's summed polynomials directly.
+    """
+    members = [_create_member(manifest, key, *vote, rng) for vote in votes]
+    nonce, headers = rng.randbytes(32), tuple(member.header for member in members)
+    cluster = derive_cluster(manifest, nonce, headers)
+    set_digest = digests.compute_set_digest(cluster.cluster_id, cluster.positions)
+    dealers, confirmations = [], []
+    for position, member in enumerate(members, 1):
+        coefficients_digest = rng.randbytes(32)
+        deal_digest = digests.compute_deal_digest(cluster.cluster_id, position, coefficients_digest)
+        signature = member.signing_key.sign(deal_digest)
+        dealers.append(evidence.Dealer(position, member.ballot, coefficients_digest, signature))
+        confirmations.append(MemberSignature(position, member.signing_key.sign(set_digest)))
+    draft = encode(evidence.Draft(evidence.EVIDENCE_VERSION, nonce, headers, tuple(dealers), b""))
+    partial_sums = _create_partial_sums(key, cluster, members, rng)
+    completion = encode(
+        evidence.Completion(tuple(confirmations[: cluster.threshold]), partial_sums)
+    )
+    subtotal = evidence.verify_draft(manifest, key, draft, roll).verify_completion(completion)
+    return subtotal, evidence.encode_evidence(draft, completion)
+
+
+def commit_subtotal(ledger: LedgerBuilder, subtotal: Subtotal) -> None:
+    """Append the two entries that count `subtotal`."""
+    ledger.open_cluster(subtotal.voter_indexes, subtotal.cluster_id)
+    assert ledger.append_entry(attest_subtotal(ledger.election, subtotal)).is_accepted
+
+
+@dataclass(frozen=True)
+class RecordWriter:
+    """Writes the record of a decrypted `ledger`. It is also the record's RecordSource."""
+
+    ledger: LedgerBuilder
+    evidence_by_cluster: Mapping[bytes, bytes]
+
+    async def read_entries(self, first_index: int, limit: int) -> Sequence[tuple[bytes, bytes]]:
+        return self.ledger.log[first_index : first_index + limit]
+
+    async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
+        return self.evidence_by_cluster[entry.subtotal.cluster_id]
+
+    def write_directory(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        asyncio.run(write_record(self._generate_chunks(), directory))
+
+    def write_archive(self, path: Path) -> None:
+        async def write_parts() -> None:
+            with path.open("wb") as stream:
+                async for part in generate_archive(self._generate_chunks()):
+                    stream.write(part)
+
+        asyncio.run(write_parts())
+
+    def _generate_chunks(self) -> AsyncGenerator[RecordChunk, None]:
+        ledger = self.ledger
+        checkpoint = ledger.create_checkpoint()
+        roll = ledger.election.roll
+        return generate_record(ledger.manifest, roll, checkpoint, ledger.state.counts, self)
+
+
+def _create_member(
+    manifest: Manifest, key: Point, credential: Credential, choice: int, rng: Random
+) -> _Member:
+    signing_key, voter_index = SigningKey(rng.randbytes(32)), credential.voter_index
+    context = digests.compute_ballot_context(manifest.digest, voter_index, signing_key.public_key)
+    slot_values = [int(choice == slot + 1) for slot in range(manifest.slot_count)]
+    ballot, remainders = seal_ballot(key, context, slot_values, rng)
+    header = JoinHeader(
+        voter_index=voter_index,
+        attempt=1,
+        signing_key=signing_key.public_key,
+        exchange_key=rng.randbytes(32),
+        is_exposed=False,
+        ballot_digest=digests.compute_ballot_digest(ballot),
+        signature=bytes(64),
+    )
+    header = sign_header(manifest, header, credential.derive_signing_key())
+    return _Member(signing_key, header, ballot, remainders)
+
+
+def _create_partial_sums(
+    key: Point, cluster: Cluster, members: Sequence[_Member], rng: Random
+) -> tuple[evidence.PartialSum, ...]:
+    polynomials = [
+        [
+            generate_polynomial(sum(scalars) % ORDER, cluster.threshold, rng)
+            for scalars in zip(*slot_remainders, strict=True)
+        ]
+        for slot_remainders in zip(*(member.remainders for member in members), strict=True)
+    ]
+    partial_sums = []
+    for position in sorted(rng.sample(cluster.positions, cluster.threshold)):
+        openings = [
+            (evaluate_polynomial(values, position), evaluate_polynomial(blindings, position))
+            for values, blindings in polynomials
+        ]
+        ciphertexts = [seal(key, *opening) for opening in openings]
+        context = digests.compute_release_context(cluster.cluster_id, position)
+        proof = prove_sealed(key, context, ciphertexts, openings, rng)
+        partial_sums.append(evidence.PartialSum(position, encode_ciphertexts(ciphertexts), proof))
+    return tuple(partial_sums)
