@@ -1,6 +1,9 @@
 """Publication of this server's decryption share of the sum of all subtotals."""
 
+import logging
+
 from ruvera.crypto.threshold import create_decryption_share
+from ruvera.election.checkpoint import verify_checkpoint
 from ruvera.election.entries import (
     DecryptionShared,
     ElectionClosed,
@@ -9,11 +12,14 @@ from ruvera.election.entries import (
     compute_key_context,
     encode_entry,
 )
+from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.key_generation import KeyGeneration
 from ruvera.node.sampled_audit import SampledAudit
 from ruvera.node.submission import RetryingSubmitter
+
+logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 0.25
 
@@ -77,7 +83,15 @@ class Decryption:
 
     def _create_payload(self) -> bytes | None:
         key_share = self._key_generation.get_key_share()
-        if key_share is None:
+        checkpoint = self._context.replica.checkpoint
+        if key_share is None or checkpoint is None:
+            return None
+        # A follower matches only the root of a checkpoint. Without this check, a leader could
+        # show each server a log with fewer subtotals, and collect shares of that partial sum.
+        try:
+            verify_checkpoint(self._context.manifest, checkpoint)
+        except VerificationError as error:
+            logger.error("withholding the decryption share: invalid checkpoint: %s", error)
             return None
         runtime = self._context.runtime
         proof_context = compute_key_context(self._context.manifest.digest, runtime.server_index)

@@ -1,0 +1,109 @@
+"""Simulated servers that run the ledger and the key services, without gateways or devices."""
+
+from random import Random
+
+from ruvera.election.entries import ClusterOpened, decode_entry, encode_entry
+from ruvera.ledger.machine import ElectionMachine
+from ruvera.ledger.replica import Replica, initialize_storage
+from ruvera.node.closing import Closing
+from ruvera.node.context import NodeContext
+from ruvera.node.decryption import Decryption
+from ruvera.node.key_generation import KeyGeneration
+from ruvera.node.sampled_audit import SampledAudit
+from tests.simulation.world import START_WALL_TIME_S, World
+from tests.support.elections import create_test_election
+from tests.support.ledgers import attest_subtotal, create_subtotal
+
+
+class CeremonyServer:
+    """One server process. It is also the evidence source of its own audit."""
+
+    def __init__(self, ceremony, runtime, storage):
+        election = ceremony.election
+        manifest, identity = election.manifest, election.identities[runtime.server_index]
+        machine = ElectionMachine(manifest)
+        self.state = machine.committed
+        self.replica = Replica(runtime, storage, manifest, identity.signing_key, machine)
+        self.context = NodeContext(
+            runtime, storage, manifest, election.roll, identity, self.replica, machine
+        )
+        self.evidence = ceremony.evidence
+        self.fetched_cluster_ids = []
+        self.key_generation = KeyGeneration(self.context)
+        self.closing = Closing(self.context)
+        self.audit = SampledAudit(self.context, self)
+        self.decryption = Decryption(self.context, self.key_generation, self.audit)
+        self.replica.start()
+        for service in (self.key_generation, self.closing, self.audit, self.decryption):
+            service.start()
+
+    def fetch(self, entry, callback):
+        cluster_id = entry.subtotal.cluster_id
+        self.fetched_cluster_ids.append(cluster_id)
+        self.context.runtime.call_later(0.01, lambda: callback(self.evidence.get(cluster_id)))
+
+
+class Ceremony:
+    """An election that closes `close_s` after the start. `evidence` maps cluster IDs to bytes."""
+
+    def __init__(self, server_count, seed=0, close_s=20, voter_count=30):
+        closes_at_s = START_WALL_TIME_S + close_s
+        self.election = create_test_election(server_count, voter_count, closes_at_s=closes_at_s)
+        self.evidence = {}
+        self.rng = Random(f"ceremony-{seed}")
+        regions = [server.region for server in self.election.manifest.servers]
+        self.world = World(seed, regions, lambda *io: CeremonyServer(self, *io))
+        self.hosts = self.world.hosts
+        for host in self.hosts:
+            initialize_storage(host.disk, self.election.manifest)
+            host.start()
+
+    def find_leader(self):
+        servers = self.world.list_programs()
+        return next((s for s in servers if s.replica.is_leader and s.replica.is_live), None)
+
+    def wait_for_leader(self):
+        self.world.run_until(self.find_leader, timeout_s=60, poll_interval_s=0.001)
+        return self.find_leader()
+
+    def wait_until_ready(self):
+        self.world.run_until(
+            lambda: all(server.replica.is_ready for server in self.world.list_programs()), 60
+        )
+
+    def wait_for_phase(self, phase, timeout_s=60):
+        self.world.run_until(
+            lambda: all(server.state.phase is phase for server in self.world.list_programs()),
+            timeout_s,
+        )
+
+    def run_until_time(self, time_s):
+        self.world.run_for(max(time_s - self.world.now_s, 0))
+
+    def commit_entries(self, *entries):
+        leader = self.wait_for_leader()
+        expected_size = leader.state.size + len(entries)
+        for entry in entries:
+            leader.replica.submit(encode_entry(entry))
+        self.world.run_until(lambda: leader.state.size >= expected_size, timeout_s=5)
+
+    def create_subtotal(self, voters, yes_count):
+        key = self.wait_for_leader().state.election_key
+        return create_subtotal(key, self.rng.randbytes(32), voters, [yes_count], self.rng)
+
+    def create_cluster_entries(self, subtotal):
+        opened = ClusterOpened(subtotal.cluster_id, 0, subtotal.voter_indexes, (0,))
+        return opened, attest_subtotal(self.election, subtotal)
+
+    def count_ballots(self, voters, yes_count):
+        self.commit_entries(*self.create_cluster_entries(self.create_subtotal(voters, yes_count)))
+
+    def list_entries(self, entry_type):
+        """Return the committed entries of `entry_type`, accepted or not."""
+        replica = self.wait_for_leader().replica
+        records = replica.read_entries(0, replica.committed_size)
+        entries = [decode_entry(payload) for payload, _ in records]
+        return [entry for entry in entries if isinstance(entry, entry_type)]
+
+    def get_distinct_counts(self):
+        return {server.state.counts for server in self.world.list_programs()}
