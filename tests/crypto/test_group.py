@@ -1,0 +1,106 @@
+"""Group laws, encodings and field hashing."""
+
+import pickle
+from hashlib import sha256
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+from hypothesis import given
+from hypothesis import strategies as st
+
+from ruvera.crypto.group import (
+    BASE,
+    IDENTITY,
+    ORDER,
+    VALUE_GENERATOR,
+    Point,
+    combine_generators,
+    decode_points,
+    decode_scalars,
+    encode_points,
+    encode_scalars,
+    multiply_base,
+    sum_points,
+)
+from ruvera.crypto.hashing import hash_fields
+from ruvera.errors import VerificationError
+from tests.support.strategies import points, reproducible, scalars, unreduced_scalars
+
+FIELD_PRIME = 2**256 - 2**32 - 977
+Y_AT_X_1 = pow(8, (FIELD_PRIME + 1) // 4, FIELD_PRIME)
+
+
+@reproducible
+@given(scalars.filter(bool))
+def test_multiply_base_matches_openssl(scalar):
+    public_key = ec.derive_private_key(scalar, ec.SECP256K1()).public_key()
+    expected = public_key.public_bytes(Encoding.X962, PublicFormat.UncompressedPoint)
+    assert multiply_base(scalar).encode() == expected
+
+
+@reproducible
+@given(unreduced_scalars, unreduced_scalars)
+def test_point_arithmetic_matches_scalar_arithmetic(left, right):
+    point, other = multiply_base(left), multiply_base(right)
+    assert point + other == multiply_base(left + right)
+    assert point - other == multiply_base(left - right)
+    assert point + point == multiply_base(2 * left)
+    assert point - point == IDENTITY
+    assert point * right == point.multiply_secret(right) == multiply_base(left * right)
+    assert sum_points([point, -point, IDENTITY, other]) == other
+    assert point == multiply_base(left), "an operation modified its operand"
+
+
+@reproducible
+@given(unreduced_scalars, unreduced_scalars, points)
+def test_window_tables_match_multiplication(left, right, addend):
+    expected = BASE * left + VALUE_GENERATOR * right + addend
+    assert combine_generators([(BASE, left), (VALUE_GENERATOR, right)], addend) == expected
+
+
+@reproducible
+@given(st.lists(points, max_size=4), st.lists(scalars, max_size=4))
+def test_encodings_round_trip(point_list, scalar_list):
+    assert decode_points(encode_points(point_list), len(point_list)) == point_list
+    assert decode_scalars(encode_scalars(scalar_list), len(scalar_list)) == scalar_list
+    assert pickle.loads(pickle.dumps(point_list)) == point_list
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        pytest.param(b"", id="empty"),
+        pytest.param(b"\x02" + BASE.encode()[1:33], id="compressed"),
+        pytest.param(b"\x06" + BASE.encode()[1:], id="hybrid"),
+        pytest.param(BASE.encode()[:-1] + b"\x00", id="off-curve"),
+        pytest.param(b"\x04" + bytes(64), id="origin"),
+        pytest.param(
+            b"\x04" + (FIELD_PRIME + 1).to_bytes(32) + Y_AT_X_1.to_bytes(32), id="unreduced"
+        ),
+    ],
+)
+def test_invalid_point_is_rejected(data):
+    with pytest.raises(VerificationError):
+        Point.decode(data)
+
+
+@pytest.mark.parametrize("data", [ORDER.to_bytes(32), b"\xff" * 32, bytes(31), bytes(64)])
+def test_invalid_scalar_is_rejected(data):
+    with pytest.raises(VerificationError):
+        decode_scalars(data, 1)
+
+
+def test_value_generator_is_a_hash_output():
+    digests = [hash_fields("value-generator", counter) for counter in range(8)]
+    assert VALUE_GENERATOR.encode()[1:33] in digests
+
+
+def test_hash_fields_uses_the_specified_encoding():
+    encoding = b"\0\0\0\x0aruvera/1/d" + b"\0\0\0\x02ab" + b"\0\0\0\x08" + b"\0\0\0\0\0\0\x01\x02"
+    assert hash_fields("d", b"ab", 258) == sha256(encoding).digest()
+
+
+def test_hash_fields_distinguishes_field_boundaries():
+    inputs = [("a", b"bc"), ("ab", b"c"), ("a", b"b", b"c"), ("a", b"bc", b""), ("abc",)]
+    assert len({hash_fields(*fields) for fields in inputs}) == len(inputs)
