@@ -9,6 +9,11 @@ from ruvera.errors import RuveraError
 
 # A command's module is imported only when the command runs, which keeps start-up short.
 COMMANDS = {
+    "cluster": "ruvera.cli.cluster:manage_cluster",
+    "demo": "ruvera.cli.demo:run_demo",
+    "fleet": "ruvera.cli.fleet:manage_fleet",
+    "simulate": "ruvera.cli.simulate:run_simulation",
+    "trace": "ruvera.cli.trace:write_trace",
     "export": "ruvera.cli.audit:export_election",
     "keys": "ruvera.cli.keys:keys_group",
     "manifest": "ruvera.cli.manifest:manifest_group",

@@ -118,8 +118,7 @@ def check_subtotals(subtotals: Iterable[StoredSubtotal]) -> Iterator[Violation]:
 
 
 def check_probes(probes: Iterable[Probe], close_s: float) -> Iterator[Violation]:
-    """Check the answers that servers gave during the run. `probes` must be in time order."""
-    previous_sizes: dict[int, int] = {}
+    """Check the answers that servers gave during the run."""
     roots: dict[int, str | None] = {}
     for probe in probes:
         name = f"server {probe.server} at {probe.time_s:.2f} s"
@@ -127,9 +126,7 @@ def check_probes(probes: Iterable[Probe], close_s: float) -> Iterator[Violation]
             yield Violation("P5", f"{name} showed a result before close at {close_s:.2f} s")
         if (size := probe.ledger_size) is None:
             continue
-        required_size = max(probe.required_ledger_size, previous_sizes.get(probe.server, 0))
-        previous_sizes[probe.server] = size
-        if size < required_size:
+        if size < (required_size := probe.required_ledger_size):
             yield Violation("P8", f"{name} answered from {size} entries; expected {required_size}")
         if roots.setdefault(size, probe.ledger_root) != probe.ledger_root:
             yield Violation("P1", f"{name} has a different committed ledger of {size} entries")

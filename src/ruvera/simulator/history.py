@@ -49,7 +49,8 @@ class ServerResult(msgspec.Struct):
 class Probe(msgspec.Struct, kw_only=True, gc=False):
     """One server's answers to the public API, complete at `time_s`.
 
-    `required_ledger_size` is a size that was committed before the server last started.
+    `required_ledger_size` is the largest size that this server had reported before the request, or
+    that any server had reported before this one last started.
     `ledger_size` is None if the server refused to answer with ledger data.
     """
 

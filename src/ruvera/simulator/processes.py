@@ -2,24 +2,17 @@
 
 import asyncio
 import ctypes
+import io
 import os
-import resource
 import signal
 import socket
 import sys
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from typing import IO
 
 _PR_SET_PDEATHSIG = 1
-_MAX_OPEN_FILES = 1_048_576
-
-
-def count_cores() -> int:
-    """Return the number of cores on which this process may run."""
-    if sys.platform == "linux":
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
 
 
 async def start_child(
@@ -39,6 +32,12 @@ async def start_child(
     )
 
 
+def send_command(process: asyncio.subprocess.Process, command: str) -> None:
+    """Write one line to the stdin of `process`."""
+    if process.stdin is not None:
+        process.stdin.write(f"{command}\n".encode())
+
+
 def signal_child(process: asyncio.subprocess.Process, signal_number: int) -> None:
     """Send a signal to `process`, unless it has exited."""
     if process.returncode is None:
@@ -52,24 +51,22 @@ async def kill_child(process: asyncio.subprocess.Process) -> None:
     await process.communicate()
 
 
-def exit_with_parent() -> None:
-    """End this process when the parent that called `start_child` exits, even by SIGKILL."""
+def exit_with_parent(on_command: Callable[[str], None]) -> None:
+    """End this process when the parent that called `start_child` exits, even by SIGKILL.
+
+    `on_command` receives each command of `send_command`, on a background thread.
+    """
     if sys.platform == "linux":
         # Unlike the thread below, the kernel also ends a process that SIGSTOP has paused.
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
-    def wait_for_end_of_stdin() -> None:
-        os.read(sys.stdin.fileno(), 1)
+    def read_commands() -> None:
+        # An unbuffered file holds no lock that could block the interpreter's shutdown.
+        for line in io.FileIO(sys.stdin.fileno(), closefd=False):
+            on_command(line.decode().strip())
         os._exit(1)
 
-    threading.Thread(target=wait_for_end_of_stdin, daemon=True).start()
-
-
-def raise_open_file_limit() -> None:
-    """Raise the soft limit on open files to the hard limit: each device needs a socket."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with suppress(ValueError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, _MAX_OPEN_FILES), hard_limit))
+    threading.Thread(target=read_commands, daemon=True).start()
 
 
 def reserve_port(host: str) -> socket.socket:

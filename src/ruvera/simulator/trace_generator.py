@@ -8,8 +8,9 @@ from statistics import NormalDist
 
 import msgspec
 
+from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
-from ruvera.simulator.workload import MAX_DURATION_S, MAX_ROLL_SIZE, Behavior, TraceRow
+from ruvera.simulator.workload import MAX_DURATION_S, Behavior, TraceRow
 
 _WEIGHTED_REGIONS = (0, 0, 0, 0, 1, 1, 1, 2, 2, 3)
 _MEDIAN_RTT_MS = 70

@@ -10,11 +10,10 @@ from typing import Annotated, Literal, TextIO, TypeVar
 
 import msgspec
 
+from ruvera.election.manifest import MAX_OPTION_COUNT, MAX_ROLL_SIZE
 from ruvera.errors import InputError
 
 REGION_COUNT = 4
-MAX_OPTION_COUNT = 8
-MAX_ROLL_SIZE = 10_000_000
 MAX_DURATION_S = 7 * 24 * 3600
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
@@ -77,7 +76,7 @@ def parse_shard(text: str) -> Shard:
 
 def read_trace(path: Path, shard: Shard = WHOLE_TRACE) -> dict[int, TraceRow]:
     """Return the rows of `shard` by row index. Rows of other shards are not validated."""
-    return dict(_read_rows(path, TraceRow, shard))
+    return dict(read_rows(path, TraceRow, shard))
 
 
 def read_faults(path: Path, server_count: int) -> list[Fault]:
@@ -88,7 +87,7 @@ def read_faults(path: Path, server_count: int) -> list[Fault]:
         "region": range(REGION_COUNT),
         "random": range(1, server_count + 1),
     }
-    faults = [fault for _, fault in _read_rows(path, Fault, WHOLE_TRACE)]
+    faults = [fault for _, fault in read_rows(path, Fault)]
     for fault in faults:
         kind, number = fault.parse_target()
         if number not in (numbers := valid_numbers[kind]):
@@ -106,7 +105,10 @@ def write_rows(file: TextIO, row_type: type[RowT], rows: Iterable[RowT]) -> None
     writer.writerows(map(msgspec.structs.astuple, rows))
 
 
-def _read_rows(path: Path, row_type: type[RowT], shard: Shard) -> Iterator[tuple[int, RowT]]:
+def read_rows(
+    path: Path, row_type: type[RowT], shard: Shard = WHOLE_TRACE
+) -> Iterator[tuple[int, RowT]]:
+    """Yield (row index, row) from a CSV file whose columns are the fields of `row_type`."""
     with path.open(newline="", encoding="utf-8-sig") as file:
         reader = csv.reader(file)
         try:
@@ -128,7 +130,7 @@ def _read_rows(path: Path, row_type: type[RowT], shard: Shard) -> Iterator[tuple
 
 
 def _parse_cell(column: str, cell: str) -> str | float:
-    if column in ("behavior", "action", "target"):
+    if column in ("behavior", "action", "target", "host"):
         return cell
     try:
         return float(cell)

@@ -1,0 +1,106 @@
+"""The `ruvera demo` command."""
+
+import tempfile
+import time
+from pathlib import Path
+from random import Random
+
+import click
+
+from ruvera.cli import simulation_support as support
+from ruvera.cli.path_types import DIRECTORY
+from ruvera.election.credentials import format_code, format_link
+from ruvera.election.manifest import Manifest
+from ruvera.simulator.history import ServerResult
+from ruvera.simulator.local_cluster import LocalCluster
+from ruvera.simulator.monitor import Monitor
+from ruvera.simulator.neighbors import count_neighbors, run_neighbors
+from ruvera.simulator.observation import RESULT_TIMEOUT_S
+from ruvera.simulator.simulation import Simulation, SimulationOptions
+from ruvera.simulator.tasks import run_interruptibly
+from ruvera.simulator.trace_generator import RateStep, TrafficProfile, generate_trace
+
+# Two cores sustain this rate.
+_VOTERS_PER_SECOND = 40
+_PERSONAL_LINK_COUNT = 3
+
+
+@click.command(context_settings={"show_default": True})
+@click.option(
+    "--servers", "server_count", type=support.SERVER_COUNT, default=5, help="Servers to start."
+)
+@click.option(
+    "--voters", "voter_count", type=support.ROLL_SIZE, default=1000, help="Simulated voters."
+)
+@click.option(
+    "--output", "output_directory", type=DIRECTORY, help="Keep the record and history here."
+)
+@click.option("--interactive", "is_interactive", is_flag=True, help="Vote from your own browser.")
+@click.option(
+    "--close-s",
+    type=support.DURATION,
+    default=600,
+    help="With --interactive: seconds until voting closes.",
+)
+def run_demo(
+    server_count: int,
+    voter_count: int,
+    output_directory: Path | None,
+    is_interactive: bool,
+    close_s: float,
+) -> None:
+    """Run a whole referendum on this machine and verify its result."""
+    if is_interactive and output_directory:
+        raise click.UsageError("--output cannot be used with --interactive")
+    with tempfile.TemporaryDirectory(prefix="ruvera-demo-") as directory:
+        if is_interactive:
+            run_interruptibly(_run_interactive_demo(Path(directory), server_count, close_s))
+        else:
+            _run_simulated_demo(output_directory or Path(directory), server_count, voter_count)
+
+
+def _run_simulated_demo(output_directory: Path, server_count: int, voter_count: int) -> None:
+    profile = TrafficProfile(max_return_delay_s=3, repeat_share=0)
+    steps = [RateStep(voter_count, voter_count / _VOTERS_PER_SECOND)]
+    rows = dict(enumerate(generate_trace(steps, profile, Random())))
+    click.echo(f"{voter_count} devices will vote, and about {profile.dropout_share:.0%} vanish.")
+    options = SimulationOptions(
+        server_count=server_count, rows=rows, output_directory=output_directory
+    )
+    result = run_interruptibly(Simulation(options, click.echo).run())
+    _print_results(result.manifest, result.results)
+    support.print_figures(result.summary)
+    click.echo()
+    support.print_verdict(result.summary)
+    click.echo(f"\nThe record is verified: {result.summary['stored_ballot_count']} ballots.")
+
+
+async def _run_interactive_demo(directory: Path, server_count: int, close_s: float) -> None:
+    from ruvera.page.local_server import serve_local_site
+
+    click.echo(f"Starting {server_count} servers.")
+    roll_size = _PERSONAL_LINK_COUNT + count_neighbors(close_s)
+    async with LocalCluster(directory, server_count, roll_size) as cluster:
+        await cluster.start(int(time.time()), time.time() + close_s)
+        await cluster.wait_until_open()
+        async with serve_local_site(cluster.manifest, port=0) as site_url:
+            click.echo("Each of these links can vote once:")
+            for voter_index in range(_PERSONAL_LINK_COUNT):
+                code = format_code(cluster.get_credential(voter_index))
+                click.echo(f"  {format_link(site_url, code)}")
+            click.echo(f"Status page: {site_url}status.html")
+            click.echo(f"Simulated neighbors vote until close in {close_s:g} s. Ctrl-C stops.")
+            await run_neighbors(cluster, _PERSONAL_LINK_COUNT)
+            async with Monitor(cluster.manifest) as monitor:
+                _print_results(cluster.manifest, await monitor.wait_for_results(RESULT_TIMEOUT_S))
+            click.echo("The status page shows the result and the record. Ctrl-C stops.")
+            await cluster.watch_for_crashes()
+
+
+def _print_results(manifest: Manifest, results: list[ServerResult]) -> None:
+    click.echo(f"\n{manifest.question}")
+    for result in results:
+        pairs = zip(manifest.options, result.counts or (), strict=False)
+        tally = ", ".join(f"{option} {count}" for option, count in pairs)
+        click.echo(f"  server {result.server}: {tally or 'no result'}")
+    click.echo()

@@ -1,0 +1,98 @@
+"""The `ruvera fleet` commands, for a simulation on many machines."""
+
+from pathlib import Path
+
+import click
+
+from ruvera.cli import simulation_support as support
+from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, EXISTING_PATH
+from ruvera.election.manifest import load_manifest
+from ruvera.election.roll import ROLL_FILE
+from ruvera.simulator import election_setup
+from ruvera.simulator.fleet import run_observer
+from ruvera.simulator.fleet_report import merge_fleet_reports, read_fleet_reports
+from ruvera.simulator.tasks import run_interruptibly
+from ruvera.simulator.workload import read_rows
+
+_output_option = click.option(
+    "--output", "output_directory", type=DIRECTORY, required=True, help="Output directory."
+)
+_prepared_option = click.option(
+    "--prepared",
+    "prepared_directory",
+    type=EXISTING_DIRECTORY,
+    required=True,
+    help="Output directory of `ruvera fleet prepare`.",
+)
+
+
+@click.group(context_settings={"show_default": True})
+def manage_fleet() -> None:
+    """Simulate an election on many machines."""
+
+
+@manage_fleet.command("prepare")
+@click.option(
+    "--hosts",
+    "hosts_path",
+    type=EXISTING_FILE,
+    required=True,
+    help="CSV with the columns host, region (0 to 3), port and peer_port; one row a server.",
+)
+@click.option("--roll-size", type=support.ROLL_SIZE, required=True, help="Voters on the roll.")
+@support.option_count_option
+@support.seed_option
+@_output_option
+def prepare_fleet(
+    hosts_path: Path, roll_size: int, option_count: int, seed: int, output_directory: Path
+) -> None:
+    """Write a test roll and server keys, for any number of runs."""
+    addresses = [address for _, address in read_rows(hosts_path, election_setup.ServerAddress)]
+    roll = election_setup.derive_roll(seed, roll_size)
+    election_setup.prepare_election(output_directory, addresses, roll, option_count)
+    click.echo(f"Prepared {len(addresses)} servers and {roll_size} voters in {output_directory}")
+
+
+@manage_fleet.command("roll")
+@_prepared_option
+@support.seed_option
+def restore_roll(prepared_directory: Path, seed: int) -> None:
+    """Derive roll.bin again, in a prepared directory copied without it."""
+    if not (prepared_directory / ROLL_FILE).exists():
+        election_setup.restore_roll(prepared_directory, seed)
+
+
+@manage_fleet.command("stamp")
+@_prepared_option
+@click.option("--opens-at", "opens_at_s", type=int, required=True, help="Unix time of opening.")
+@click.option("--close-s", type=support.DURATION, required=True, help="Seconds until close.")
+@_output_option
+def stamp_manifest(
+    prepared_directory: Path, opens_at_s: int, close_s: float, output_directory: Path
+) -> None:
+    """Write the election directory of one run, identical on every machine."""
+    manifest = election_setup.stamp_election(
+        prepared_directory, output_directory, opens_at_s, opens_at_s + close_s
+    )
+    click.echo(manifest.digest.hex())
+
+
+@manage_fleet.command("observe")
+@click.option(
+    "--election", "election_path", type=EXISTING_PATH, required=True, help="Election directory."
+)
+@_output_option
+def observe_fleet(election_path: Path, output_directory: Path) -> None:
+    """Probe all servers until they have a result. Run it on one machine."""
+    observer = run_observer(load_manifest(election_path), output_directory, click.echo)
+    support.exit_on_violations(run_interruptibly(observer))
+
+
+@manage_fleet.command("merge")
+@click.argument("directories", type=EXISTING_DIRECTORY, nargs=-1, required=True)
+@_output_option
+def merge_reports(directories: tuple[Path, ...], output_directory: Path) -> None:
+    """Check the count and merge every report.json.gz below DIRECTORIES."""
+    summary = merge_fleet_reports(read_fleet_reports(directories), output_directory)
+    support.print_figures(summary)
+    support.print_verdict(summary)

@@ -1,0 +1,95 @@
+"""The `ruvera simulate` command."""
+
+from pathlib import Path
+
+import click
+
+from ruvera.cli import simulation_support as support
+from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
+from ruvera.simulator.fleet import ShardOptions, run_shard
+from ruvera.simulator.simulation import Simulation, SimulationOptions
+from ruvera.simulator.tasks import run_interruptibly
+from ruvera.simulator.workload import parse_shard, read_faults, read_trace
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--servers", "server_count", type=support.SERVER_COUNT, help="Servers to start.")
+@click.option("--trace", "trace_path", type=EXISTING_FILE, required=True, help="trace.csv.")
+@click.option("--faults", "faults_path", type=EXISTING_FILE, help="faults.csv.")
+@click.option(
+    "--close-s",
+    type=support.DURATION,
+    help="Seconds from the start to close.  [default: soon after the last arrival]",
+)
+@click.option(
+    "--roll-size",
+    type=support.ROLL_SIZE,
+    help="Voters on the roll.  [default: the largest voter_index plus 1]",
+)
+@click.option(
+    "--output", "output_directory", type=DIRECTORY, required=True, help="Output directory."
+)
+@click.option(
+    "--election",
+    "election_directory",
+    type=EXISTING_PATH,
+    help="Run devices alone, against the servers of this election directory or manifest.",
+)
+@click.option("--shard", metavar="I/K", help="With --election: run rows I, I+K, ... (0 <= I < K).")
+@click.option(
+    "--workers",
+    "worker_count",
+    type=click.IntRange(1, 256),
+    help="Device processes.  [default: by the peak arrival rate, at most one for each core]",
+)
+@support.seed_option
+def run_simulation(
+    server_count: int | None,
+    trace_path: Path,
+    faults_path: Path | None,
+    close_s: float | None,
+    roll_size: int | None,
+    output_directory: Path,
+    election_directory: Path | None,
+    shard: str | None,
+    worker_count: int | None,
+    seed: int,
+) -> None:
+    """Replay a trace of voters, inject faults and check the promises.
+
+    The exit status is 1 if a promise was broken.
+    """
+    if election_directory is not None:
+        if server_count or faults_path or close_s or roll_size:
+            raise click.UsageError(
+                "--servers, --faults, --close-s and --roll-size cannot be used with --election"
+            )
+        shard_options = ShardOptions(
+            election_directory=election_directory,
+            trace_path=trace_path,
+            shard=parse_shard(shard or "0/1"),
+            output_directory=output_directory,
+            worker_count=worker_count,
+            seed=seed,
+        )
+        summary = run_interruptibly(run_shard(shard_options, click.echo))
+        support.print_figures(summary)
+        support.exit_on_violations(summary["violations"])
+        return
+    if shard is not None:
+        raise click.UsageError("--shard needs --election, the directory of a running election")
+    if server_count is None:
+        raise click.UsageError("give --servers, or --election for servers started elsewhere")
+    options = SimulationOptions(
+        server_count=server_count,
+        rows=read_trace(trace_path),
+        output_directory=output_directory,
+        faults=read_faults(faults_path, server_count) if faults_path else (),
+        close_s=close_s,
+        roll_size=roll_size,
+        worker_count=worker_count,
+        seed=seed,
+    )
+    summary = run_interruptibly(Simulation(options, click.echo).run()).summary
+    support.print_figures(summary)
+    support.print_verdict(summary)

@@ -1,0 +1,80 @@
+"""Options and output that the simulation commands share."""
+
+import math
+from typing import Any
+
+import click
+
+from ruvera.election.manifest import MAX_OPTION_COUNT, MAX_ROLL_SIZE, MIN_OPTION_COUNT
+from ruvera.simulator.checker import PROMISES, Violation
+from ruvera.simulator.summary import Summary
+from ruvera.simulator.workload import MAX_DURATION_S
+
+MAX_LOCAL_SERVER_COUNT = 400
+
+
+class FiniteRange(click.FloatRange):
+    """A FloatRange that also rejects NaN, which passes every comparison with a bound."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        number = super().convert(value, param, ctx)
+        if math.isnan(number):
+            self.fail(f"{value!r} is not a number.", param, ctx)
+        return number
+
+
+SERVER_COUNT = click.IntRange(1, MAX_LOCAL_SERVER_COUNT)
+ROLL_SIZE = click.IntRange(1, MAX_ROLL_SIZE)
+DURATION = FiniteRange(0.1, MAX_DURATION_S)
+DELAY = FiniteRange(0, MAX_DURATION_S)
+
+option_count_option = click.option(
+    "--options",
+    "option_count",
+    type=click.IntRange(MIN_OPTION_COUNT, MAX_OPTION_COUNT),
+    default=MIN_OPTION_COUNT,
+    help="Number of options of the question.",
+)
+seed_option = click.option(
+    "--seed",
+    type=click.IntRange(0, 2**32 - 1),
+    default=0,
+    help="Seed of the test voting codes and of random fault targets.",
+)
+
+
+def print_figures(summary: Summary) -> None:
+    """Print the main figures of `summary`."""
+    templates = [
+        "{receipt_count} receipts for {device_count} devices, {ballots_per_minute:.0f} a minute",
+        "{honest_connected_without_receipt_count} connected honest devices have no receipt",
+        "Latency: p50 {latency_p50_s} s, p99 {latency_p99_s} s, max {latency_max_s} s",
+        "Device, per ballot: {device_cpu_ms_per_ballot:.1f} ms CPU, "
+        "{frames_per_ballot:.1f} frames, {bytes_per_ballot:.0f} bytes",
+        "Driver: lateness p99 {driver_lateness_p99_s} s, "
+        "busiest of {worker_count} workers {worker_peak_cpu_share:.0%} of a core",
+    ]
+    if summary["server_cpu_ms_per_ballot"] is not None:
+        templates.append(
+            "Servers: {server_cpu_ms_per_ballot:.1f} ms CPU per ballot, busiest "
+            "{busiest_server_cpu_share:.0%} of a core, {server_max_rss_mb} MB, "
+            "result {close_to_result_s} s after close"
+        )
+    for template in templates:
+        click.echo(template.format_map(summary))
+
+
+def print_verdict(summary: Summary) -> None:
+    """Print whether each promise held, and exit with status 1 if one did not."""
+    for promise, description in PROMISES.items():
+        verdict = "BROKEN" if promise in summary["broken_promises"] else "held"
+        click.echo(f"{promise} {verdict}: {description}")
+    exit_on_violations(summary["violations"])
+
+
+def exit_on_violations(violations: list[Violation]) -> None:
+    """Print `violations` and exit with status 1, unless there are none."""
+    for violation in violations:
+        click.echo(f"{violation.promise} violation: {violation.description}", err=True)
+    if violations:
+        raise click.exceptions.Exit(1)

@@ -1,0 +1,106 @@
+"""Runs one trace row through the real client."""
+
+import asyncio
+import time
+from contextlib import suppress
+from itertools import pairwise
+
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import VoterClient
+from ruvera.crypto.group import Point
+from ruvera.election.entries import SubtotalCommitted, decode_entry
+from ruvera.election.manifest import Manifest
+from ruvera.election.receipt import Receipt
+from ruvera.errors import InvariantError
+from ruvera.protocol.outcome import CastResult
+from ruvera.simulator.behaviors import DEVICE_CLASSES
+from ruvera.simulator.checker import StoredBallot
+from ruvera.simulator.election_setup import derive_credential
+from ruvera.simulator.history import DeviceHistory
+from ruvera.simulator.link import DeviceLink, DeviceVanishedError
+from ruvera.simulator.report import DeviceRecord
+from ruvera.simulator.workload import TraceRow
+
+_STEPS_BY_LAST_FRAME = {
+    "hello": "connect",
+    "roster": "join",
+    "proposal": "deal",
+    "certificate": "confirm",
+    "counted": "commit",
+}
+
+
+async def run_device(
+    manifest: Manifest, election_key: Point, seed: int, row_index: int, row: TraceRow
+) -> DeviceRecord:
+    """Cast the ballot of `row` now. The run starts at the manifest's opening time."""
+    start_s = manifest.opens_at_s
+    lateness_s = time.time() - start_s - row.arrival_s
+    link = DeviceLink(row.rtt_ms / 1000, row.vanish_at)
+    store = MemoryStateStore()
+
+    def create_client() -> VoterClient:
+        return VoterClient(
+            manifest,
+            election_key,
+            derive_credential(seed, row.voter_index),
+            store,
+            region=row.region % len(manifest.region_names),
+            connector=link.connect,
+            device_class=DEVICE_CLASSES[row.behavior],
+        )
+
+    client = create_client()
+    result: CastResult | None = None
+    with suppress(DeviceVanishedError):
+        result = await client.cast(row.choice)
+    has_vanished, return_s = result is None, None
+    if has_vanished and row.return_after_s is not None:
+        await asyncio.sleep(row.return_after_s)
+        client, return_s = create_client(), round(time.time() - start_s, 4)
+        result = await client.cast(None)
+    ballot = extract_ballot(result.receipt) if result and result.receipt else None
+    history = DeviceHistory(
+        row_index=row_index,
+        voter_index=row.voter_index,
+        choice=row.choice,
+        behavior=row.behavior,
+        cast_s=row.arrival_s,
+        finish_s=round(time.time() - start_s, 4),
+        vanished=has_vanished,
+        outcome=result.outcome.value if result else "vanished",
+        cluster_id=ballot.cluster_id if ballot else None,
+        commitments=[digest.hex() for digest in client.device.commitment_digests],
+        reason=result.reason if result else "vanished",
+        return_s=return_s,
+    )
+    return DeviceRecord(
+        history=history,
+        ballot=ballot,
+        lateness_s=max(0.0, lateness_s),
+        step_durations_s=_compute_step_durations(history, link, start_s),
+        connection_count=link.connection_count,
+        frame_count=link.frame_count,
+        byte_count=link.byte_count,
+    )
+
+
+def extract_ballot(verified_receipt: Receipt) -> StoredBallot:
+    """Return the ballot that a receipt names, without the cost of verifying it again."""
+    entry = decode_entry(verified_receipt.entry.payload)
+    if not isinstance(entry, SubtotalCommitted):
+        raise InvariantError("the client accepted a receipt whose entry is not a subtotal")
+    digest = entry.subtotal.get_commitment_digest(verified_receipt.voter_index)
+    return StoredBallot(entry.subtotal.cluster_id.hex(), digest.hex())
+
+
+def _compute_step_durations(
+    history: DeviceHistory, link: DeviceLink, start_s: float
+) -> dict[str, float]:
+    """Return the duration of each step, for a device that completed all of them in one attempt."""
+    has_all_frames = _STEPS_BY_LAST_FRAME.keys() <= link.frame_times_s.keys()
+    if history.vanished or len(history.commitments) != 1 or not has_all_frames:
+        return {}
+    times_s = [start_s + history.cast_s, *(link.frame_times_s[tag] for tag in _STEPS_BY_LAST_FRAME)]
+    durations_s = (end_s - begin_s for begin_s, end_s in pairwise(times_s))
+    return dict(zip(_STEPS_BY_LAST_FRAME.values(), durations_s, strict=True))

@@ -1,0 +1,137 @@
+"""A simulated device's network link: added delay, traffic counts and dropout."""
+
+import asyncio
+import time
+from collections.abc import Coroutine
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from ruvera.client.transport import Connection, Connector, open_websocket
+from ruvera.election.manifest import ServerInfo
+
+# TCP, TLS 1.3 and the WebSocket upgrade.
+_SETUP_ROUND_TRIP_COUNT = 3
+# Hello, roster, deal, proposal, confirm, certificate, release and receipt.
+_PROTOCOL_FRAME_COUNT = 8
+_HEARTBEAT_TAGS = frozenset({"waiting", "present", "retry_after"})
+# Longer than any server timeout, so no server learns of a dropout from a closed socket.
+_SILENT_SOCKET_LIFETIME_S = 330
+
+# The event loop holds tasks only by weak references.
+_pending_tasks: set[asyncio.Task[None]] = set()
+
+
+class DeviceVanishedError(Exception):
+    """Ends a cast at the frame at which the device goes silent."""
+
+
+class _TaggedFrame(msgspec.Struct, array_like=True):
+    tag: str
+
+
+_decode_tagged_frame = msgspec.msgpack.Decoder(_TaggedFrame).decode
+
+
+class DeviceLink:
+    """All connections of one device. `connect` is the client's connector."""
+
+    def __init__(
+        self, round_trip_s: float, vanish_at: float | None, connector: Connector = open_websocket
+    ) -> None:
+        self.round_trip_s = round_trip_s
+        self.connection_count = 0
+        self.frame_count = 0
+        self.byte_count = 0
+        # The Unix time of the first frame with each tag.
+        self.frame_times_s: dict[str, float] = {}
+        self._connector = connector
+        self._remaining_frame_count = (
+            None
+            if vanish_at is None
+            else min(int(vanish_at * _PROTOCOL_FRAME_COUNT), _PROTOCOL_FRAME_COUNT - 1)
+        )
+
+    async def connect(self, server: ServerInfo) -> Connection:
+        """Open a real connection. A refused one costs one round trip, an accepted one three."""
+        await asyncio.sleep(self.round_trip_s)
+        connection = await self._connector(server)
+        self.connection_count += 1
+        try:
+            await asyncio.sleep((_SETUP_ROUND_TRIP_COUNT - 1) * self.round_trip_s)
+        except asyncio.CancelledError:
+            await connection.close()
+            raise
+        return _DelayedConnection(self, connection)
+
+    def record_frame(self, frame: bytes) -> None:
+        """Account for one sent or received frame."""
+        self.frame_count += 1
+        self.byte_count += len(frame)
+        tag = _decode_tagged_frame(frame).tag
+        self.frame_times_s.setdefault(tag, time.time())
+        if self._remaining_frame_count is not None and tag not in _HEARTBEAT_TAGS:
+            self._remaining_frame_count -= 1
+
+    def consume_dropout(self) -> bool:
+        """Return True, once, when the device has exchanged its last frame before vanishing."""
+        if self._remaining_frame_count != 0:
+            return False
+        self._remaining_frame_count = None
+        return True
+
+
+class _DelayedConnection:
+    """Delays each sent frame by the whole round trip.
+
+    Both ends see the same response times as with half in each direction, at half the timers.
+    """
+
+    def __init__(self, link: DeviceLink, connection: Connection) -> None:
+        self._link = link
+        self._connection = connection
+        self._last_send: asyncio.Task[None] | None = None
+        self._is_silent = False
+
+    async def send(self, frame: bytes) -> None:
+        self._check_dropout()
+        self._link.record_frame(frame)
+        self._last_send = _start_task(self._deliver_frame(frame, self._last_send))
+
+    async def receive(self) -> bytes:
+        self._check_dropout()
+        frame = await self._connection.receive()
+        self._link.record_frame(frame)
+        return frame
+
+    async def close(self) -> None:
+        _start_task(self._close_after_sends())
+
+    async def _close_after_sends(self) -> None:
+        try:
+            if self._last_send is not None:
+                await self._last_send
+            if self._is_silent:
+                await asyncio.sleep(_SILENT_SOCKET_LIFETIME_S)
+        finally:
+            await self._connection.close()
+
+    def _check_dropout(self) -> None:
+        if self._link.consume_dropout():
+            self._is_silent = True
+            raise DeviceVanishedError
+
+    async def _deliver_frame(self, frame: bytes, previous_send: asyncio.Task[None] | None) -> None:
+        await asyncio.sleep(self._link.round_trip_s)
+        if previous_send is not None:
+            await previous_send
+        with suppress(OSError):  # `receive` reports a broken connection.
+            await self._connection.send(frame)
+
+
+def _start_task(coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    task = asyncio.create_task(coroutine)
+    _pending_tasks.add(task)
+    task.add_done_callback(_pending_tasks.discard)
+    return task

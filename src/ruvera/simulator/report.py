@@ -1,0 +1,158 @@
+"""Measurements of a run. Device reports of several shards merge without loss of precision."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from ruvera.simulator.checker import PROMISED_ANSWER_TIME_S, StoredBallot
+from ruvera.simulator.history import DeviceHistory, ServerResult
+
+KeyT = TypeVar("KeyT")
+
+
+class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
+    """One device's history and measurements.
+
+    `ballot` is what its receipt names, and `lateness_s` the driver's delay in starting it.
+    """
+
+    history: DeviceHistory
+    ballot: StoredBallot | None
+    lateness_s: float
+    step_durations_s: dict[str, float]
+    connection_count: int
+    frame_count: int
+    byte_count: int
+
+
+class WorkerUsage(msgspec.Struct, tag=True):
+    """The CPU time of one worker process, and its highest share of a core over 2 s."""
+
+    cpu_s: float
+    peak_cpu_share: float
+
+
+class ResourceSample(msgspec.Struct, array_like=True):
+    """One reading of a server's /metrics. `cpu_s` starts again at 0 after a restart."""
+
+    time_s: float
+    cpu_s: float
+    peak_rss_mb: int
+    is_leader: bool
+
+
+class InjectedFault(msgspec.Struct):
+    """A fault with its actual targets and times."""
+
+    action: str
+    servers: list[int]
+    start_s: float
+    end_s: float
+
+
+class ServerReport(msgspec.Struct, kw_only=True):
+    """What the public API showed. `samples` has one list for each server."""
+
+    samples: list[list[ResourceSample]]
+    results: list[ServerResult]
+    ballot_count: int
+    subtotal_count: int
+    probe_count: int
+    key_generation_s: float | None
+    close_to_result_s: float
+
+
+class DeviceReport(msgspec.Struct, kw_only=True):
+    """What a set of devices measured.
+
+    `latencies_ms` is keyed by the second of the cast, and `receipt_counts` by that of the receipt.
+    Each histogram maps milliseconds to a number of devices.
+    """
+
+    totals: dict[str, int]
+    outcomes: dict[str, int]
+    reasons: dict[str, int]
+    latencies_ms: dict[int, list[int]]
+    receipt_counts: dict[int, int]
+    lateness_histogram: dict[int, int]
+    step_histograms: dict[str, dict[int, int]]
+    first_cast_s: float | None
+    last_receipt_s: float
+    worker_usages: list[WorkerUsage]
+
+
+def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsage]) -> DeviceReport:
+    """Reduce `records` to the figures that the summary needs."""
+    histories = [record.history for record in records]
+    connected = [item for item in histories if item.behavior == "honest" and not item.vanished]
+    latencies_ms = defaultdict(list)
+    for history in connected:
+        latencies_ms[int(history.cast_s)].append(round(_compute_latency_s(history) * 1000))
+    step_histograms: dict[str, Counter[int]] = defaultdict(Counter)
+    for record in records:
+        for step, duration_s in record.step_durations_s.items():
+            step_histograms[step][round(duration_s * 1000)] += 1
+    return DeviceReport(
+        totals={
+            "attempts": sum(len(history.commitments) for history in histories),
+            "connections": sum(record.connection_count for record in records),
+            "frames": sum(record.frame_count for record in records),
+            "bytes": sum(record.byte_count for record in records),
+            "connected_receipts": sum(history.cluster_id is not None for history in connected),
+        },
+        outcomes=dict(Counter(history.outcome for history in histories)),
+        reasons=dict(Counter(history.reason for history in histories)),
+        latencies_ms=dict(latencies_ms),
+        receipt_counts=dict(
+            Counter(int(item.finish_s) for item in histories if item.outcome == "receipt")
+        ),
+        lateness_histogram=dict(Counter(round(record.lateness_s * 1000) for record in records)),
+        step_histograms={step: dict(histogram) for step, histogram in step_histograms.items()},
+        first_cast_s=min((history.cast_s for history in histories), default=None),
+        last_receipt_s=max(
+            (item.finish_s for item in connected if item.outcome == "receipt"), default=0.0
+        ),
+        worker_usages=usages,
+    )
+
+
+def merge_device_reports(reports: Sequence[DeviceReport]) -> DeviceReport:
+    """Return the report of all devices of `reports` together."""
+    latencies_ms = defaultdict(list)
+    for report in reports:
+        for second, values in report.latencies_ms.items():
+            latencies_ms[second].extend(values)
+    steps = dict.fromkeys(step for report in reports for step in report.step_histograms)
+    return DeviceReport(
+        totals=add_counts(report.totals for report in reports),
+        outcomes=add_counts(report.outcomes for report in reports),
+        reasons=add_counts(report.reasons for report in reports),
+        latencies_ms=dict(latencies_ms),
+        receipt_counts=add_counts(report.receipt_counts for report in reports),
+        lateness_histogram=add_counts(report.lateness_histogram for report in reports),
+        step_histograms={
+            step: add_counts(report.step_histograms.get(step, {}) for report in reports)
+            for step in steps
+        },
+        first_cast_s=min(
+            (item.first_cast_s for item in reports if item.first_cast_s is not None), default=None
+        ),
+        last_receipt_s=max(report.last_receipt_s for report in reports),
+        worker_usages=[usage for report in reports for usage in report.worker_usages],
+    )
+
+
+def add_counts(mappings: Iterable[dict[KeyT, int]]) -> dict[KeyT, int]:
+    """Return the sum of `mappings`, key by key."""
+    total = Counter[KeyT]()
+    for mapping in mappings:
+        total.update(mapping)
+    return dict(total)
+
+
+def _compute_latency_s(history: DeviceHistory) -> float:
+    if history.outcome == "vote_again":
+        return PROMISED_ANSWER_TIME_S
+    return history.finish_s - history.cast_s

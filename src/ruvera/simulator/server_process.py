@@ -1,0 +1,63 @@
+"""Control of one server process of a local cluster."""
+
+import asyncio
+import signal
+from pathlib import Path
+
+from ruvera.simulator.processes import kill_child, send_command, signal_child, start_child
+
+LOOPBACK_HOST = "127.0.0.1"
+PARTITION_COMMAND = "partition"
+HEAL_COMMAND = "heal"
+_LOG_EXCERPT_LENGTH = 1500
+
+
+class ServerProcess:
+    """One server across its restarts. A pause or partition persists through a restart."""
+
+    def __init__(
+        self, election_directory: Path, key_directory: Path, data_directory: Path, log_path: Path
+    ) -> None:
+        self.key_directory = key_directory
+        self.data_directory = data_directory
+        self.log_path = log_path
+        self._arguments = (election_directory, key_directory, data_directory, LOOPBACK_HOST)
+        self._process: asyncio.subprocess.Process | None = None
+        self._is_paused = False
+        self._is_partitioned = False
+
+    async def start(self) -> None:
+        """Start the process, unless it is running."""
+        if self._process is not None:
+            return
+        with self.log_path.open("ab") as log_file:
+            self._process = await start_child(
+                "ruvera.simulator.server_main", *self._arguments, log_file=log_file
+            )
+        self.set_partitioned(self._is_partitioned)
+        self.set_paused(self._is_paused)
+
+    async def kill(self) -> None:
+        """Send SIGKILL and wait for the process to exit."""
+        process, self._process = self._process, None
+        if process is not None:
+            await kill_child(process)
+
+    def set_paused(self, is_paused: bool) -> None:
+        """Send SIGSTOP or SIGCONT."""
+        self._is_paused = is_paused
+        if self._process is not None:
+            signal_child(self._process, signal.SIGSTOP if is_paused else signal.SIGCONT)
+
+    def set_partitioned(self, is_partitioned: bool) -> None:
+        """Drop or restore all traffic with other servers. Devices can still connect."""
+        self._is_partitioned = is_partitioned
+        if self._process is not None:
+            send_command(self._process, PARTITION_COMMAND if is_partitioned else HEAL_COMMAND)
+
+    def describe_crash(self) -> str | None:
+        """Return the exit code and the end of the log if the process has exited by itself."""
+        if self._process is None or self._process.returncode is None:
+            return None
+        excerpt = self.log_path.read_text(errors="replace")[-_LOG_EXCERPT_LENGTH:]
+        return f"a server exited with code {self._process.returncode}; {self.log_path}:\n{excerpt}"

@@ -1,0 +1,164 @@
+"""The figures of a run: summary.json and latency_series.csv."""
+
+import csv
+import math
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from itertools import accumulate, chain, islice, pairwise
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from ruvera.simulator.checker import PROMISES, Violation
+from ruvera.simulator.history import write_json
+from ruvera.simulator.report import DeviceReport, InjectedFault, ResourceSample, ServerReport
+
+SUMMARY_VERSION = 1
+_MAX_VIOLATIONS_PER_PROMISE = 20
+
+Summary = dict[str, Any]
+
+
+class _CpuInterval(NamedTuple):
+    middle_s: float
+    duration_s: float
+    cpu_s: float
+    is_leader: bool
+
+
+def compute_percentile_s(histogram_ms: Mapping[int, int], percent: int) -> float:
+    """Return the nearest-rank percentile in seconds, or 0 for an empty histogram."""
+    if not histogram_ms:
+        return 0.0
+    values_ms = sorted(histogram_ms)
+    ranks = list(accumulate(histogram_ms[value] for value in values_ms))
+    return values_ms[bisect_left(ranks, math.ceil(ranks[-1] * percent / 100))] / 1000
+
+
+def limit_violations(violations: Sequence[Violation]) -> list[Violation]:
+    """Return the first few violations of each promise."""
+    limited: list[Violation] = []
+    for promise in PROMISES:
+        matching = (violation for violation in violations if violation.promise == promise)
+        limited.extend(islice(matching, _MAX_VIOLATIONS_PER_PROMISE))
+    return limited
+
+
+def write_summary(
+    output_directory: Path,
+    devices: DeviceReport,
+    servers: ServerReport | None,
+    violations: Sequence[Violation],
+    faults: Sequence[InjectedFault] = (),
+) -> Summary:
+    """Write summary.json and latency_series.csv. `servers` is None in a run of devices alone."""
+    receipt_count = devices.outcomes.get("receipt", 0)
+    summary = {
+        "version": SUMMARY_VERSION,
+        **_summarize_devices(devices, receipt_count),
+        "server_cpu_ms_per_ballot": None,
+        "server_max_rss_mb": None,
+        **(_summarize_servers(servers, devices, receipt_count) if servers else {}),
+        "faults": faults,
+        "broken_promises": sorted({violation.promise for violation in violations}),
+        "violations": limit_violations(violations),
+    }
+    write_json(output_directory / "summary.json", summary)
+    _write_latency_series(output_directory / "latency_series.csv", devices)
+    return summary
+
+
+def _summarize_devices(devices: DeviceReport, receipt_count: int) -> Summary:
+    latencies = Counter(chain.from_iterable(devices.latencies_ms.values()))
+    totals, usages = devices.totals, devices.worker_usages
+    duration_s = devices.last_receipt_s - (devices.first_cast_s or 0)
+    worker_cpu_s = sum(usage.cpu_s for usage in usages)
+    device_count = sum(devices.outcomes.values())
+    return {
+        "receipt_count": receipt_count,
+        "ballots_per_minute": _divide(60 * receipt_count, duration_s),
+        "latency_p50_s": compute_percentile_s(latencies, 50),
+        "latency_p99_s": compute_percentile_s(latencies, 99),
+        "latency_max_s": compute_percentile_s(latencies, 100),
+        "device_cpu_ms_per_ballot": _divide(1000 * worker_cpu_s, receipt_count),
+        "frames_per_ballot": _divide(totals["frames"], receipt_count),
+        "bytes_per_ballot": _divide(totals["bytes"], receipt_count),
+        "attempts_per_ballot": _divide(totals["attempts"], receipt_count),
+        "attempts_per_device": _divide(totals["attempts"], device_count),
+        "connections_per_device": _divide(totals["connections"], device_count),
+        "device_count": device_count,
+        "honest_connected_count": latencies.total(),
+        "honest_connected_without_receipt_count": latencies.total() - totals["connected_receipts"],
+        "outcomes": devices.outcomes,
+        "reasons": devices.reasons,
+        "step_latency_s": {
+            step: {f"p{percent}": compute_percentile_s(histogram, percent) for percent in (50, 99)}
+            for step, histogram in devices.step_histograms.items()
+        },
+        "driver_lateness_p99_s": compute_percentile_s(devices.lateness_histogram, 99),
+        "driver_lateness_max_s": compute_percentile_s(devices.lateness_histogram, 100),
+        "worker_count": len(usages),
+        "worker_mean_cpu_share": _divide(worker_cpu_s, len(usages) * duration_s),
+        "worker_peak_cpu_share": round(max(usage.peak_cpu_share for usage in usages), 3),
+    }
+
+
+def _summarize_servers(servers: ServerReport, devices: DeviceReport, receipt_count: int) -> Summary:
+    intervals = [_compute_intervals(samples) for samples in servers.samples]
+    total_cpu_s = sum(interval.cpu_s for interval in chain.from_iterable(intervals))
+    # The idle time before the first and after the last cast would understate the shares.
+    start_s, end_s = devices.first_cast_s or 0, max(devices.latencies_ms, default=0) + 1
+    loaded = [[item for item in items if start_s <= item.middle_s <= end_s] for items in intervals]
+    shares = [_compute_cpu_share(items) for items in loaded]
+    return {
+        "server_cpu_ms_per_ballot": _divide(1000 * total_cpu_s, receipt_count),
+        "server_max_rss_mb": max(
+            (sample.peak_rss_mb for sample in chain.from_iterable(servers.samples)), default=0
+        ),
+        "server_mean_cpu_share": _divide(sum(shares), len(shares)),
+        "busiest_server_cpu_share": max(shares),
+        "leader_cpu_share": _compute_cpu_share(
+            [item for item in chain.from_iterable(loaded) if item.is_leader]
+        ),
+        "stored_ballot_count": servers.ballot_count,
+        "mean_subtotal_size": _divide(servers.ballot_count, servers.subtotal_count),
+        "key_generation_s": servers.key_generation_s and round(servers.key_generation_s, 2),
+        "close_to_result_s": round(servers.close_to_result_s, 2),
+        "probe_count": servers.probe_count,
+    }
+
+
+def _compute_intervals(samples: Sequence[ResourceSample]) -> list[_CpuInterval]:
+    return [
+        _CpuInterval(
+            middle_s=(first.time_s + second.time_s) / 2,
+            duration_s=second.time_s - first.time_s,
+            cpu_s=second.cpu_s - (first.cpu_s if second.cpu_s >= first.cpu_s else 0),
+            is_leader=first.is_leader and second.is_leader,
+        )
+        for first, second in pairwise(samples)
+    ]
+
+
+def _compute_cpu_share(intervals: Sequence[_CpuInterval]) -> float:
+    return _divide(
+        sum(item.cpu_s for item in intervals), sum(item.duration_s for item in intervals)
+    )
+
+
+def _write_latency_series(path: Path, devices: DeviceReport) -> None:
+    with path.open("w", newline="") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        writer.writerow(["second", "cast_count", "receipt_count", "p50_s", "p99_s", "max_s"])
+        for second in range(max([*devices.latencies_ms, *devices.receipt_counts], default=0) + 1):
+            latencies = Counter(devices.latencies_ms.get(second, ()))
+            percentiles = [
+                compute_percentile_s(latencies, percent) if latencies else None
+                for percent in (50, 99, 100)
+            ]
+            receipt_count = devices.receipt_counts.get(second, 0)
+            writer.writerow([second, latencies.total(), receipt_count, *percentiles])
+
+
+def _divide(numerator: float, denominator: float) -> float:
+    return round(numerator / denominator, 3) if denominator > 0 else 0.0

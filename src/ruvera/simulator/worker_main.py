@@ -1,0 +1,73 @@
+"""Entry point of a worker process, which runs its share of the devices."""
+
+import asyncio
+import gc
+import sys
+import time
+from pathlib import Path
+from queue import SimpleQueue
+
+import msgspec
+import uvloop
+
+from ruvera.crypto.group import Point
+from ruvera.election.manifest import load_manifest
+from ruvera.simulator.device_runner import run_device
+from ruvera.simulator.processes import exit_with_parent
+from ruvera.simulator.report import WorkerUsage
+from ruvera.simulator.worker_pool import WorkerJob, WorkerMessage, WorkerReady
+from ruvera.simulator.workload import TraceRow
+
+_USAGE_INTERVAL_S = 2.0
+
+
+async def _run_job(job: WorkerJob, commands: SimpleQueue[str]) -> None:
+    manifest = load_manifest(Path(job.election_directory))
+    # Long collection pauses would count as the servers' latency.
+    gc.freeze()
+    gc.set_threshold(20_000, 20, 20)
+    _send_message(WorkerReady())
+    election_key = Point.decode(bytes.fromhex(commands.get()))
+
+    async def run_row(row_index: int, row: TraceRow) -> None:
+        _send_message(await run_device(manifest, election_key, job.seed, row_index, row))
+
+    usage = WorkerUsage(cpu_s=-time.process_time(), peak_cpu_share=0)
+    usage_task = asyncio.create_task(_track_peak_usage(usage))
+    async with asyncio.TaskGroup() as group:
+        for row_index, row in job.rows:
+            # Yielding even when late lets started devices proceed during a burst.
+            await asyncio.sleep(0)
+            while (delay_s := manifest.opens_at_s + row.arrival_s - time.time()) > 0:
+                await asyncio.sleep(max(delay_s, 0.001))
+            group.create_task(run_row(row_index, row))
+    usage_task.cancel()
+    usage.cpu_s += time.process_time()
+    _send_message(usage)
+    # The sockets of vanished devices stay open until the driver ends this process.
+    await asyncio.Event().wait()
+
+
+async def _track_peak_usage(usage: WorkerUsage) -> None:
+    while True:
+        start_s, start_cpu_s = time.monotonic(), time.process_time()
+        await asyncio.sleep(_USAGE_INTERVAL_S)
+        share = (time.process_time() - start_cpu_s) / (time.monotonic() - start_s)
+        usage.peak_cpu_share = max(usage.peak_cpu_share, share)
+
+
+def _send_message(message: WorkerMessage) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(message) + b"\n")
+    sys.stdout.buffer.flush()
+
+
+def main() -> None:
+    """Run the job in the file that the first argument names."""
+    commands = SimpleQueue[str]()
+    exit_with_parent(commands.put)
+    job = msgspec.msgpack.decode(Path(sys.argv[1]).read_bytes(), type=WorkerJob)
+    uvloop.run(_run_job(job, commands))
+
+
+if __name__ == "__main__":
+    main()
