@@ -21,8 +21,11 @@ _MAX_HEADER_LINE_NUMBER = 50
 _DELIMITERS = ",;\t|"
 _COLUMN_NAMES = {"memberid": "member_id", "name": "name", "email": "email"}
 _PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
-# A repeated header or a spreadsheet's total row would otherwise receive a voting code.
-_NON_MEMBER_ID_PATTERN = re.compile(r"member.?id$|(grand |sub)?totals?($|[ :])|#( |$)", re.I)
+_CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+# A repeated header, or a total, comment or separator row, would otherwise receive a voting code.
+_NON_MEMBER_ID_PATTERN = re.compile(
+    r"member.?id$|(grand |sub)?totals?($|[ :])|#( |$)|[\W_]+$", re.I
+)
 
 
 class Member(Record, frozen=True):
@@ -183,6 +186,8 @@ class _RowParser:
             raise InputError("member_id is empty")
         if not member_id.isprintable():
             raise InputError(f"member_id {member_id!r} contains an unprintable character")
+        if match := _CONTROL_CHARACTER_PATTERN.search(member.name + member.email):
+            raise InputError(f"name or email contains the control character {match.group()!r}")
         is_free_text = len(cells) == 1 < column_count and re.search(r"[ ,;|]", member_id)
         if is_free_text or _NON_MEMBER_ID_PATTERN.match(member_id):
             raise InputError(

@@ -7,7 +7,7 @@ import click
 
 from ruvera.admin.key_erasure import erase_file, find_secret_key_files
 from ruvera.audit.verify import verify_record_is_complete
-from ruvera.cli.path_types import DIRECTORY
+from ruvera.cli.path_types import DIRECTORY, EXISTING_PATH
 from ruvera.election.identity import (
     PUBLIC_KEYS_FILE,
     compute_key_fingerprint,
