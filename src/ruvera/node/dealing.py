@@ -5,7 +5,8 @@ from ruvera.election.limits import MIN_SET_SIZE, compute_holder_count
 from ruvera.node.confirming import SPARE_MEMBER_COUNT, Confirming
 from ruvera.node.finishing import Dissolving
 from ruvera.node.messages import StartCluster, Ticket
-from ruvera.node.round import Round, Stage, Submission
+from ruvera.node.round import Round, Stage
+from ruvera.node.submission import RetryingSubmitter
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, Deal
 from ruvera.protocol.roster import build_roster
@@ -54,7 +55,8 @@ class Dealing(Stage):
         entry = ClusterOpened(
             cluster_round.cluster_id, own_index, tuple(deals.positions), self._holders
         )
-        self._opening = Submission(context, encode_entry(entry))
+        self._opening = encode_entry(entry)
+        self._submitter = RetryingSubmitter(context)
 
     def build_request(self, voter: int) -> bytes | None:
         return self._roster if voter in self._grace_s else None
@@ -66,7 +68,7 @@ class Dealing(Stage):
     def advance(self) -> None:
         reservation = self.round.context.state.open_clusters.get(self.round.cluster_id)
         if reservation is None:
-            self._opening.submit_if_due()
+            self._submitter.submit_if_due(self._opening)
         age_s, cluster = self.get_age_s(), self._deals.cluster
         dealer_count = len(self._deals.deals)
         if self._quorum_age_s is None and dealer_count >= cluster.threshold:

@@ -18,10 +18,10 @@ from ruvera.node.evidence_replication import EvidenceReplication
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.messages import AttachMember, ForwardRequest
 from ruvera.node.placement import Placement
+from ruvera.node.submission import RetryingSubmitter
 from ruvera.protocol.frames import ClusterReply, Dissolve
 
 ROUND_TIMEOUT_S = 60.0
-RESUBMIT_INTERVAL_S = 1.0
 # A successor does not know the roster, so it bounds the devices that claim a seat.
 MAX_ROUTE_COUNT = 200
 
@@ -57,35 +57,17 @@ class Stage:
         """Enter the next stage if its conditions hold. Called after every event and on a timer."""
 
 
-class Submission:
-    """Submits one ledger entry, and again at intervals and to each new leader."""
-
-    def __init__(self, context: NodeContext, payload: bytes) -> None:
-        self._context = context
-        self._payload = payload
-        self._leader: int | None = None
-        self._due_s = float("-inf")
-        self._interval_s = RESUBMIT_INTERVAL_S
-
-    def submit_if_due(self) -> None:
-        """Submit the entry unless the current leader got it recently."""
-        replica, now_s = self._context.replica, self._context.runtime.get_monotonic_s()
-        if replica.is_live and (now_s >= self._due_s or replica.leader_index != self._leader):
-            self._leader, self._due_s = replica.leader_index, now_s + self._interval_s
-            self._interval_s = min(2 * self._interval_s, 4 * RESUBMIT_INTERVAL_S)
-            replica.submit(self._payload)
-
-
 class Ending(Stage):
     """Submits the entry that ends the cluster until the ledger holds it."""
 
     def __init__(self, cluster_round: "Round", entry: SubtotalCommitted | ClusterAborted) -> None:
         super().__init__(cluster_round)
         self.is_abort = isinstance(entry, ClusterAborted)
-        self._submission = Submission(cluster_round.context, encode_entry(entry))
+        self._payload = encode_entry(entry)
+        self._submitter = RetryingSubmitter(cluster_round.context)
 
     def advance(self) -> None:
-        self._submission.submit_if_due()
+        self._submitter.submit_if_due(self._payload)
 
 
 class Round:

@@ -4,10 +4,11 @@ from ruvera.election.entries import ClusterAborted, ClusterReassigned, Entry, en
 from ruvera.ledger.state import OpenCluster
 from ruvera.node.context import NodeContext
 from ruvera.node.live_clock import LiveClock
-from ruvera.node.round import RESUBMIT_INTERVAL_S, ROUND_TIMEOUT_S
+from ruvera.node.round import ROUND_TIMEOUT_S
 from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = 0.2
+RESUBMIT_INTERVAL_S = 1.0
 # Bounds a cluster whose coordinators stay live but never end it.
 CLUSTER_TIMEOUT_S = 2.5 * ROUND_TIMEOUT_S
 
