@@ -1,0 +1,24 @@
+import shlex
+import shutil
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from ruvera.cli.main import main
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+
+@pytest.fixture
+def run_command(tmp_path, monkeypatch):
+    """Return a function that runs `ruvera` in a directory with the example files."""
+    shutil.copytree(EXAMPLES_DIRECTORY, tmp_path, dirs_exist_ok=True)
+    monkeypatch.chdir(tmp_path)
+
+    def invoke_main(arguments, expected_exit_code=0, stdin=None):
+        result = CliRunner().invoke(main, shlex.split(arguments), stdin, catch_exceptions=False)
+        assert result.exit_code == expected_exit_code, result.output
+        return result
+
+    return invoke_main

@@ -1,0 +1,108 @@
+import shutil
+import tomllib
+from datetime import UTC, datetime
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from ruvera.election.identity import find_server_index, load_identity
+from ruvera.election.manifest import MajorityRule, Rules, load_manifest
+
+CREATE_COMMAND = (
+    "manifest create election.toml --inventory inventory.toml --public-keys public "
+    "--election election"
+)
+NOW_S = datetime(2030, 2, 1, tzinfo=UTC).timestamp()
+
+
+@pytest.fixture(autouse=True)
+def key_fingerprints(run_command, monkeypatch):
+    """Import the example roll, generate each server's keys, and return their fingerprints."""
+    monkeypatch.setattr("ruvera.cli.manifest.time", SimpleNamespace(time=lambda: NOW_S))
+    run_command("roll import members.csv --election election --codes codes.csv")
+    Path("public").mkdir()
+    fingerprints = []
+    for server in tomllib.loads(Path("inventory.toml").read_text())["servers"]:
+        name = server["name"]
+        result = run_command(f"keys generate --name {name} --host {server['host']} --keys {name}")
+        fingerprints.append(result.stdout.split()[2])
+        shutil.copy(f"{name}/public-keys.json", f"public/{name}.json")
+    return fingerprints
+
+
+def edit_file(file_name, old, new):
+    text = Path(file_name).read_text()
+    assert old in text
+    Path(file_name).write_text(text.replace(old, new))
+
+
+def test_manifest_freezes_the_example_files(run_command, key_fingerprints):
+    assert run_command(CREATE_COMMAND).stderr == ""
+    manifest = load_manifest(Path("election"))
+    assert manifest.options == ("Yes", "No", "Blank vote")
+    assert manifest.opens_at_s == datetime(2030, 3, 1, 7, tzinfo=UTC).timestamp()
+    assert manifest.rules == Rules(
+        majority=MajorityRule.SIMPLE, blank_option=2, quorum_ballot_count=3
+    )
+    assert [server.region for server in manifest.servers] == [0, 0, 1, 2, 3]
+    assert find_server_index(manifest, load_identity(Path("east-1"))) == 2
+    output = run_command("manifest show --election election").stdout
+    assert all(text in output for text in (*key_fingerprints, manifest.digest.hex()))
+    assert "already exists" in run_command(CREATE_COMMAND, 1).stderr
+
+
+def test_motion_option_follows_its_label(run_command):
+    edit_file("election.toml", '["Yes", "No"]', '["Blank vote", "No", "Yes"]')
+    run_command(CREATE_COMMAND)
+    manifest = load_manifest(Path("election"))
+    assert manifest.options[manifest.rules.motion_option] == "Yes"
+    assert manifest.options[manifest.rules.blank_option] == "Blank vote"
+
+
+def test_region_with_a_majority_causes_a_warning(run_command):
+    edit_file("inventory.toml", 'region = "east"', 'region = "north"')
+    assert "region 'north' has 3 of 5 servers" in run_command(CREATE_COMMAND).stderr
+
+
+@pytest.mark.parametrize(
+    ("file_name", "old", "new", "message"),
+    [
+        ("election.toml", "01T08:00:00+01:00", "01T08:00:00", "opens_at has no UTC offset"),
+        ("election.toml", "01T08:00:00+01:00", "01", "opens_at"),
+        ("election.toml", "03-02", "02-02", "is not after opens_at"),
+        ("election.toml", "2030", "2029", "is in the past"),
+        ("election.toml", "quorum_percent", "quorum", "unknown field `quorum`"),
+        ("election.toml", "percent = 20", "percent = 120", "expected 0 to 100"),
+        ("election.toml", "percent = 20", "percent = nan", "expected 0 to 100"),
+        ("election.toml", '"simple"', '"most"', "expected one of ['simple', 'absolute'"),
+        ("election.toml", '"simple"', '"plurality"', "do not apply"),
+        ("election.toml", 'motion_option = "Yes"', "", "motion_option must be"),
+        ("election.toml", '"Yes", "No"', '"Yes"', "at least 2"),
+        ("election.toml", '"No"]', '"No]', "line 2"),
+        ("election.toml", "question", "version = 2\nquestion", "version is 2"),
+        ("inventory.toml", "north-2.example", "north-1.example", "is used by north-1 and"),
+        ("inventory.toml", "west-1.example", "west-9.example", "generated for the host"),
+        ("inventory.toml", '"west-1"', '"west-2"', "west-2.json is missing"),
+        ("inventory.toml", '"west-1"', '"../west-1"', "server name '../west-1'"),
+        ("public/west-1.json", "BEGIN CERTIFICATE", "BEGIN", "west-1.json"),
+    ],
+)
+def test_invalid_input_is_refused_without_output(run_command, file_name, old, new, message):
+    edit_file(file_name, old, new)
+    assert message in run_command(CREATE_COMMAND, 1).stderr
+    assert not Path("election/manifest.json").exists()
+
+
+def test_public_keys_of_another_server_are_refused(run_command):
+    shutil.copy("public/east-1.json", "public/west-1.json")
+    assert "not for the name 'west-1'" in run_command(CREATE_COMMAND, 1).stderr
+
+
+@pytest.mark.parametrize(("percent", "expected_count"), [("7", 70), ("16.1", 161), ("0.01", 1)])
+def test_quorum_has_no_floating_point_error(run_command, percent, expected_count):
+    edit_file("election.toml", "percent = 20", f"percent = {percent}")
+    Path("members.csv").write_text("member_id\n" + "\n".join(map(str, range(1000))))
+    run_command("roll import members.csv --election large --codes large.csv")
+    run_command(f"{CREATE_COMMAND} --election large")
+    assert load_manifest(Path("large")).rules.quorum_ballot_count == expected_count

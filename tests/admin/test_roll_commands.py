@@ -1,0 +1,159 @@
+import csv
+from pathlib import Path
+
+import pytest
+
+from ruvera.election.credentials import parse_code
+from ruvera.election.roll import Roll
+
+MEMBERS = "member_id,name,email\nA1,Muñoz,m@example.org\nA7,Wei,\n"
+IMPORT_COMMAND = "roll import members.csv --election election --codes codes.csv"
+
+
+def write_members(text, encoding="utf-8"):
+    Path("members.csv").write_bytes(text.encode(encoding))
+
+
+def read_codes():
+    with Path("codes.csv").open(encoding="utf-8-sig", newline="") as stream:
+        return list(csv.DictReader(stream))
+
+
+def test_check_prints_the_count_first_and_writes_nothing(run_command):
+    paths = set(Path().rglob("*"))
+    assert run_command("roll check members.csv").output.startswith("12 members\n")
+    assert set(Path().rglob("*")) == paths
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        MEMBERS.replace(",", ";"),
+        MEMBERS.replace(",", "\t"),
+        MEMBERS.replace(",", " , "),
+        "\N{BYTE ORDER MARK}" + MEMBERS,
+        MEMBERS.replace("\n", "\r\n"),
+        MEMBERS.replace("\n", "\r"),
+        MEMBERS.replace("member_id,name,email", "Member ID,NAME,E-Mail"),
+        MEMBERS.replace("\n", "\n\n,,\n"),
+        "Members, March 2030;;\n\n" + MEMBERS.replace(",", ";"),
+        MEMBERS.replace("ñ", "n\N{COMBINING TILDE}"),
+        'flat,name,member_id,email\n3,"Muñoz",A1,m@example.org\n4,Wei,A7',
+    ],
+)
+def test_formatting_does_not_change_the_members(run_command, text):
+    write_members(MEMBERS)
+    expected_output = run_command("roll check members.csv").stdout
+    write_members(text)
+    assert run_command("roll check members.csv").stdout == expected_output
+
+
+def test_skipped_content_is_reported(run_command):
+    write_members('Title\nmember_id,name,flat\n\nA1,"Ann\nA2,Bo",3\n')
+    assert run_command("roll check members.csv").stderr.splitlines() == [
+        "Note: lines skipped above the header: 1",
+        "Note: column ignored: 'flat'",
+        "Note: blank rows skipped: 1, the first on line 3",
+        "Note: rows with a line break inside quotation marks: 1, the first on line 4",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (MEMBERS + "\n A7 ,Other,\n", "line 5: member_id 'A7' is a duplicate of line 3"),
+        (MEMBERS + "a7,Other,\n", "line 4: member_id 'a7' is a duplicate of line 3"),
+        (MEMBERS + ",No ID,\n", "line 4: member_id is empty"),
+        (MEMBERS + "A7\N{ZERO WIDTH SPACE},Wei,\n", "unprintable character"),
+        (MEMBERS + "A8,Wei\0,\n", "line 4: name or email contains the control character"),
+        (MEMBERS + "A8,Nowak, Jan,j@example.org\n", "line 4: 4 cells, but the header has 3"),
+        (MEMBERS + 'A8,"Jan,\nA9,Bo,\n', "line 4: check the quotation marks"),
+        (MEMBERS + "Total,2,\n", "line 4: 'Total' is not a member_id"),
+        (MEMBERS + "-----\n", "line 4: '-----' is not a member_id"),
+        (MEMBERS + "A8;Jan;\n", "line 4: 'A8;Jan;' is not a member_id"),
+        (MEMBERS + "member_id,name,email\n", "line 4: 'member_id' is not a member_id"),
+        ("member_id,Member ID\n1,2\n", "column member_id is duplicated"),
+        ("id,name\nA1,Ann\n", "no header with a member_id column"),
+        ("member_id\n", "no members"),
+        pytest.param("x" * 100_000, "line 1 exceeds 65536 characters", id="long-line"),
+    ],
+)
+def test_invalid_member_list_is_refused_without_output(run_command, text, message):
+    write_members(text)
+    assert message in run_command(IMPORT_COMMAND, 1).stderr
+    assert not Path("election").exists() and not Path("codes.csv").exists()
+
+
+def test_latin_1_needs_the_encoding_option(run_command):
+    write_members(MEMBERS, "latin-1")
+    assert "--encoding cp1252 for Latin-1" in run_command(IMPORT_COMMAND, 1).stderr
+    assert "not a known text encoding" in run_command(f"{IMPORT_COMMAND} --encoding x", 1).stderr
+    run_command(f"{IMPORT_COMMAND} --encoding cp1252")
+    assert read_codes()[0]["name"] == "Muñoz"
+
+
+def test_import_issues_one_valid_code_for_each_member(run_command):
+    output = run_command(f"{IMPORT_COMMAND} --page-url https://vote.example.org/").stdout
+    roll, rows = Roll.open(Path("election")), read_codes()
+    assert f"Roll fingerprint: {roll.root.hex()}" in output
+    assert [row["member_id"] for row in rows] == [f"A{number}" for number in range(1, 13)]
+    voter_indexes = []
+    for row in rows:
+        credential = parse_code(row["code"])
+        voter_indexes.append(credential.voter_index)
+        public_key = credential.derive_signing_key().public_key
+        assert roll.get_public_key(credential.voter_index) == public_key
+        assert row["link"] == f"https://vote.example.org/#code={row['code']}"
+        assert row["name"].encode() not in bytes(roll.data)
+    assert voter_indexes != sorted(voter_indexes) == list(range(roll.size))
+    assert Path("codes.csv").stat().st_mode & 0o777 == 0o600
+
+
+def test_formulas_stay_text_and_can_be_looked_up(run_command):
+    write_members("member_id,name,email\n-5,=1+1,@x\n007,\t+cmd,\n")
+    run_command(IMPORT_COMMAND)
+    rows = read_codes()
+    assert [list(row.values())[:3] for row in rows] == [
+        ["'-5", "'=1+1", "'@x"],
+        ["007", "'+cmd", ""],
+    ]
+    assert rows[0]["code"] in run_command("roll lookup --codes codes.csv -- -5").stdout
+
+
+def test_lookup_never_prints_the_code_of_another_member(run_command):
+    write_members("member_id\nAb\naB\nC1\n")
+    run_command(f"{IMPORT_COMMAND} --case-sensitive-ids")
+    codes = [row["code"] for row in read_codes()]
+    command = "roll lookup --codes codes.csv"
+    assert run_command(f"{command} aB").stdout == f"member_id: aB\ncode: {codes[1]}\n"
+    assert codes[2] in run_command(f"{command} ' c1 '").stdout
+    assert "ambiguous" in run_command(f"{command} ab", 1).stderr
+    assert "is not in codes.csv" in run_command(f"{command} C", 1).stderr
+
+
+def test_second_import_overwrites_nothing(run_command):
+    run_command(IMPORT_COMMAND)
+    rows = read_codes()
+    for options in ("--election other --codes codes.csv", "--election election --codes other.csv"):
+        assert "already exists" in run_command(f"roll import members.csv {options}", 1).stderr
+    assert read_codes() == rows
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--codes election/codes.csv", "must be outside the election directory"),
+        ("--page-url http://vote.example.org/", "must start with https://"),
+    ],
+)
+def test_options_that_would_disclose_codes_are_refused(run_command, options, message):
+    assert message in run_command(f"{IMPORT_COMMAND} {options}", 1).stderr
+
+
+def test_failed_roll_write_leaves_no_codes(run_command, monkeypatch):
+    def fail_write(roll, path):
+        raise OSError("No space left on device")
+
+    monkeypatch.setattr(Roll, "write", fail_write)
+    assert "No space left" in run_command(IMPORT_COMMAND, 1).stderr
+    assert not Path("codes.csv").exists()

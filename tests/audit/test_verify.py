@@ -1,0 +1,139 @@
+import zipfile
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from ruvera.audit.verify import verify_record
+from ruvera.cli.main import main
+from ruvera.election.entries import Verdict, encode_verdict
+from ruvera.election.identity import SECRET_KEYS_FILE, save_identity
+from ruvera.election.receipt import RECEIPT_VERSION, Receipt, encode_receipt
+from ruvera.election.record_lines import build_ledger_line, restore_ledger_entry
+from ruvera.errors import VerificationError
+from tests.support.elections import create_test_election
+from tests.support.ledgers import LedgerBuilder, build_complete_ledger, create_subtotal
+from tests.support.records import RecordWriter, commit_subtotal, create_evidence
+
+
+def run_command(*arguments, stdin=None):
+    return CliRunner().invoke(main, list(map(str, arguments)), stdin, catch_exceptions=False)
+
+
+def test_valid_record_reports_counts_and_progress(record_path):
+    progress = []
+    report = verify_record(record_path, lambda *counts: progress.append(counts))
+    assert (report.result.counts, report.subtotal_count) == ((12, 11, 11), 3)
+    assert progress[-1] == (34, 34)
+
+
+def test_archive_has_the_same_content_as_the_directory(record_writer, record_path, tmp_path):
+    archive_path = tmp_path / "record.zip"
+    record_writer.write_archive(archive_path)
+    assert verify_record(archive_path) == verify_record(record_path)
+    with zipfile.ZipFile(archive_path) as archive:
+        members = {name: archive.read(name) for name in archive.namelist()}
+    assert members == {path.name: path.read_bytes() for path in record_path.iterdir()}
+
+
+def test_ambiguous_or_truncated_archive_is_refused(record_writer, tmp_path):
+    archive_path = tmp_path / "record.zip"
+    record_writer.write_archive(archive_path)
+    with zipfile.ZipFile(archive_path, "a") as archive:
+        archive.writestr("./result.json", "{}")
+    with pytest.raises(VerificationError, match="unexpected"):
+        verify_record(archive_path)
+    archive_path.write_bytes(archive_path.read_bytes()[:-1000])
+    with pytest.raises(VerificationError, match="not an intact ZIP archive"):
+        verify_record(archive_path)
+
+
+def test_oversized_line_is_refused(record_path):
+    (record_path / "ledger.jsonl").write_bytes(b" " * (5 << 20))
+    with pytest.raises(VerificationError, match="line 1 exceeds"):
+        verify_record(record_path)
+
+
+def test_every_entry_type_and_malformed_payload_round_trips():
+    log = build_complete_ledger(create_test_election(5, 40, 3)).log
+    non_canonical_payload = log[0][0][:-1] + b"\xcc\x00"
+    log += [(non_canonical_payload, log[0][1]), (b"\xff", encode_verdict(Verdict("malformed")))]
+    for index, pair in enumerate(log):
+        assert restore_ledger_entry(build_ledger_line(index, *pair)) == pair
+
+
+def test_election_without_ballots_is_valid(tmp_path):
+    ledger = LedgerBuilder(create_test_election(3, 10))
+    ledger.open_election()
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {}).write_directory(tmp_path)
+    assert verify_record(tmp_path).result.counts == (0, 0)
+
+
+@pytest.mark.parametrize("min_ballots_per_process", [500, 5])
+def test_subtotal_forged_by_all_servers_is_detected(tmp_path, monkeypatch, min_ballots_per_process):
+    monkeypatch.setattr("ruvera.audit.verify._MIN_BALLOTS_PER_PROCESS", min_ballots_per_process)
+    election = create_test_election(3, 10)
+    ledger = LedgerBuilder(election)
+    ledger.open_election()
+    key, votes = ledger.state.election_key, [(item, 0) for item in election.credentials]
+    subtotal, evidence = create_evidence(election.manifest, election.roll, key, votes, ledger.rng)
+    forgery = create_subtotal(key, subtotal.cluster_id, range(10), [10], ledger.rng)
+    commit_subtotal(ledger, replace(subtotal, ciphertexts=forgery.ciphertexts))
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {subtotal.cluster_id: evidence}).write_directory(tmp_path)
+    with pytest.raises(VerificationError, match=f"{subtotal.cluster_id.hex()}.*ciphertexts"):
+        verify_record(tmp_path)
+
+
+def test_receipt_from_a_forked_ledger_is_detected(record_writer, record_path):
+    fork = LedgerBuilder(record_writer.ledger.election)
+    fork.open_election()
+    fork.count_ballots(range(30, 40))
+    proven_entry = fork.prove_entry(len(fork.log) - 1)
+    receipt = Receipt(RECEIPT_VERSION, fork.manifest.digest, 39, proven_entry)
+    with pytest.raises(VerificationError, match=r"voter 39 .* two different ledgers"):
+        verify_record(record_path, receipts=[receipt])
+
+
+def test_command_checks_the_fingerprint_and_a_receipt(record_writer, record_path, tmp_path):
+    ledger, receipt_path = record_writer.ledger, tmp_path / "receipt.json"
+    digest = ledger.manifest.digest
+    receipt = Receipt(RECEIPT_VERSION, digest, 10, ledger.prove_entry(16))
+    receipt_path.write_bytes(encode_receipt(receipt))
+    arguments = ("verify", record_path, "--receipt", receipt_path, "--fingerprint")
+    result = run_command(*arguments, digest.hex())
+    assert result.exit_code == 0
+    assert "34 ballots in 3 subtotals" in result.stdout and "is counted" in result.stdout
+    result = run_command(*arguments, "0" * 64)
+    assert (result.exit_code, result.stdout) == (1, "")
+    assert f"expected {'0' * 64}" in result.stderr
+
+
+def test_key_erasure_needs_a_complete_record(record_writer, record_path, tmp_path):
+    key_directory = tmp_path / "keys"
+    save_identity(record_writer.ledger.election.identities[0], key_directory)
+    arguments = ("keys", "erase", "--keys", key_directory, "--record", record_path)
+    evidence_path = record_path / "evidence.jsonl"
+    evidence = evidence_path.read_bytes()
+    evidence_path.write_bytes(b"")
+    assert run_command(*arguments).exit_code == 1
+    assert (key_directory / SECRET_KEYS_FILE).exists()
+    evidence_path.write_bytes(evidence)
+    assert run_command(*arguments).exit_code == 0
+    remaining_names = {path.name for path in key_directory.iterdir()}
+    assert remaining_names == {"public-keys.json", "tls-certificate.pem"}
+
+
+def test_key_erasure_of_another_election_needs_a_confirmation(record_path, tmp_path):
+    key_directory = tmp_path / "keys"
+    save_identity(create_test_election(3, 10, seed=1).identities[0], key_directory)
+    arguments = ("keys", "erase", "--keys", key_directory)
+    assert run_command(*arguments).exit_code == 2
+    assert "does not belong" in run_command(*arguments, "--record", record_path).stderr
+    assert run_command(*arguments, "--cancelled", stdin="n\n").exit_code == 1
+    assert (key_directory / SECRET_KEYS_FILE).exists()
+    assert run_command(*arguments, "--cancelled", stdin="y\n").exit_code == 0
+    assert not (key_directory / SECRET_KEYS_FILE).exists()

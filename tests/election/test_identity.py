@@ -1,0 +1,36 @@
+import pytest
+
+from ruvera.election.identity import (
+    SECRET_KEYS_FILE,
+    TLS_KEY_FILE,
+    find_server_index,
+    load_identity,
+    save_identity,
+)
+from ruvera.errors import InputError
+from tests.support.elections import create_test_election
+
+ELECTION = create_test_election(3, 10)
+
+
+def test_saved_identity_is_private_and_matches_the_manifest(tmp_path):
+    save_identity(ELECTION.identities[2], tmp_path)
+    assert find_server_index(ELECTION.manifest, load_identity(tmp_path)) == 2
+    for file_name in (SECRET_KEYS_FILE, TLS_KEY_FILE):
+        assert (tmp_path / file_name).stat().st_mode & 0o777 == 0o600
+
+
+def test_existing_keys_are_never_overwritten(tmp_path):
+    save_identity(ELECTION.identities[0], tmp_path)
+    with pytest.raises(InputError, match="not empty"):
+        save_identity(ELECTION.identities[1], tmp_path)
+    assert load_identity(tmp_path).public == ELECTION.identities[0].public
+
+
+def test_identity_of_another_election_is_refused():
+    with pytest.raises(InputError, match="does not belong"):
+        find_server_index(ELECTION.manifest, create_test_election(3, 10, seed=1).identities[0])
+
+
+def test_identities_depend_only_on_the_seed():
+    assert create_test_election(3, 10).manifest.digest == ELECTION.manifest.digest

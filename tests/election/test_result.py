@@ -1,0 +1,49 @@
+import pytest
+
+from ruvera.election.manifest import MajorityRule, Rules, TieRule
+from ruvera.election.result import Decision, decide_outcome
+from ruvera.errors import VerificationError
+from tests.support.elections import create_test_election
+
+
+def decide_with_rules(counts, **rule_values):
+    """Decide `counts` of the options (no, yes, blank)."""
+    rules = Rules(motion_option=1, blank_option=2, **rule_values)
+    return decide_outcome(create_test_election(1, 1, 3, rules=rules).manifest, counts)
+
+
+@pytest.mark.parametrize(
+    ("majority", "tie", "counts", "expected_decision"),
+    [
+        ("simple", "reject", (10, 11, 50), "passed"),
+        ("simple", "pass", (11, 10, 0), "rejected"),
+        ("simple", "reject", (10, 10, 1), "rejected"),
+        ("simple", "pass", (10, 10, 1), "passed"),
+        ("simple", "pass", (0, 0, 10), "rejected"),
+        ("absolute", "reject", (10, 11, 2), "rejected"),
+        ("absolute", "pass", (10, 11, 1), "passed"),
+        ("absolute", "reject", (10, 12, 1), "passed"),
+        ("two-thirds", "reject", (10, 20, 5), "passed"),
+        ("two-thirds", "reject", (666_667, 1_333_333, 0), "rejected"),
+        ("two-thirds", "pass", (10, 10, 0), "rejected"),
+        ("three-quarters", "reject", (10, 30, 0), "passed"),
+        ("three-quarters", "reject", (10, 29, 0), "rejected"),
+        ("plurality", "reject", (10, 11, 50), "decided"),
+        ("plurality", "pass", (10, 10, 0), "tied"),
+    ],
+)
+def test_majority_and_tie_rules(majority, tie, counts, expected_decision):
+    outcome = decide_with_rules(counts, majority=MajorityRule(majority), tie=TieRule(tie))
+    assert outcome.decision.value == expected_decision
+    assert outcome.winning_option == (1 if expected_decision in ("passed", "decided") else None)
+
+
+def test_blank_ballots_count_toward_the_quorum():
+    assert decide_with_rules((1, 2, 7), quorum_ballot_count=10).decision is Decision.DECIDED
+    assert decide_with_rules((1, 2, 6), quorum_ballot_count=10).decision is Decision.NO_QUORUM
+
+
+@pytest.mark.parametrize("counts", [(), (1, 2), (1, -1, 0)])
+def test_invalid_counts_are_refused(counts):
+    with pytest.raises(VerificationError, match="3 non-negative integers"):
+        decide_with_rules(counts)

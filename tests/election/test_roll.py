@@ -1,0 +1,64 @@
+import pytest
+
+from ruvera.election import roll as roll_module
+from ruvera.election.roll import Roll, derive_public_keys, verify_membership, verify_roll
+from ruvera.errors import InputError, VerificationError
+from tests.support.elections import create_test_election
+
+ELECTION = create_test_election(3, 21)
+ROLL_DATA = bytes(ELECTION.roll.data)
+
+
+@pytest.mark.parametrize("voter_count", [1, 2, 16, 21])
+def test_mapped_roll_proves_every_member(tmp_path, voter_count):
+    election = create_test_election(3, voter_count)
+    election.write(tmp_path)
+    roll = Roll.open(tmp_path)
+    verify_roll(election.manifest, roll)
+    for index, credential in enumerate(election.credentials):
+        public_key = credential.derive_signing_key().public_key
+        assert roll.get_public_key(index) == public_key
+        verify_membership(election.manifest, index, public_key, roll.prove_membership(index))
+
+
+def test_key_is_valid_only_at_its_own_index():
+    roll = ELECTION.roll
+    with pytest.raises(VerificationError, match="voter 4 is not on the roll"):
+        verify_membership(ELECTION.manifest, 4, roll.get_public_key(5), roll.prove_membership(5))
+
+
+@pytest.mark.parametrize("voter_index", [-1, 21])
+def test_index_outside_the_roll_is_refused(voter_index):
+    with pytest.raises(VerificationError, match="outside a roll of 21"):
+        ELECTION.roll.get_public_key(voter_index)
+
+
+@pytest.mark.parametrize(
+    ("data", "message"),
+    [
+        (b"", "empty file"),
+        (b"member_id,name,email\n", "not a roll file"),
+        (ROLL_DATA[:-1], "bytes, expected"),
+        (ROLL_DATA[:11] + b"\x02" + ROLL_DATA[12:], "has version 2"),
+    ],
+    ids=["empty", "csv", "truncated", "version"],
+)
+def test_invalid_file_names_the_cause(tmp_path, data, message):
+    (tmp_path / "roll.bin").write_bytes(data)
+    with pytest.raises(InputError, match=message):
+        Roll.open(tmp_path)
+
+
+def test_change_of_any_key_or_tree_node_is_detected():
+    for offset in range(16, len(ROLL_DATA), 32):
+        data = bytearray(ROLL_DATA)
+        data[offset] ^= 1
+        with pytest.raises(VerificationError):
+            verify_roll(ELECTION.manifest, Roll(bytes(data)))
+
+
+def test_parallel_key_derivation_keeps_the_order(monkeypatch):
+    monkeypatch.setattr(roll_module, "_KEYS_PER_TASK", 2)
+    monkeypatch.setattr(roll_module, "_MAX_PROCESS_COUNT", 2)
+    expected_keys = [ELECTION.roll.get_public_key(index) for index in range(21)]
+    assert derive_public_keys(ELECTION.credentials) == expected_keys
