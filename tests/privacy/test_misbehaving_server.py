@@ -1,0 +1,191 @@
+"""Clients refuse a coordinator that misbehaves, even though it holds every server's key."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.crypto.channel import ExchangeKey
+from ruvera.crypto.group import BASE
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.entries import Rejection
+from ruvera.errors import VerificationError
+from ruvera.protocol import frames
+from ruvera.protocol.join import sign_header
+from ruvera.protocol.shares import compute_share_size
+from tests.support.clusters import ScriptedCluster, create_receipt
+
+SERVER_KEY = SigningKey(b"s" * 32)
+
+
+@pytest.fixture
+def voters(connect_voters):
+    return connect_voters(range(12))
+
+
+@pytest.fixture
+def cluster(voters):
+    """A cluster of 12 that has dealt. Its threshold and its dissolve quorum are both 8."""
+    scripted_cluster = ScriptedCluster(voters)
+    scripted_cluster.collect_deals()
+    return scripted_cluster
+
+
+def assert_refused(voters, frame, reason):
+    for voter in voters:
+        with pytest.raises(VerificationError, match=reason):
+            voter.deliver_frame(frame)
+
+
+def replace_last_member(roster, member):
+    return replace(roster, members=(*roster.members[:-1], member))
+
+
+def test_second_set_for_one_cluster_is_refused(cluster):
+    cluster.certify_set(range(1, 13))
+    for position, voter in cluster.members.items():
+        assert_refused([voter], cluster.build_proposal(range(1, 12), position), "second set")
+
+
+def test_sets_proposed_to_disjoint_groups_yield_one_certificate(cluster, voters):
+    cluster.certify_set(range(1, 13), receivers=range(1, 9))
+    first = cluster.certificate
+    cluster.certify_set(range(1, 12), receivers=range(9, 13))
+    second = cluster.certificate
+    assert_refused(voters[8:], second, "4 signatures")
+    assert_refused(voters[8:], replace(second, signatures=second.signatures * 2), "duplicate")
+    mixed_signatures = first.signatures[:4] + second.signatures
+    assert_refused(voters[8:], replace(second, signatures=mixed_signatures), "signature is invalid")
+    assert_refused(voters[8:], first, "second set")
+
+
+def test_one_join_in_two_rosters_is_refused(cluster, voters):
+    assert_refused(voters[:11], ScriptedCluster(voters[:11]).roster, "second roster")
+    assert_refused(voters, ScriptedCluster(voters, seed=1).roster, "second roster")
+    # A second deal under the same single-use keys would reuse an AES-GCM nonce.
+    assert cluster.broadcast_frame(cluster.roster) == cluster.deals.deals
+
+
+def test_retry_with_one_member_removed_is_refused(cluster, voters):
+    cluster.assemble_subtotal()
+    cluster.abort_cluster()
+    check_retry_is_refused(voters[:11], "0 unexposed")
+
+
+def test_retry_with_one_member_added_is_refused(cluster, voters, connect_voters):
+    cluster.assemble_subtotal()
+    cluster.abort_cluster()
+    check_retry_is_refused(voters + connect_voters([12]), "1 unexposed")
+
+
+def test_forged_dissolve_does_not_permit_a_retry(cluster, voters):
+    cluster.certify_set(range(1, 13))
+    cluster.collect_releases(receivers=range(1, 9))
+    proof = cluster.collect_dissolves()
+    assert [signature.position for signature in proof.signatures] == [9, 10, 11, 12]
+    cluster.abort_cluster(replace(proof, signatures=proof.signatures * 2))
+    check_retry_is_refused(voters[:11], "0 unexposed")
+
+
+def check_retry_is_refused(voters, reason):
+    retry = ScriptedCluster(voters)
+    retry.collect_deals()
+    for position, voter in retry.members.items():
+        assert_refused([voter], retry.build_proposal(retry.members, position), reason)
+    ledger, voter_indexes = retry.ledger, [voter.voter_index for voter in voters]
+    entry = ledger.create_subtotal_entry(ledger.open_cluster(voter_indexes), voter_indexes)
+    assert ledger.append_entry(entry).rejection == Rejection.TOO_FEW_UNEXPOSED
+
+
+def test_subtotal_that_falsely_omits_a_voter_leaves_the_voter_exposed(cluster, voters):
+    cluster.certify_set(range(1, 13), receivers=range(1, 9))
+    ledger = cluster.ledger
+    ledger.open_cluster(range(12), cluster.cluster_id)
+    ledger.append_entry(ledger.create_subtotal_entry(cluster.cluster_id, range(10)))
+    forged_certificate = replace(cluster.certificate, positions=tuple(range(1, 11)))
+    assert_refused(voters[10:], cluster.build_exclusion(forged_certificate), "signature")
+    voters[10].deliver_frame(cluster.build_exclusion())
+    voters[11].deliver_frame(cluster.build_exclusion(cluster.certificate))
+    assert all(voter.join.header.is_exposed for voter in voters[10:])
+
+
+def test_dissolved_member_never_releases(cluster):
+    cluster.certify_set(range(1, 13))
+    cluster.collect_dissolves()
+    replies = cluster.broadcast_frame(cluster.certificate)
+    assert {type(reply) for reply in replies.values()} == {frames.Dissolve}
+
+
+@pytest.mark.parametrize(
+    ("positions", "reason"),
+    [(range(1, 10), "9 members"), ([1] * 10, "ascending"), ([1, *range(1, 13)], "ascending")],
+)
+def test_small_or_weighted_set_is_refused(cluster, voters, positions, reason):
+    assert_refused(voters[:1], cluster.build_proposal(positions, 1), reason)
+
+
+def test_invented_member_is_refused(voters):
+    roster = ScriptedCluster(voters).roster
+    member = roster.members[-1]
+    header = sign_header(voters[0].ledger.manifest, member.header, SERVER_KEY)
+    invented_member = replace(member, header=header, voter_key=SERVER_KEY.public_key)
+    assert_refused(voters[:11], replace_last_member(roster, invented_member), "roll|Merkle")
+    assert_refused(voters[:11], replace_last_member(roster, roster.members[0]), "twice")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"exchange_key": ExchangeKey(SERVER_KEY.seed).public_key},
+        {"signing_key": SERVER_KEY.public_key},
+        {"is_exposed": False},
+    ],
+    ids=",".join,
+)
+def test_swapped_key_or_cleared_exposure_flag_is_refused(cluster, voters, change):
+    cluster.abort_cluster()
+    roster = ScriptedCluster(voters).roster
+    member = replace(roster.members[-1], header=replace(roster.members[-1].header, **change))
+    assert_refused(voters[:11], replace_last_member(roster, member), "join of voter 11")
+    assert_refused(voters[11:], replace_last_member(roster, member), "does not contain")
+
+
+def test_set_padded_with_members_who_never_dealt_gets_no_confirmation(voters):
+    cluster = ScriptedCluster(voters)
+    cluster.collect_deals(receivers=[1])
+    proposal = cluster.build_proposal([1], receiver=1)
+    padded = replace(proposal, positions=tuple(range(1, 11)), shares=proposal.shares * 10)
+    assert voters[0].deliver_frame(padded) == frames.Report(cluster.cluster_id, 2)
+
+
+def test_provoked_reports_reveal_only_a_position(cluster):
+    share_size = compute_share_size(1)
+    for position, voter in cluster.members.items():
+        proposal = cluster.build_proposal(cluster.members, position)
+        corrupted = replace(proposal, shares=bytes(share_size) + proposal.shares[share_size:])
+        assert voter.deliver_frame(corrupted) == frames.Report(cluster.cluster_id, 1)
+
+
+def test_provoked_complaint_reveals_nothing_and_accuses_no_honest_dealer(cluster, voters):
+    frame = cluster.deals.build_dealer_commitments(cluster.deals.build_draft(range(1, 13)), 1)
+    commitments = BASE.encode() * 8
+    reply = voters[0].deliver_frame(replace(frame.proposal, commitments=commitments))
+    assert reply == frames.Complaint(cluster.cluster_id)
+    assert_refused(voters[:1], frame, "every share is valid")
+    dealers = (*frame.dealers[:-1], replace(frame.dealers[-1], commitments=commitments))
+    assert_refused(voters[:1], replace(frame, dealers=dealers), "deal of position 12")
+
+
+def test_early_close_is_refused(cluster, voters):
+    assert_refused(voters, frames.Refused(frames.RefusalReason.CLOSED), "unproven refusal")
+    cluster.ledger.count_ballots(range(20, 30))
+    assert not cluster.ledger.close_election(server_indexes=[0]).is_accepted
+    assert_refused(voters, cluster.build_exclusion(), "was rejected")
+    assert cluster.ledger.append_decryption_share(0).rejection == Rejection.WRONG_PHASE
+
+
+def test_voters_get_receipts_after_refusing_a_frame(cluster, voters):
+    assert_refused(voters, ScriptedCluster(voters, seed=1).roster, "second roster")
+    cluster.assemble_subtotal()
+    cluster.commit_subtotal()
+    for voter in voters:
+        voter.deliver_frame(frames.Counted(create_receipt(cluster.ledger, voter.voter_index)))
+        assert voter.result.reason == "saved"

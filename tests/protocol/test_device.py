@@ -1,0 +1,213 @@
+"""The device's outcomes, exposure and stored state. tests/privacy covers misbehaving servers."""
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from ruvera.election.entries import ClusterAborted
+from ruvera.errors import InputError, VerificationError
+from ruvera.protocol import frames
+from ruvera.protocol.device import Device, Stage
+from ruvera.protocol.outcome import Outcome
+from ruvera.serialization import encode
+from tests.support.clusters import (
+    LocalVoter,
+    ScriptedCluster,
+    create_open_ledger,
+    create_receipt,
+    start_voters,
+)
+from tests.support.ledgers import attest_subtotal
+from tests.support.strategies import reproducible, rngs
+
+
+@pytest.fixture
+def ledger():
+    return create_open_ledger()
+
+
+@pytest.fixture
+def cluster(ledger):
+    scripted_cluster = ScriptedCluster(start_voters(ledger, range(12)))
+    scripted_cluster.collect_deals()
+    return scripted_cluster
+
+
+def deliver_receipt(voter):
+    voter.deliver_frame(frames.Counted(create_receipt(voter.ledger, voter.voter_index)))
+    return voter.result.outcome
+
+
+def decrypt_counts(ledger):
+    ledger.close_election()
+    ledger.decrypt_total()
+    return list(ledger.state.counts)
+
+
+@settings(reproducible, max_examples=12)
+@given(st.integers(10, 50), st.integers(2, 8), rngs)
+def test_count_is_exact_with_dropouts_at_every_step(member_count, option_count, rng):
+    ledger = create_open_ledger(option_count=option_count)
+    cluster = ScriptedCluster(start_voters(ledger, range(member_count)))
+    threshold = cluster.deals.cluster.threshold
+    dealers = sorted(
+        rng.sample(list(cluster.members), rng.randint(max(10, threshold), member_count))
+    )
+    confirmers = rng.sample(dealers, rng.randint(threshold, len(dealers)))
+    cluster.collect_deals(dealers)
+    cluster.certify_set(dealers, confirmers)
+    cluster.collect_releases(rng.sample(confirmers, threshold))
+    cluster.commit_subtotal()
+    assert {deliver_receipt(cluster.members[position]) for position in dealers} == {Outcome.RECEIPT}
+    choices = [(position - 1) % option_count for position in dealers]
+    assert decrypt_counts(ledger) == [choices.count(option) for option in range(option_count)]
+
+
+def test_stage_survives_a_restart(cluster):
+    voter = cluster.members[1]
+    assert voter.load_device().stage is Stage.DEALT
+    cluster.certify_set(cluster.members)
+    assert voter.load_device().stage is Stage.CONFIRMED
+    cluster.collect_releases()
+    assert voter.load_device().stage is Stage.RELEASED
+    assert voter.deliver_frame(frames.DissolveRequest(cluster.cluster_id)).has_released
+
+
+def test_receipt_erases_the_choice_and_answers_later_casts(cluster):
+    cluster.assemble_subtotal()
+    cluster.commit_subtotal()
+    voter = cluster.members[2]
+    assert deliver_receipt(voter) is Outcome.RECEIPT
+    receipt = voter.result.receipt
+    state = msgspec.msgpack.decode(voter.state)
+    assert (state["choice"], state["attempt"]) == (None, None)
+    voter.cast_ballot(0)
+    assert (voter.result.outcome, voter.result.receipt) == (Outcome.ALREADY_VOTED, receipt)
+
+
+def test_second_device_and_changed_choice_get_already_voted(cluster, ledger):
+    [second_device] = start_voters(ledger, [0])
+    cluster.members[2].cast_ballot(0)
+    cluster.assemble_subtotal()
+    cluster.commit_subtotal()
+    assert deliver_receipt(second_device) is Outcome.ALREADY_VOTED
+    assert deliver_receipt(cluster.members[2]) is Outcome.ALREADY_VOTED
+    assert decrypt_counts(ledger) == [6, 6]
+
+
+def test_retry_after_a_dissolve_counts_the_latest_choice(cluster, ledger):
+    cluster.members[1].cast_ballot(1)
+    cluster.abort_cluster(cluster.collect_dissolves())
+    retry = ScriptedCluster(list(cluster.members.values()))
+    assert not set(retry.deals.cluster.keys.signing_keys) & set(
+        cluster.deals.cluster.keys.signing_keys
+    )
+    retry.assemble_subtotal()
+    retry.commit_subtotal()
+    assert deliver_receipt(cluster.members[1]) is Outcome.RECEIPT
+    assert decrypt_counts(ledger) == [5, 7]
+
+
+@pytest.mark.parametrize(("signature_count", "is_exposed"), [(7, True), (8, False)])
+def test_abort_exposes_members_without_a_dissolve_quorum(cluster, signature_count, is_exposed):
+    cluster.abort_cluster(cluster.collect_dissolves(range(1, signature_count + 1)))
+    assert {voter.join.header.is_exposed for voter in cluster.members.values()} == {is_exposed}
+
+
+def test_exposure_outlasts_a_later_dissolve_and_a_timeout(cluster):
+    cluster.abort_cluster()
+    retry = ScriptedCluster(list(cluster.members.values()))
+    retry.collect_deals()
+    retry.abort_cluster(retry.collect_dissolves())
+    voter = cluster.members[1]
+    voter.apply_step(voter.load_device().give_up())
+    voter.cast_ballot(0)
+    assert voter.join.header.is_exposed
+
+
+def test_late_dealer_rejoins_unexposed(cluster):
+    cluster.certify_set(range(1, 12), receivers=range(1, 12))
+    cluster.collect_releases(range(1, 12))
+    cluster.commit_subtotal()
+    exclusion = cluster.build_exclusion(cluster.certificate)
+    hello = cluster.members[12].deliver_frame(exclusion)
+    assert (hello.cluster_id, hello.join.header.attempt, hello.join.header.is_exposed) == (
+        None,
+        1,
+        False,
+    )
+    with pytest.raises(VerificationError, match="does not exclude"):
+        cluster.members[1].deliver_frame(exclusion)
+
+
+def test_abort_of_another_cluster_is_no_exclusion(cluster, ledger):
+    ledger.append_entry(ClusterAborted(ledger.open_cluster(range(12)), None, (), ()))
+    with pytest.raises(VerificationError, match="does not exclude"):
+        cluster.members[1].deliver_frame(cluster.build_exclusion())
+
+
+def test_timeout_erases_the_choice_and_keeps_the_dealt_attempt(cluster):
+    voter = cluster.members[1]
+    voter.apply_step(voter.load_device().give_up())
+    assert voter.result.outcome is Outcome.VOTE_AGAIN
+    assert msgspec.msgpack.decode(voter.state)["choice"] is None
+    voter.cast_ballot(1)
+    assert voter.traffic[-1].cluster_id == cluster.cluster_id
+
+
+def test_invalid_receipts_are_refused(cluster, ledger):
+    cluster.assemble_subtotal()
+    ledger.append_entry(attest_subtotal(ledger.election, cluster.subtotal))
+    rejected_receipt = create_receipt(ledger, 0)
+    cluster.commit_subtotal()
+    receipt = create_receipt(ledger, 0)
+    minority_entry = replace(receipt.entry, checkpoint=ledger.create_checkpoint([0]))
+    for invalid_receipt, reason in [
+        (rejected_receipt, "was rejected"),
+        (replace(receipt, entry=minority_entry), "fewer than"),
+        (create_receipt(ledger, 1), "for voter 1"),
+    ]:
+        with pytest.raises(VerificationError, match=reason):
+            cluster.members[1].deliver_frame(frames.Counted(invalid_receipt))
+
+
+@pytest.mark.parametrize("reason", [frames.RefusalReason.CLOSED, frames.RefusalReason.NOT_OPEN])
+def test_one_gateway_clock_cannot_end_a_cast(ledger, reason):
+    device = start_voters(ledger, [0])[0].load_device()
+    assert device.handle_frame(encode(frames.Refused(reason))).retry_after_s == 0
+    assert device.handle_frame(encode(frames.Refused(reason))).result.reason == reason.value
+
+
+def test_complaint_identifies_the_dealer_of_an_invalid_share(ledger):
+    class InvalidDealer(Device):
+        def _split_ballot(self, exchange, remainders):
+            commitments, shares = super()._split_ballot(exchange, remainders)
+            return commitments, [[(1, 1)], *shares[1:]]
+
+    dealer = LocalVoter(ledger, 11, InvalidDealer)
+    dealer.cast_ballot(0)
+    cluster = ScriptedCluster([*start_voters(ledger, range(11)), dealer])
+    cluster.collect_deals()
+    cluster.certify_set(cluster.members, receivers=range(2, 13))
+    frame = cluster.deals.build_dealer_commitments(cluster.draft, 1)
+    assert cluster.members[1].deliver_frame(frame.proposal) == frames.Complaint(cluster.cluster_id)
+    assert cluster.members[1].deliver_frame(frame) == frames.Report(cluster.cluster_id, 12)
+    assert not isinstance(cluster.members[1].deliver_frame(cluster.certificate), frames.Release)
+
+
+@pytest.mark.parametrize(("choice", "message"), [(2, "0 to 1"), (-1, "0 to 1"), (None, "resume")])
+def test_invalid_choice_is_an_input_error(ledger, choice, message):
+    with pytest.raises(InputError, match=message):
+        LocalVoter(ledger, 0).cast_ballot(choice)
+
+
+@pytest.mark.parametrize(
+    ("change", "message"), [({"version": 2}, "version 2"), ({"voter_index": 1}, "another")]
+)
+def test_incompatible_state_is_an_input_error(ledger, change, message):
+    [voter] = start_voters(ledger, [0])
+    voter.state = encode(msgspec.msgpack.decode(voter.state) | change)
+    with pytest.raises(InputError, match=message):
+        voter.load_device()

@@ -1,0 +1,141 @@
+"""The coordinator's checks of deals and releases, and the verification of evidence."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.crypto.elgamal import encode_ciphertexts, seal
+from ruvera.crypto.group import BASE
+from ruvera.crypto.proofs import prove_sealed
+from ruvera.errors import VerificationError
+from ruvera.protocol import frames
+from ruvera.protocol.device import Device
+from ruvera.protocol.digests import compute_release_context
+from ruvera.protocol.evidence import (
+    PartialSum,
+    compute_draft_digest,
+    encode_evidence,
+    verify_evidence,
+)
+from ruvera.serialization import encode
+from tests.support.clusters import LocalVoter, ScriptedCluster, create_open_ledger, start_voters
+
+
+class InflatedBallotDevice(Device):
+    def _encode_choice(self, choice):
+        return [1000]
+
+
+class InflatedSharesDevice(Device):
+    def _split_ballot(self, exchange, remainders):
+        inflated = [(value + 1000, blinding) for value, blinding in remainders]
+        return super()._split_ballot(exchange, inflated)
+
+
+class HighDegreeDevice(Device):
+    def _split_ballot(self, exchange, remainders):
+        commitments, shares = super()._split_ballot(exchange, remainders)
+        return commitments + BASE.encode(), shares
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    scripted_cluster = ScriptedCluster(start_voters(create_open_ledger(), range(12)))
+    scripted_cluster.assemble_subtotal()
+    return scripted_cluster
+
+
+def verify_cluster(cluster, draft=None, completion=None, **subtotal_changes):
+    draft_data, ledger = encode(draft or cluster.draft), cluster.ledger
+    changes = {"draft_digest": compute_draft_digest(draft_data)} | subtotal_changes
+    evidence = encode_evidence(draft_data, encode(completion or cluster.completion))
+    subtotal = replace(cluster.subtotal, **changes)
+    verify_evidence(
+        ledger.manifest, ledger.state.election_key, subtotal, evidence, ledger.election.roll
+    )
+
+
+def create_incorrect_release(cluster, position):
+    """Return a release with a valid proof of a value that is not the member's partial sum."""
+    key = cluster.ledger.state.election_key
+    ciphertexts = [seal(key, 1000, 7)]
+    context = compute_release_context(cluster.cluster_id, position)
+    proof = prove_sealed(key, context, ciphertexts, [(1000, 7)], Random(0))
+    return frames.Release(cluster.cluster_id, encode_ciphertexts(ciphertexts), proof)
+
+
+def copy_second_field(items, field_name):
+    """Return `items` with one field of the first item taken from the second."""
+    return (replace(items[0], **{field_name: getattr(items[1], field_name)}), *items[1:])
+
+
+@pytest.mark.parametrize(
+    "field_name",
+    ["cluster_id", "voter_indexes", "commitment_digests", "ciphertexts", "draft_digest"],
+)
+def test_evidence_proves_every_field_of_the_subtotal(cluster, field_name):
+    verify_cluster(cluster)
+    with pytest.raises(VerificationError):
+        verify_cluster(cluster, **{field_name: getattr(cluster.subtotal, field_name)[::-1]})
+
+
+@pytest.mark.parametrize(
+    ("part_name", "list_name"),
+    [
+        ("draft", "headers"),
+        ("draft", "dealers"),
+        ("completion", "confirmations"),
+        ("completion", "partial_sums"),
+    ],
+)
+def test_changed_dropped_or_duplicated_item_is_rejected(cluster, part_name, list_name):
+    part = getattr(cluster, part_name)
+    items = getattr(part, list_name)
+    variants = [items[1:], (items[0], *items), (items[0], *items[:-1])]
+    variants += [copy_second_field(items, name) for name in items[0].__struct_fields__]
+    for variant in filter(items.__ne__, variants):
+        with pytest.raises(VerificationError):
+            verify_cluster(cluster, **{part_name: replace(part, **{list_name: variant})})
+
+
+def test_unknown_version_is_rejected(cluster):
+    with pytest.raises(VerificationError, match="version 2"):
+        verify_cluster(cluster, draft=replace(cluster.draft, version=2))
+
+
+def test_evidence_with_an_incorrect_release_is_rejected(cluster):
+    release = create_incorrect_release(cluster, 1)
+    partial_sums = (
+        PartialSum(1, release.ciphertexts, release.proof),
+        *cluster.completion.partial_sums[1:],
+    )
+    with pytest.raises(VerificationError, match="do not add up"):
+        verify_cluster(cluster, completion=replace(cluster.completion, partial_sums=partial_sums))
+
+
+def test_coordinator_discards_incorrect_releases(cluster):
+    releases = cluster.create_release_collector()
+    for position, release in cluster.broadcast_frame(cluster.certificate).items():
+        assert releases.result is None
+        is_incorrect = position in (1, 4, 9, 10)
+        releases.add_release(
+            position, create_incorrect_release(cluster, position) if is_incorrect else release
+        )
+    assert releases.result[0] == cluster.subtotal
+
+
+@pytest.mark.parametrize(
+    ("device_class", "reason"),
+    [
+        (InflatedBallotDevice, "ballot of voter 9"),
+        (InflatedSharesDevice, "does not share its ballot"),
+        (HighDegreeDevice, "7 points"),
+    ],
+)
+def test_invalid_ballot_or_deal_yields_no_subtotal(device_class, reason):
+    ledger = create_open_ledger()
+    voter = LocalVoter(ledger, 9, device_class)
+    voter.cast_ballot(1)
+    with pytest.raises(VerificationError, match=reason):
+        ScriptedCluster([*start_voters(ledger, range(9)), voter]).assemble_subtotal()

@@ -1,0 +1,157 @@
+"""Drives real devices through a cluster one frame at a time, in the role of every server."""
+
+from collections.abc import Iterable, Sequence
+from random import Random
+
+from ruvera.election.cluster import DissolveProof
+from ruvera.election.entries import ClusterAborted
+from ruvera.election.receipt import RECEIPT_VERSION, Receipt
+from ruvera.protocol import frames
+from ruvera.protocol.collectors import ConfirmationCollector, DealCollector, ReleaseCollector
+from ruvera.protocol.device import Device, Step
+from ruvera.protocol.evidence import encode_evidence, verify_draft
+from ruvera.protocol.outcome import CastResult
+from ruvera.protocol.roster import build_roster
+from ruvera.serialization import encode
+from tests.support.elections import create_test_election
+from tests.support.ledgers import LedgerBuilder
+from tests.support.records import commit_subtotal
+
+
+def create_open_ledger(server_count: int = 3, voter_count: int = 60, **options) -> LedgerBuilder:
+    """Return the ledger of a new election after key generation."""
+    ledger = LedgerBuilder(create_test_election(server_count, voter_count, **options))
+    ledger.open_election()
+    return ledger
+
+
+def create_receipt(ledger: LedgerBuilder, voter_index: int) -> Receipt:
+    """Return a receipt that cites the last entry of `ledger`, whatever that entry is."""
+    entry = ledger.prove_entry(len(ledger.log) - 1)
+    return Receipt(RECEIPT_VERSION, ledger.manifest.digest, voter_index, entry)
+
+
+class LocalVoter:
+    """A device that restarts from its persisted state before every frame.
+
+    `traffic` holds every frame in both directions.
+    """
+
+    def __init__(self, ledger: LedgerBuilder, voter_index: int, device_class=Device) -> None:
+        self.ledger = ledger
+        self.voter_index = voter_index
+        self.state: bytes | None = None
+        self.result: CastResult | None = None
+        self.traffic: list[frames.ServerFrame | frames.DeviceFrame] = []
+        self._device_class = device_class
+
+    @property
+    def join(self) -> frames.Join:
+        """The join of the latest Hello."""
+        return [frame for frame in self.traffic if isinstance(frame, frames.Hello)][-1].join
+
+    def load_device(self) -> Device:
+        ledger = self.ledger
+        credential = ledger.election.credentials[self.voter_index]
+        key = ledger.state.election_key
+        return self._device_class(ledger.manifest, key, credential, self.state, ledger.rng)
+
+    def cast_ballot(self, choice: int | None) -> None:
+        self.apply_step(self.load_device().cast(choice))
+        if self.result is None:
+            self.traffic.append(frames.decode_device_frame(self.load_device().build_hello(0)))
+
+    def deliver_frame(self, frame: frames.ServerFrame) -> frames.DeviceFrame | None:
+        """Return the reply to `frame`, or raise VerificationError if the device refuses it."""
+        self.traffic.append(frame)
+        return self.apply_step(self.load_device().handle_frame(encode(frame)))
+
+    def apply_step(self, step: Step) -> frames.DeviceFrame | None:
+        self.state, self.result = step.state or self.state, step.result
+        self.traffic.extend(map(frames.decode_device_frame, step.frames))
+        return self.traffic[-1] if step.frames else None
+
+
+def start_voters(ledger: LedgerBuilder, indexes: Iterable[int], create_voter=LocalVoter):
+    """Return voters who have cast. Voter i chooses option i modulo the option count."""
+    voters = []
+    for index in indexes:
+        voters.append(create_voter(ledger, index))
+        voters[-1].cast_ballot(index % len(ledger.manifest.options))
+    return voters
+
+
+class ScriptedCluster:
+    """The coordinator of `voters`. A step goes to the positions `receivers`, by default to all."""
+
+    def __init__(self, voters: Sequence[LocalVoter], seed: int = 0) -> None:
+        self.ledger = voters[0].ledger
+        self.members = dict(enumerate(voters, 1))
+        nonce = Random(seed).randbytes(32)
+        self.deals = DealCollector(self.ledger.manifest, nonce, [voter.join for voter in voters])
+        self.cluster_id = self.deals.cluster.cluster_id
+        self.roster = build_roster(self.ledger.election.roll, nonce, self.deals.headers)
+
+    def broadcast_frame(self, frame, receivers: Iterable[int] | None = None) -> dict:
+        """Return the replies to `frame` by position."""
+        return {
+            position: self.members[position].deliver_frame(frame)
+            for position in (self.members if receivers is None else receivers)
+        }
+
+    def collect_deals(self, receivers: Iterable[int] | None = None) -> None:
+        for position, deal in self.broadcast_frame(self.roster, receivers).items():
+            self.deals.add_deal(position, deal)
+
+    def build_proposal(self, positions: Iterable[int], receiver: int) -> frames.Proposal:
+        return self.deals.build_proposal(self.deals.build_draft(tuple(positions)), receiver)
+
+    def certify_set(self, positions: Iterable[int], receivers: Iterable[int] | None = None) -> None:
+        """Propose the set `positions`, and build `certificate` from the confirmations."""
+        self.draft = self.deals.build_draft(tuple(positions))
+        confirmations = ConfirmationCollector(self.deals.cluster, self.draft.positions)
+        for receiver in receivers or self.members:
+            proposal = self.deals.build_proposal(self.draft, receiver)
+            reply = self.members[receiver].deliver_frame(proposal)
+            confirmations.add_confirmation(receiver, reply.signature)
+        self.certificate = confirmations.build_certificate()
+
+    def create_release_collector(self) -> ReleaseCollector:
+        ledger = self.ledger
+        key, roll = ledger.state.election_key, ledger.election.roll
+        draft = verify_draft(ledger.manifest, key, encode(self.draft), roll)
+        return ReleaseCollector(draft, self.certificate)
+
+    def collect_releases(self, receivers: Iterable[int] | None = None) -> None:
+        """Send the certificate, and build `subtotal` and `evidence` from the releases."""
+        releases = self.create_release_collector()
+        for position, release in self.broadcast_frame(self.certificate, receivers).items():
+            releases.add_release(position, release)
+        self.subtotal, self.completion = releases.result
+        self.evidence = encode_evidence(encode(self.draft), encode(self.completion))
+
+    def assemble_subtotal(self) -> None:
+        """Run every step before the commit, with all members."""
+        self.collect_deals()
+        self.certify_set(self.members)
+        self.collect_releases()
+
+    def commit_subtotal(self) -> None:
+        commit_subtotal(self.ledger, self.subtotal)
+
+    def collect_dissolves(self, receivers: Iterable[int] | None = None) -> DissolveProof:
+        replies = self.broadcast_frame(frames.DissolveRequest(self.cluster_id), receivers).values()
+        signatures = [reply.signature for reply in replies if isinstance(reply, frames.Dissolve)]
+        return DissolveProof(self.deals.cluster.keys, tuple(signatures))
+
+    def abort_cluster(self, proof: DissolveProof | None = None) -> None:
+        """Abort in the ledger and tell the members, who then send new joins."""
+        voter_indexes = [voter.voter_index for voter in self.members.values()]
+        self.ledger.open_cluster(voter_indexes, self.cluster_id)
+        assert self.ledger.append_entry(ClusterAborted(self.cluster_id, proof, (), ())).is_accepted
+        self.broadcast_frame(self.build_exclusion(), self.deals.deals)
+
+    def build_exclusion(self, certificate: frames.Certificate | None = None) -> frames.Excluded:
+        """Return an exclusion that cites the last entry of the ledger."""
+        entry = self.ledger.prove_entry(len(self.ledger.log) - 1)
+        return frames.Excluded(self.cluster_id, entry, certificate)
