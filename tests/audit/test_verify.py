@@ -71,8 +71,18 @@ def test_election_without_ballots_is_valid(tmp_path):
     assert verify_record(tmp_path).result.counts == (0, 0)
 
 
-@pytest.mark.parametrize("min_ballots_per_process", [500, 5])
-def test_subtotal_forged_by_all_servers_is_detected(tmp_path, monkeypatch, min_ballots_per_process):
+def test_record_without_a_result_is_never_valid(tmp_path):
+    ledger = LedgerBuilder(create_test_election(3, 10))
+    ledger.open_election()
+    RecordWriter(ledger, {}).write_directory(tmp_path)
+    with pytest.raises(VerificationError, match="no result: it ends in the phase 'open'"):
+        verify_record(tmp_path)
+
+
+@pytest.mark.parametrize(("min_ballots_per_process", "is_decrypted"), [(500, False), (5, True)])
+def test_subtotal_forged_by_all_servers_is_detected(
+    tmp_path, monkeypatch, min_ballots_per_process, is_decrypted
+):
     monkeypatch.setattr("ruvera.audit.verify._MIN_BALLOTS_PER_PROCESS", min_ballots_per_process)
     election = create_test_election(3, 10)
     ledger = LedgerBuilder(election)
@@ -82,7 +92,8 @@ def test_subtotal_forged_by_all_servers_is_detected(tmp_path, monkeypatch, min_b
     forgery = create_subtotal(key, subtotal.cluster_id, range(10), [10], ledger.rng)
     commit_subtotal(ledger, replace(subtotal, ciphertexts=forgery.ciphertexts))
     ledger.close_election()
-    ledger.decrypt_total()
+    if is_decrypted:
+        ledger.decrypt_total()
     RecordWriter(ledger, {subtotal.cluster_id: evidence}).write_directory(tmp_path)
     with pytest.raises(VerificationError, match=f"{subtotal.cluster_id.hex()}.*ciphertexts"):
         verify_record(tmp_path)

@@ -73,7 +73,7 @@ def commit_subtotal(ledger: LedgerBuilder, subtotal: Subtotal) -> None:
 
 @dataclass(frozen=True)
 class RecordWriter:
-    """Writes the record of a decrypted `ledger`. It is also the record's RecordSource."""
+    """Writes the record of `ledger`. It is also the record's RecordSource."""
 
     ledger: LedgerBuilder
     evidence_by_cluster: Mapping[bytes, bytes]

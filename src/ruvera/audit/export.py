@@ -25,10 +25,13 @@ _MAX_CLIENT_COUNT = 8
 _RETRY_DELAYS_S = (0.25, 0.5, 1, 2, 4)
 
 
-async def export_record(manifest: Manifest, output_directory: Path) -> None:
+async def export_record(
+    manifest: Manifest, output_directory: Path, *, include_result: bool = True
+) -> None:
     """Write the record to `output_directory`, which must be missing or empty.
 
-    The record exists once the result does. It is not verified here: see `verify_record`.
+    Raises ApiError if `include_result` is true and there is no result yet. The record is not
+    verified here: see `verify_record`.
     """
     async with AsyncExitStack() as exit_stack:
         directory = exit_stack.enter_context(stage_directory(output_directory))
@@ -37,7 +40,11 @@ async def export_record(manifest: Manifest, output_directory: Path) -> None:
             await exit_stack.enter_async_context(ApiClient(manifest))
             for _ in range(min(_MAX_CLIENT_COUNT, manifest.server_count))
         ]
-        counts, checkpoint = await _call_with_retries(_fetch_final_state, manifest, clients[0])
+        counts = None
+        if include_result:
+            counts, checkpoint = await _call_with_retries(_fetch_final_state, manifest, clients[0])
+        else:
+            checkpoint = await _call_with_retries(clients[0].get_checkpoint)
         roll = await _call_with_retries(_download_roll, clients[0], directory)
         chunks = generate_record(manifest, roll, checkpoint, counts, _ApiSource(clients))
         await write_record(chunks, directory)

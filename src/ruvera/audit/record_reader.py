@@ -33,12 +33,11 @@ class RecordReader:
     def __init__(self, root: Path | zipfile.Path, exit_stack: ExitStack) -> None:
         self._root = root
         self._exit_stack = exit_stack
-        if missing_names := [name for name in RECORD_FILES if not (root / name).is_file()]:
+        missing_names = [name for name in RECORD_FILES if not (root / name).is_file()]
+        if missing_names not in ([], [RESULT_FILE]):
             raise VerificationError(f"record is missing {', '.join(missing_names)}")
         try:
-            self.result = decode_versioned_json(
-                self._read_document(RESULT_FILE), ElectionResult, RESULT_VERSION, RESULT_FILE
-            )
+            self.result = None if missing_names else self._read_result()
             self.manifest = decode_manifest(self._read_document(MANIFEST_FILE))
         except InputError as error:
             raise VerificationError(str(error)) from error
@@ -67,6 +66,10 @@ class RecordReader:
         with copy_path.open("wb") as stream:
             shutil.copyfileobj(self._open_file(ROLL_FILE), stream)
         return copy_path
+
+    def _read_result(self) -> ElectionResult:
+        data = self._read_document(RESULT_FILE)
+        return decode_versioned_json(data, ElectionResult, RESULT_VERSION, RESULT_FILE)
 
     def _open_file(self, file_name: str) -> IO[bytes]:
         stream = self._exit_stack.enter_context((self._root / file_name).open("rb"))

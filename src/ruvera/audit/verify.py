@@ -46,7 +46,8 @@ def verify_record(
     names the first faulty item found.
     """
     with open_record(path) as reader:
-        manifest, ballot_count = reader.manifest, reader.result.ballot_count
+        manifest = reader.manifest
+        ballot_count = manifest.roll_size if reader.result is None else reader.result.ballot_count
         _verify_manifest_and_checkpoint(reader, expected_manifest_digest)
         roll_path = reader.extract_roll()
         replay = LedgerReplay(reader, _open_verified_roll(manifest, roll_path))
@@ -58,10 +59,10 @@ def verify_record(
             if on_progress is not None:
                 on_progress(verified_ballot_count, ballot_count)
     state = replay.state
-    _verify_result(reader.result, state)
+    result = _verify_result(reader.result, state)
     for receipt in receipts:
         _verify_receipt_is_counted(manifest, replay.tree, receipt)
-    return VerificationReport(manifest, reader.result, state.size, len(state.subtotal_indexes))
+    return VerificationReport(manifest, result, state.size, len(state.subtotal_indexes))
 
 
 def verify_record_is_complete(path: Path) -> Manifest:
@@ -84,7 +85,7 @@ def _verify_manifest_and_checkpoint(reader: RecordReader, expected_digest: bytes
         raise VerificationError(
             f"{MANIFEST_FILE} has the fingerprint {fingerprint}, expected {expected_digest.hex()}"
         )
-    if reader.result.manifest_digest != fingerprint:
+    if reader.result is not None and reader.result.manifest_digest != fingerprint:
         raise VerificationError(
             f"{MANIFEST_FILE} has the fingerprint {fingerprint}, but {RESULT_FILE} has "
             f"manifest_digest {reader.result.manifest_digest!r}"
@@ -106,10 +107,12 @@ def _open_verified_roll(manifest: Manifest, roll_path: Path) -> Roll:
     return roll
 
 
-def _verify_result(result: ElectionResult, state: ElectionState) -> None:
+def _verify_result(result: ElectionResult | None, state: ElectionState) -> ElectionResult:
     if state.counts is None:
         cause = state.decryption_error or f"it ends in the phase {state.phase.value!r}"
-        raise VerificationError(f"the ledger has no result: {cause}")
+        raise VerificationError(f"no faulty item was found, but the ledger has no result: {cause}")
+    if result is None:
+        raise VerificationError(f"record is missing {RESULT_FILE}")
     expected = build_result(state.manifest, state.counts)
     if len(result.counts) == len(expected.counts):
         for index, option in enumerate(expected.options):
@@ -124,6 +127,7 @@ def _verify_result(result: ElectionResult, state: ElectionState) -> None:
             raise VerificationError(
                 f"{RESULT_FILE}: {field_name} is {value!r}, expected {expected_value!r}"
             )
+    return result
 
 
 def _verify_receipt_is_counted(manifest: Manifest, tree: MerkleTree, receipt: Receipt) -> None:

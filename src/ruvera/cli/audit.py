@@ -26,9 +26,14 @@ _PROGRESS_INTERVAL_S = 2.0
     type=DIRECTORY,
     help="New or empty directory for the record.",
 )
-def export_election(manifest: Manifest, output_directory: Path) -> None:
+@click.option(
+    "--without-result",
+    is_flag=True,
+    help="Export an election that has no result, to find a forged subtotal.",
+)
+def export_election(manifest: Manifest, output_directory: Path, without_result: bool) -> None:
     """Download the record of a finished election."""
-    asyncio.run(export_record(manifest, output_directory))
+    asyncio.run(export_record(manifest, output_directory, include_result=not without_result))
     click.echo(f"Wrote the record. Check it with: ruvera verify {output_directory}")
 
 

@@ -59,10 +59,13 @@ async def generate_record(
     manifest: Manifest,
     roll: Roll,
     checkpoint: Checkpoint,
-    counts: Sequence[int],
+    counts: Sequence[int] | None,
     source: RecordSource,
 ) -> AsyncGenerator[RecordChunk, None]:
-    """Yield the whole record. `checkpoint` must cover the decryption of `counts`."""
+    """Yield the whole record. `checkpoint` must cover the decryption of `counts`.
+
+    Without `counts` there is no result file. Such a record serves to locate a forgery.
+    """
     yield RecordChunk(MANIFEST_FILE, encode_manifest(manifest))
     for offset in range(0, len(roll.data), _ROLL_CHUNK_BYTES):
         yield RecordChunk(ROLL_FILE, bytes(roll.data[offset : offset + _ROLL_CHUNK_BYTES]))
@@ -75,7 +78,8 @@ async def generate_record(
     async with aclosing(_generate_evidence_lines(source, checkpoint.size)) as evidence_lines:
         async for line in evidence_lines:
             yield RecordChunk(EVIDENCE_FILE, line)
-    yield RecordChunk(RESULT_FILE, encode_json_document(build_result(manifest, counts)))
+    if counts is not None:
+        yield RecordChunk(RESULT_FILE, encode_json_document(build_result(manifest, counts)))
 
 
 async def generate_archive(
