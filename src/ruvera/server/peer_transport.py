@@ -65,6 +65,7 @@ class PeerTransport:
         self._links = {index: _Link() for index in self._indexes_by_certificate.values()}
         self._links_to_flush: list[_Link] = []
         self._dial_tasks: list[asyncio.Task[None]] = []
+        self._is_closed = False
 
     @property
     def connected_peer_count(self) -> int:
@@ -88,6 +89,7 @@ class PeerTransport:
 
     def close(self) -> None:
         """Stop listening and dialing, and close every connection."""
+        self._is_closed = True
         self._listener.close()
         for task in self._dial_tasks:
             task.cancel()
@@ -122,6 +124,8 @@ class PeerTransport:
         peer_index = self._indexes_by_certificate.get(ssl_object.getpeercert(binary_form=True))
         if peer_index is None or connection.dialed_index not in (None, peer_index):
             raise VerificationError("the peer's certificate is not the one that the manifest pins")
+        if self._is_closed:
+            raise VerificationError("this server is stopping")
         link = self._links[peer_index]
         _abort_connections(link, keep_count=1)
         link.connections.append(connection)

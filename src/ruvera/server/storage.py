@@ -7,7 +7,7 @@ from contextlib import closing
 from pathlib import Path
 
 from ruvera.election.manifest import Manifest
-from ruvera.ledger.replica import initialize_storage
+from ruvera.ledger.store import initialize_storage
 from ruvera.runtime import DeleteRange, Put, Table
 from ruvera.server.database import Database, StorageError
 from ruvera.server.fatal import abort_process, call_or_abort
@@ -76,6 +76,7 @@ class GroupCommitStorage:
     def _finish_commit(self, callbacks: list[Callable[[], None]]) -> None:
         if self._is_closed:
             return
+        self.commit_count += 1
         self._begin_commit()
         for callback in callbacks:
             callback()

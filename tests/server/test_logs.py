@@ -1,0 +1,27 @@
+import json
+import logging
+
+from ruvera.server.logs import MAX_RECORDS_PER_WINDOW, WINDOW_S, JsonFormatter, RateLimitFilter
+
+
+def create_record(message="message", created_s=0, line_number=1):
+    return logging.makeLogRecord(
+        {"msg": message, "created": created_s, "lineno": line_number, "levelname": "WARNING"}
+    )
+
+
+def test_client_text_stays_inside_one_json_line():
+    message = 'a"}\n{"level": "critical\x1b[2J\u2028\udc80'
+    line = JsonFormatter("server-0").format(create_record(message))
+    assert line.isprintable()
+    assert json.loads(line)["message"] == message
+
+
+def test_each_statement_is_rate_limited_and_reports_the_suppressed_count():
+    rate_limit = RateLimitFilter()
+    results = [rate_limit.filter(create_record()) for _ in range(MAX_RECORDS_PER_WINDOW + 7)]
+    assert results.count(False) == 7
+    assert rate_limit.filter(create_record(line_number=2))
+    later_record = create_record(created_s=WINDOW_S)
+    assert rate_limit.filter(later_record)
+    assert json.loads(JsonFormatter("server-0").format(later_record))["suppressed_count"] == 7

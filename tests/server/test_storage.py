@@ -1,0 +1,142 @@
+import asyncio
+import sqlite3
+import threading
+from contextlib import closing
+from functools import partial
+from random import Random
+
+import pytest
+
+from ruvera.errors import InputError
+from ruvera.runtime import DeleteRange, Put, Table
+from ruvera.server.database import DATABASE_FILE_NAME, Database, StorageError
+from ruvera.server.storage import GroupCommitStorage
+from tests.server.support import TIMEOUT_S, wait_until
+
+DIGEST = bytes(32)
+
+
+@pytest.fixture
+def database(tmp_path):
+    with closing(Database(tmp_path, DIGEST)) as database:
+        yield database
+
+
+@pytest.fixture
+async def storage(database):
+    with closing(GroupCommitStorage(database)) as storage:
+        yield storage
+
+
+def commit_operations(database, *operations):
+    database.stage(operations)
+    database.commit()
+
+
+def test_random_operations_match_a_dictionary_after_reopening(tmp_path, database):
+    rng = Random(1)
+    expected = {table: {} for table in Table}
+    for _ in range(300):
+        table, key = rng.choice(list(Table)), rng.randbytes(rng.randrange(3))
+        if rng.random() < 0.9:
+            expected[table][key] = rng.randbytes(rng.choice([0, 100, 30_000]))
+            commit_operations(database, Put(table, key, expected[table][key]))
+        else:
+            last_key = rng.choice([key, *expected[table]])
+            for deleted_key in [item for item in expected[table] if key <= item <= last_key]:
+                del expected[table][deleted_key]
+            commit_operations(database, DeleteRange(table, key, last_key))
+        assert database.get(table, key) == expected[table].get(key)
+    database.close()
+    with closing(Database(tmp_path, DIGEST)) as reopened:
+        for table, values in expected.items():
+            rows = sorted(values.items())
+            assert reopened.scan(table, b"", 1000) == rows
+            assert reopened.scan(table, rows[1][0], 2) == rows[1:3]
+
+
+def test_commits_use_full_synchronization_and_the_write_ahead_log(database):
+    assert database._writer.execute("PRAGMA synchronous").fetchone() == (2,)
+    assert database._writer.execute("PRAGMA journal_mode").fetchone() == ("wal",)
+
+
+def test_directory_in_use_is_refused(tmp_path, database):
+    with pytest.raises(InputError, match="in use by another process"):
+        Database(tmp_path, DIGEST)
+
+
+def test_directory_of_another_election_is_refused_and_unlocked(tmp_path, database):
+    database.close()
+    with pytest.raises(InputError, match="another election"):
+        Database(tmp_path, b"\1" * 32)
+    Database(tmp_path, DIGEST).close()
+
+
+def test_unknown_format_version_is_refused(tmp_path):
+    with closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    with pytest.raises(InputError, match="format version 2"):
+        Database(tmp_path, DIGEST)
+
+
+def test_file_that_is_not_a_database_is_reported_and_kept(tmp_path):
+    (tmp_path / DATABASE_FILE_NAME).write_bytes(b"x" * 8192)
+    with pytest.raises(StorageError, match="is corrupt"):
+        Database(tmp_path, DIGEST)
+    assert (tmp_path / DATABASE_FILE_NAME).read_bytes() == b"x" * 8192
+
+
+def test_changed_byte_in_a_value_fails_the_checksum(tmp_path, database):
+    commit_operations(database, Put(Table.LOG, b"key", b"original value"))
+    database.close()
+    path = tmp_path / DATABASE_FILE_NAME
+    path.write_bytes(path.read_bytes().replace(b"original value", b"original valuf"))
+    with (
+        closing(Database(tmp_path, DIGEST)) as reopened,
+        pytest.raises(StorageError, match="checksum mismatch in table log"),
+    ):
+        reopened.get(Table.LOG, b"key")
+
+
+async def test_writes_during_a_commit_share_the_next_commit(database, storage, monkeypatch):
+    commit_started, commit_allowed = threading.Event(), threading.Event()
+
+    def commit_when_allowed():
+        commit_started.set()
+        commit_allowed.wait(TIMEOUT_S)
+        Database.commit(database)
+
+    monkeypatch.setattr(database, "commit", commit_when_allowed)
+    durable_indexes = []
+    for index in range(20):
+        operation = Put(Table.LOG, b"key", bytes([index]))
+        storage.write([operation], partial(durable_indexes.append, index))
+        await wait_until(commit_started.is_set)
+        await asyncio.sleep(0)
+    assert (durable_indexes, storage.get(Table.LOG, b"key")) == ([], None)
+    commit_allowed.set()
+    await wait_until(lambda: len(durable_indexes) == 20)
+    assert durable_indexes == list(range(20))
+    assert (storage.commit_count, storage.get(Table.LOG, b"key")) == (2, bytes([19]))
+
+
+async def test_callback_can_write_and_an_empty_write_is_a_barrier(storage):
+    values = []
+
+    def write_again():
+        storage.write([Put(Table.LOG, b"key", b"second")])
+        storage.write([], lambda: values.append(storage.get(Table.LOG, b"key")))
+
+    storage.write([Put(Table.LOG, b"key", b"first")], write_again)
+    await wait_until(lambda: values)
+    assert values == [b"second"]
+
+
+async def test_full_disk_aborts_without_acknowledging(database, storage, exit_statuses, caplog):
+    database._writer.execute("PRAGMA max_page_count = 20")
+    acknowledged = asyncio.Event()
+    storage.write([Put(Table.EVIDENCE, b"key", bytes(1_000_000))], acknowledged.set)
+    await wait_until(lambda: exit_statuses)
+    assert exit_statuses.pop() == 1
+    assert "disk is full" in caplog.text
+    assert not acknowledged.is_set()

@@ -1,0 +1,82 @@
+import asyncio
+import ssl
+from contextlib import closing
+from random import Random
+
+import pytest
+
+from ruvera.election.identity import (
+    CERTIFICATE_FILE,
+    TLS_KEY_FILE,
+    generate_identity,
+    save_identity,
+)
+from ruvera.errors import InputError
+from ruvera.server.sockets import TlsListener, create_listening_socket
+from ruvera.server.tls import CertificateFiles, create_public_context
+from tests.support.elections import HOST
+
+PINNED_NAME, BROWSER_NAME = "pinned.test", "browser.test"
+
+
+@pytest.fixture
+def files(tmp_path):
+    for name in (PINNED_NAME, BROWSER_NAME):
+        save_identity(generate_identity(name, name, Random(name)), tmp_path / name)
+    return {
+        path.name: CertificateFiles(path / CERTIFICATE_FILE, path / TLS_KEY_FILE)
+        for path in tmp_path.iterdir()
+    }
+
+
+@pytest.fixture
+async def port(tmp_path, files):
+    context = create_public_context(tmp_path / PINNED_NAME, PINNED_NAME, files[BROWSER_NAME])
+    listening_socket = create_listening_socket(HOST, 0)
+    with closing(TlsListener(listening_socket, context, asyncio.Protocol)):
+        yield listening_socket.getsockname()[1]
+
+
+async def fetch_certificate(port, server_name, maximum_version=ssl.TLSVersion.TLSv1_3):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.maximum_version = maximum_version
+    _, writer = await asyncio.open_connection(HOST, port, ssl=context, server_hostname=server_name)
+    certificate = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
+    writer.transport.abort()
+    return ssl.DER_cert_to_PEM_cert(certificate)
+
+
+@pytest.mark.parametrize(
+    ("server_name", "expected_name"),
+    [
+        ("", PINNED_NAME),
+        (PINNED_NAME, PINNED_NAME),
+        ("other.test", PINNED_NAME),
+        (BROWSER_NAME.upper(), BROWSER_NAME),
+    ],
+)
+async def test_server_name_selects_the_certificate(port, files, server_name, expected_name):
+    expected = files[expected_name].certificate_path.read_text()
+    assert await fetch_certificate(port, server_name) == expected
+
+
+async def test_tls_1_2_is_refused(port):
+    with pytest.raises(OSError):
+        await fetch_certificate(port, "", ssl.TLSVersion.TLSv1_2)
+
+
+async def test_port_in_use_is_named(port):
+    with pytest.raises(InputError, match=f"cannot listen on port {port}"):
+        create_listening_socket(HOST, port)
+
+
+def test_browser_certificate_with_another_key_is_refused(tmp_path, files):
+    mismatched_files = files[BROWSER_NAME]._replace(key_path=files[PINNED_NAME].key_path)
+    with pytest.raises(InputError, match="cannot load certificate"):
+        create_public_context(tmp_path / PINNED_NAME, PINNED_NAME, mismatched_files)
+
+
+def test_browser_certificate_for_the_pinned_name_only_is_refused(tmp_path, files):
+    with pytest.raises(InputError, match="needs a DNS name other than"):
+        create_public_context(tmp_path / PINNED_NAME, BROWSER_NAME, files[BROWSER_NAME])
