@@ -66,7 +66,10 @@ def test_minority_commits_nothing_and_its_entries_are_replaced():
 @pytest.mark.parametrize("server_count", [5, 25])
 def test_invalid_signature_does_not_enter_a_checkpoint(server_count):
     cluster = ReplicaCluster(server_count)
-    cluster.signing_keys[4] = SigningKey(bytes(32))  # In the region of the first leader.
+    cluster.signing_keys[4] = SigningKey(bytes(32))
+    # The leader checks only the first majority of signatures, so the invalid one must be early.
+    for host in cluster.hosts:
+        host.extra_fsync_s = 0.0 if host.index == 4 else 0.1
     cluster.start_servers(cluster.indexes)
     cluster.world.run_for(3)
     cluster.commit_payloads(5)
