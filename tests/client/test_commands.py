@@ -1,0 +1,141 @@
+"""`ruvera vote`, `receipt`, `status` and `result`, as a user runs them."""
+
+import asyncio
+import json
+import socket
+import time
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from ruvera.cli import result as result_module
+from ruvera.cli.main import main
+from ruvera.client.api import ApiClient
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import VoterClient
+from ruvera.election.credentials import Credential, format_code
+from ruvera.election.receipt import encode_receipt
+from ruvera.election.result import build_result
+from ruvera.simulator.local_cluster import LocalCluster
+from tests.support.clusters import create_open_ledger, create_receipt
+from tests.support.elections import HOST
+
+UNKNOWN_CODE = format_code(Credential(0, bytes(12)))
+
+
+def run_command(directory, name, *arguments, stdin=None):
+    environment = {"XDG_CONFIG_HOME": str(directory / "config"), "RUVERA_CODE": None}
+    arguments = [name, "--election", str(directory), *map(str, arguments)]
+    return CliRunner(env=environment).invoke(main, arguments, stdin, catch_exceptions=False)
+
+
+@pytest.fixture
+def ledger(tmp_path):
+    """An election in `tmp_path` whose servers refuse connections."""
+    with socket.socket() as reservation:
+        reservation.bind((HOST, 0))
+        ledger = create_open_ledger(ports=[(reservation.getsockname()[1], 0)] * 3)
+        ledger.count_ballots(range(10))
+        ledger.election.write(tmp_path)
+        yield ledger
+
+
+async def test_vote_and_receipt_on_real_servers(tmp_path):
+    async with LocalCluster(tmp_path, server_count=3, roll_size=30) as cluster:
+
+        async def run_in_thread(*arguments, stdin=None):
+            return await asyncio.to_thread(
+                run_command, cluster.election_directory, *arguments, stdin=stdin
+            )
+
+        await cluster.start(time.time(), time.time() + 3600)
+        await cluster.wait_until_open()
+        manifest, code = cluster.manifest, format_code(cluster.get_credential(0))
+        async with ApiClient(manifest) as api:
+            key = await api.get_election_key()
+        refused = await run_in_thread(
+            "vote", "--code", UNKNOWN_CODE, "--choice", manifest.options[0]
+        )
+        assert refused.exit_code == 1 and "not on the roll" in refused.stderr
+        assert (
+            "no unfinished ballot"
+            in (await run_in_thread("vote", "--code", code, "--resume")).stderr
+        )
+        assert "no receipt" in (await run_in_thread("receipt", "--code", code)).stderr
+        assert "no result yet" in (await run_in_thread("result")).stderr
+        assert "Turnout:  0 of 30" in (await run_in_thread("status")).stdout
+
+        path = tmp_path / "receipt.json"
+        clients = [
+            VoterClient(manifest, key, cluster.get_credential(index), MemoryStateStore())
+            for index in range(1, 20)
+        ]
+        vote, *results = await asyncio.gather(
+            run_in_thread(
+                "vote", "--output", path, stdin=f"{code}\n{manifest.options[1].upper()}\n"
+            ),
+            *(client.cast(0) for client in clients),
+        )
+        assert all(result.receipt for result in results)
+        assert vote.exit_code == 0 and "Your ballot is saved." in vote.stdout
+        assert "Not saved yet" in vote.stderr and code not in vote.output
+        summary = json.loads((await run_in_thread("receipt", path, "--json")).stdout)
+        assert (summary["voter_index"], summary["ballot_count"]) == (0, 20)
+        revote = await run_in_thread(
+            "vote",
+            "--code",
+            code,
+            "--choice",
+            manifest.options[0],
+            "--state",
+            tmp_path / "second",
+            "--json",
+        )
+        document = json.loads(revote.stdout)
+        assert (document["outcome"], document["receipt"]) == ("already_voted", summary)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["vote", "--code", "1" + UNKNOWN_CODE[1:]], "wrong checksum"),
+        (["vote", "--code", UNKNOWN_CODE, "--choice", "1"], "expected one of 'Option 0'"),
+        (["vote", "--region", "centre"], "expected one of 'north'"),
+        (["vote", "--output", __file__], "already exists"),
+        (["vote", "--code", UNKNOWN_CODE, "--choice", "option 1"], "no server is available"),
+        (["receipt", "--voter", "60"], "expected 0 to 59"),
+        (["receipt", __file__], "malformed receipt"),
+        (["status", "--server", "3"], "expected 0 to 2"),
+        (["result", "--all-servers"], "no server reported a result"),
+    ],
+)
+def test_error_names_its_cause(ledger, tmp_path, arguments, message):
+    result = run_command(tmp_path, *arguments)
+    assert (result.exit_code, result.stdout) == (1, "")
+    assert message in result.stderr
+
+
+def test_receipt_file_is_checked_offline(ledger, tmp_path):
+    receipt, path = create_receipt(ledger, 3), tmp_path / "receipt.json"
+    path.write_bytes(encode_receipt(receipt))
+    assert "The receipt is valid" in run_command(tmp_path, "receipt", path).stdout
+    assert "expected 4" in run_command(tmp_path, "receipt", path, "--voter", 4).stderr
+    path.write_bytes(encode_receipt(replace(receipt, voter_index=20)))
+    assert "not valid: voter 20" in run_command(tmp_path, "receipt", path).stderr
+
+
+@pytest.mark.parametrize(
+    ("last_counts", "exit_code", "message"),
+    [([4, 6], 0, "3 of 3 servers"), ([5, 5], 1, "[5, 5] on server-2")],
+)
+def test_result_compares_all_servers(
+    ledger, tmp_path, monkeypatch, last_counts, exit_code, message
+):
+    async def fetch_result(manifest, server_index):
+        return build_result(manifest, last_counts if server_index == 2 else [4, 6])
+
+    monkeypatch.setattr(result_module, "_fetch_result", fetch_result)
+    result = run_command(tmp_path, "result", "--all-servers")
+    assert result.exit_code == exit_code and message in result.stderr
+    assert ("60.0%" in result.stdout) == (exit_code == 0)

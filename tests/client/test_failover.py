@@ -1,0 +1,217 @@
+"""Failover, hedging, backoff and the deadline of VoterClient, on a virtual clock."""
+
+import asyncio
+import selectors
+from dataclasses import dataclass, field
+from itertools import islice, pairwise
+from random import Random
+
+import pytest
+
+from ruvera.client.failover import iterate_servers, run_hedged
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import CAST_TIMEOUT_S, VoterClient
+from ruvera.errors import RuveraError
+from ruvera.protocol import frames
+from ruvera.protocol.outcome import Outcome
+from ruvera.serialization import encode
+from tests.support.clusters import ScriptedCluster, create_open_ledger, create_receipt, start_voters
+
+NEVER_S = 10_000
+
+
+class VirtualTimeSelector(selectors.SelectSelector):
+    now_s = 0.0
+
+    def select(self, timeout=None):
+        self.now_s += timeout
+        return []
+
+
+@dataclass
+class MockConnection:
+    """Delivers each of `script` after one round trip, and then stays silent."""
+
+    script: list
+    round_trip_s: float = 0.07
+    connect_error: OSError | None = None
+    sent: list = field(default_factory=list)
+    is_open: bool = False
+    start_s: float = 0.0
+
+    async def send(self, frame):
+        self.sent.append(frames.decode_device_frame(frame))
+
+    async def receive(self):
+        await asyncio.sleep(self.round_trip_s if self.script else NEVER_S)
+        if isinstance(self.script[0], OSError):
+            raise self.script[0]
+        return encode(self.script.pop(0))
+
+    async def close(self):
+        self.is_open = False
+
+
+class MockNetwork:
+    """Runs casts from region 0. The ledger already counts the voter, so `counted` ends a cast."""
+
+    def __init__(self, ledger):
+        self.ledger = ledger
+        self.counted = frames.Counted(create_receipt(ledger, 0))
+        self.connections = []
+        self.clock = VirtualTimeSelector()
+
+    def run_coroutine(self, coroutine):
+        loop = asyncio.SelectorEventLoop(self.clock)
+        loop.time = lambda: self.clock.now_s
+        try:
+            return loop.run_until_complete(coroutine)
+        finally:
+            assert not asyncio.all_tasks(loop)
+            assert not any(connection.is_open for connection in self.connections)
+            loop.close()
+
+    def create_client(self, create_connection, store=None):
+        async def open_connection(server):
+            connection = create_connection(server)
+            connection.start_s = self.clock.now_s
+            self.connections.append(connection)
+            if connection.connect_error:
+                raise connection.connect_error
+            await asyncio.sleep(3 * connection.round_trip_s)
+            connection.is_open = True
+            return connection
+
+        ledger = self.ledger
+        voter = (ledger.manifest, ledger.state.election_key, ledger.election.credentials[0])
+        store = store or MemoryStateStore()
+        return VoterClient(*voter, store, region=0, connector=open_connection, rng=Random(0))
+
+    def cast_ballot(self, create_connection, store=None):
+        return self.run_coroutine(self.create_client(create_connection, store).cast(0))
+
+    def compute_intervals_s(self):
+        return [later.start_s - earlier.start_s for earlier, later in pairwise(self.connections)]
+
+
+@pytest.fixture(scope="module")
+def ledger():
+    open_ledger = create_open_ledger(server_count=9)
+    open_ledger.count_ballots(range(10))
+    return open_ledger
+
+
+@pytest.fixture
+def network(ledger):
+    return MockNetwork(ledger)
+
+
+@pytest.mark.parametrize("region", [0, 3, 7, None])
+def test_server_order_alternates_regions_and_covers_every_server(ledger, region):
+    servers = list(islice(iterate_servers(ledger.manifest, region, Random(0)), 12))
+    assert set(servers) == set(ledger.manifest.servers)
+    assert all(first.region != second.region for first, second in pairwise(servers))
+
+
+def test_healthy_server_needs_one_connection(network):
+    assert network.cast_ballot(lambda _: MockConnection([network.counted])).receipt
+    assert len(network.connections) == 1
+
+
+@pytest.mark.parametrize(
+    ("faulty_connection", "expected_cost_s"),
+    [
+        pytest.param(MockConnection([], connect_error=ConnectionRefusedError()), 0, id="refused"),
+        pytest.param(MockConnection([frames.RetryAfter(0)]), 0.28, id="not_live"),
+        pytest.param(MockConnection([ConnectionResetError()]), 0.28, id="reset"),
+        pytest.param(MockConnection(["not a frame"]), 0.28, id="malformed_frame"),
+        pytest.param(MockConnection([], NEVER_S), 1.0, id="silent_before_handshake"),
+        pytest.param(MockConnection([]), 3.15, id="silent_after_handshake"),
+    ],
+)
+def test_failed_region_costs_a_bounded_time(network, faulty_connection, expected_cost_s):
+    result = network.cast_ballot(
+        lambda server: MockConnection([network.counted]) if server.region else faulty_connection
+    )
+    assert result.receipt
+    assert len(network.connections) == 2
+    assert network.clock.now_s == pytest.approx(4 * 0.07 + expected_cost_s)
+
+
+def test_slow_device_keeps_its_first_connection(network):
+    assert network.cast_ballot(lambda _: MockConnection([network.counted], 3.0)).receipt
+    assert network.clock.now_s == pytest.approx(12.0)
+    assert network.connections[0].sent[0].response_time_ms == pytest.approx(3000, abs=100)
+    assert not any(connection.sent for connection in network.connections[1:])
+
+
+def test_hedged_results_that_finish_together_are_discarded(network, ledger):
+    async def request_name(server):
+        await asyncio.sleep(2 - network.clock.now_s)
+        return server.name
+
+    async def discard_name(name):
+        discarded_names.append(name)
+
+    discarded_names = []
+    name = network.run_coroutine(
+        run_hedged(ledger.manifest.servers[:2], request_name, discard_name)
+    )
+    assert sorted([name, *discarded_names]) == ["server-0", "server-1"]
+
+
+@pytest.mark.parametrize("timeout_s", [0.5, 5.0, 9.0, 10.0])
+def test_cancellation_releases_every_connection(network, timeout_s):
+    client = network.create_client(lambda _: MockConnection([], 3.0))
+    with pytest.raises(TimeoutError):
+        network.run_coroutine(asyncio.wait_for(client.cast(0), timeout_s))
+
+
+@pytest.mark.parametrize(
+    "create_connection",
+    [
+        pytest.param(lambda _: MockConnection([], connect_error=OSError()), id="refused"),
+        pytest.param(lambda _: MockConnection([], NEVER_S), id="silent"),
+        pytest.param(
+            lambda _: MockConnection([frames.Waiting(2000, False)] * 300, 1), id="waiting"
+        ),
+    ],
+)
+def test_outage_ends_with_vote_again_at_the_deadline(network, create_connection):
+    assert network.cast_ballot(create_connection).outcome is Outcome.VOTE_AGAIN
+    assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
+
+
+def test_outage_is_polled_with_bounded_jittered_backoff(network):
+    network.cast_ballot(lambda _: MockConnection([frames.RetryAfter(0)]))
+    intervals_s = network.compute_intervals_s()[8:]
+    assert 3 < min(intervals_s) < 4 < 5 < max(intervals_s) < 7
+
+
+def test_overload_backoff_honours_retry_after_and_grows(network):
+    network.cast_ballot(lambda _: MockConnection([frames.RetryAfter(2000)]))
+    for interval_s, minimum_s in zip(
+        network.compute_intervals_s()[:6], [2, 4, 8, 16, 20, 20], strict=True
+    ):
+        assert minimum_s < interval_s < 2 * minimum_s + 1
+
+
+def test_failover_after_the_deal_resumes_the_cluster(network, ledger):
+    cluster = ScriptedCluster(start_voters(ledger, range(10)))
+    scripts = iter([[cluster.roster, ConnectionResetError()], [network.counted]])
+    store = MemoryStateStore(cluster.members[1].state)
+    network.cast_ballot(lambda _: MockConnection(next(scripts)), store)
+    assert network.connections[1].sent[0].cluster_id == cluster.cluster_id
+
+
+def test_deal_is_not_sent_if_the_state_cannot_be_saved(network, ledger):
+    class FullDiskStore(MemoryStateStore):
+        def save(self, state):
+            if state != self.state:
+                raise OSError("No space left on device")
+
+    cluster = ScriptedCluster(start_voters(ledger, range(10)))
+    connection = MockConnection([cluster.roster])
+    with pytest.raises(RuveraError, match="cannot save the device state: No space"):
+        network.cast_ballot(lambda _: connection, FullDiskStore(cluster.members[1].state))
+    assert [type(frame) for frame in connection.sent] == [frames.Hello]
