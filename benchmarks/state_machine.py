@@ -17,6 +17,7 @@ from tests.support.elections import TestElection, create_test_election
 from tests.support.ledgers import LedgerBuilder
 
 CLUSTER_SIZE = 25
+SLOT_VALUES = (12, 4, 3, 2, 1, 1, 0)
 
 
 @contextmanager
@@ -28,7 +29,7 @@ def measure_cpu_time(label: str) -> Iterator[None]:
 
 
 def build_ledger(server_count: int, subtotal_count: int, option_count: int) -> LedgerBuilder:
-    """Return a whole election in which each subtotal has `i` ballots for each option `i` > 0."""
+    """Return a whole election in which each subtotal has SLOT_VALUES for the options from 1 on."""
     base = create_test_election(server_count, 1, option_count)
     # The state machine reads only the size of the roll, so no voter keys are generated.
     manifest = replace(base.manifest, roll_size=subtotal_count * CLUSTER_SIZE)
@@ -36,7 +37,9 @@ def build_ledger(server_count: int, subtotal_count: int, option_count: int) -> L
     ledger.open_election()
     voters = ledger.rng.sample(range(manifest.roll_size), manifest.roll_size)
     for offset in range(0, len(voters), CLUSTER_SIZE):
-        ledger.count_ballots(voters[offset : offset + CLUSTER_SIZE], range(1, option_count))
+        ledger.count_ballots(
+            voters[offset : offset + CLUSTER_SIZE], SLOT_VALUES[: manifest.slot_count]
+        )
     ledger.close_election()
     ledger.decrypt_total()
     return ledger
@@ -81,7 +84,7 @@ def run_benchmark(
     combine_dealings.cache_clear()
     with measure_cpu_time("recover a key share"):
         ledger.recover_key_share(server_count - 1)
-    slot_totals = [option * subtotal_count for option in range(1, option_count)]
+    slot_totals = [value * subtotal_count for value in SLOT_VALUES[: option_count - 1]]
     expected = (subtotal_count * CLUSTER_SIZE - sum(slot_totals), *slot_totals)
     for uses_known_verdicts in [False, True] * repeat_count:
         counts = replay_ledger(ledger, uses_known_verdicts=uses_known_verdicts)

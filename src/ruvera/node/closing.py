@@ -13,6 +13,7 @@ from ruvera.election.entries import (
 )
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
+from ruvera.node.live_clock import LiveClock
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.serialization import Record, Signature
 
@@ -24,8 +25,6 @@ STATEMENT_TIMEOUT_S = 5.0
 MIN_DRAIN_S = 4.0
 MIN_IDLE_S = 2.0
 MAX_DRAIN_S = 20.0
-# A longer gap between polls is a pause of this process, during which no cluster could commit.
-MAX_POLL_GAP_S = 1.0
 
 
 class CloseStatement(Record, frozen=True, tag="close_statement"):
@@ -41,12 +40,13 @@ class Closing:
         self._context = context
         self._digest = compute_close_digest(context.manifest.digest)
         self._submitter = RetryingSubmitter(context)
-        self._polled_at_s = context.runtime.get_monotonic_s()
+        self._live_clock = LiveClock(context)
+        self._polled_at_s = 0.0
         self._sent_at_s = -math.inf
         self._signatures: dict[int, bytes] = {}
         self._receive_times_s: dict[int, float] = {}
         self._drain_duration_s = 0.0
-        self._idle_since_s = self._polled_at_s
+        self._idle_duration_s = 0.0
         context.runtime.subscribe(CloseStatement, self._handle_statement)
         context.machine.subscribe(self._handle_entry)
 
@@ -78,16 +78,17 @@ class Closing:
         if context.state.closed_index is not None:
             return
         context.runtime.call_later(POLL_INTERVAL_S, self._poll_clock)
-        now_s = context.runtime.get_monotonic_s()
-        elapsed_s = min(now_s - self._polled_at_s, MAX_POLL_GAP_S)
+        now_s = self._live_clock.get_time_s()
+        elapsed_s = now_s - self._polled_at_s
         self._polled_at_s = now_s
         is_active = context.state.phase is Phase.OPEN and context.replica.is_live
         if not is_active or context.state.open_clusters:
-            self._idle_since_s = now_s
+            self._idle_duration_s = 0.0
         if is_active:
             self._send_statement(now_s)
             if context.replica.is_leader:
-                self._drain_clusters(now_s, elapsed_s)
+                self._drain_clusters(elapsed_s)
+        self._idle_duration_s += elapsed_s
 
     def _send_statement(self, now_s: float) -> None:
         leader_index = self._context.replica.leader_index
@@ -97,12 +98,12 @@ class Closing:
             signature = self._context.identity.signing_key.sign(self._digest)
             self._context.runtime.send(leader_index, CloseStatement(signature))
 
-    def _drain_clusters(self, now_s: float, elapsed_s: float) -> None:
+    def _drain_clusters(self, elapsed_s: float) -> None:
         majority = self._context.manifest.majority
         statements = self._list_statements()
         if len(statements) < majority:
             return
-        is_idle = now_s - self._idle_since_s >= MIN_IDLE_S
+        is_idle = self._idle_duration_s >= MIN_IDLE_S
         if self._drain_duration_s >= (MIN_DRAIN_S if is_idle else MAX_DRAIN_S):
             self._submitter.submit_if_due(encode_entry(ElectionClosed(statements[:majority])))
         self._drain_duration_s += elapsed_s
@@ -125,4 +126,4 @@ class Closing:
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         # A cluster can open and commit between two polls.
         if isinstance(entry, ClusterOpened) and verdict.is_accepted:
-            self._idle_since_s = self._context.runtime.get_monotonic_s()
+            self._idle_duration_s = 0.0

@@ -55,8 +55,8 @@ class Decryption:
             return None
         if state.decryption_error is not None:
             return (
-                f"the sum of the subtotals is invalid ({state.decryption_error}); export the "
-                "record and run `ruvera verify` to find the forged subtotal"
+                f"the sum of the subtotals is invalid ({state.decryption_error}); run "
+                "`ruvera export --without-result` and `ruvera verify` to find the forged subtotal"
             )
         progress = (
             f"{len(state.decryption_shares)} of the {self._context.manifest.majority} required "

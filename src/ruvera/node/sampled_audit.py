@@ -85,7 +85,8 @@ class SampledAudit:
             return None
         return (
             f"the subtotal in ledger entry {self._forged_index} is forged, so this server "
-            "withholds its decryption share; export the record and run `ruvera verify`"
+            "withholds its decryption share; run `ruvera export --without-result` and "
+            "`ruvera verify`"
         )
 
     def _poll_ledger(self) -> None:

@@ -16,8 +16,10 @@ class RetryingSubmitter:
         self._retry_at_s = 0.0
 
     def submit_if_due(self, payload: bytes) -> None:
-        """Submit `payload` if it or the term is new, or if the last attempt timed out."""
+        """Submit `payload` to a known leader if it or the term is new, or after a timeout."""
         replica = self._context.replica
+        if replica.leader_index is None:
+            return
         now_s = self._context.runtime.get_monotonic_s()
         attempt = (payload, replica.term)
         if attempt != self._last_attempt:
