@@ -163,7 +163,7 @@ class SimulatedRuntime:
         return self._monotonic_origin_s + self.world.now_s * self.host.clock_rate
 
     def get_wall_time_s(self) -> float:
-        return START_WALL_TIME_S + self.world.now_s + self.host.clock_offset_s
+        return self.host.get_wall_time_s()
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self.schedule(max(delay_s, 0.0) / self.host.clock_rate + TIMER_LATENCY_S, callback)
@@ -234,11 +234,20 @@ class Host(Generic[ProgramT]):
         self.runtime: SimulatedRuntime | None = None
         self.storage: SimulatedStorage | None = None
         self.program: ProgramT | None = None
+        self._lost_disks: list[Disk] = []
 
     @property
     def is_running(self) -> bool:
         """Whether a process exists and is not paused."""
         return self.runtime is not None and not self.runtime.is_paused
+
+    def get_wall_time_s(self) -> float:
+        """Return the Unix time that this machine's clock shows."""
+        return self.world.wall_time_origin_s + self.world.now_s + self.clock_offset_s
+
+    def list_disks(self) -> list[Disk]:
+        """Return the current disk, then each one that a wipe or a rollback replaced."""
+        return [self.disk, *self._lost_disks]
 
     def start(self) -> None:
         """Boot a process on the current disk, unless one exists."""
@@ -271,6 +280,7 @@ class Host(Generic[ProgramT]):
     def restore_disk(self, snapshot: Disk) -> None:
         """Crash and roll the disk back to `snapshot`, from `disk.create_snapshot()`."""
         self.crash()
+        self._lost_disks.append(self.disk)
         self.disk = snapshot.create_snapshot()
 
 
@@ -288,6 +298,7 @@ class World(Generic[ProgramT]):
         self.boot = boot
         self.conditions = conditions or Conditions()
         self.now_s = 0.0
+        self.wall_time_origin_s: float = START_WALL_TIME_S
         self.hosts = [Host(self, index, region) for index, region in enumerate(regions)]
         # Each is called with (sender_index, receiver_index, message); False drops the message.
         self.message_filters: list[Callable[[int, int, Record], bool]] = []

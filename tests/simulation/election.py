@@ -1,0 +1,243 @@
+"""A whole election on the simulated world, with the production servers and voter client."""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager, suppress
+from dataclasses import dataclass, field
+from functools import cache
+from random import Random
+from typing import Any
+
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import VoterClient
+from ruvera.crypto.group import Point
+from ruvera.election.manifest import ServerInfo
+from ruvera.election.receipt import verify_election_key
+from ruvera.ledger.replica import initialize_storage
+from ruvera.ledger.state import ElectionState
+from ruvera.node.node import TallyNode
+from ruvera.protocol.outcome import CastResult
+from ruvera.runtime import Runtime, Storage
+from ruvera.simulator.behaviors import DEVICE_CLASSES
+from ruvera.simulator.link import DeviceLink, DeviceVanishedError
+from ruvera.simulator.workload import TraceRow
+from tests.simulation.device_socket import DeviceSocket, Frame
+from tests.simulation.event_loop import VirtualEventLoop
+from tests.simulation.ledger_monitor import LedgerMonitor
+from tests.simulation.privacy_monitor import PrivacyMonitor
+from tests.simulation.violations import ViolationError
+from tests.simulation.world import START_WALL_TIME_S, World
+from tests.support.elections import TestElection, create_test_election
+
+ROLL_SIZE = 1024
+VOTING_PERIOD_S = 86_400
+# The voting period starts before the run does, so that a small clock error refuses no voter.
+OPENED_BEFORE_START_S = 60
+CONNECT_RETRY_INTERVAL_S = 1.0
+
+
+@dataclass(eq=False)
+class SimulatedDevice:
+    """One device and what its voter saw. `finish_s` is None while the cast is in progress."""
+
+    row: TraceRow
+    store: MemoryStateStore = field(default_factory=MemoryStateStore)
+    result: CastResult | None = None
+    commitment_digests: tuple[bytes, ...] = ()
+    has_vanished: bool = False
+    return_s: float | None = None
+    finish_s: float | None = None
+
+    @property
+    def has_receipt(self) -> bool:
+        """Whether the client verified a receipt for this voter."""
+        return self.result is not None and self.result.receipt is not None
+
+
+@cache
+def _create_configuration(server_count: int, option_count: int) -> TestElection:
+    return create_test_election(
+        server_count,
+        ROLL_SIZE,
+        option_count,
+        opens_at_s=START_WALL_TIME_S - OPENED_BEFORE_START_S,
+        closes_at_s=START_WALL_TIME_S + VOTING_PERIOD_S,
+    )
+
+
+class SimulatedElection(AbstractContextManager["SimulatedElection"]):
+    """Starts initialized servers. The monitors check every event until the context exits."""
+
+    def __init__(self, seed: int, server_count: int, option_count: int = 2) -> None:
+        self.configuration = _create_configuration(server_count, option_count)
+        self.manifest = self.configuration.manifest
+        self.rng = Random(f"election/{seed}")
+        self.world = World(
+            seed, [server.region for server in self.manifest.servers], self._boot_node
+        )
+        self.ledger = LedgerMonitor(self.world, self.manifest)
+        self.privacy = PrivacyMonitor(self.manifest)
+        self.frame_observers = [self.ledger.check_frame, self.privacy.check_frame]
+        self.devices: list[SimulatedDevice] = []
+        self.sockets: list[DeviceSocket] = []
+        self.fault_names: list[str] = []
+        self.close_s: float = VOTING_PERIOD_S
+        self._loop = VirtualEventLoop(self.world)
+        self._election_key: Point | None = None
+        self._unused_voters = iter(range(ROLL_SIZE))
+        self._powered_off_servers: set[int] = set()
+        for host in self.world.hosts:
+            initialize_storage(host.disk, self.manifest)
+            host.start()
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.frame_observers.clear()
+        for host in self.world.hosts:
+            host.crash()
+        self._loop.close()
+
+    def get_state(self) -> ElectionState:
+        """Return the most advanced committed state of any running server."""
+        states = (node.context.state for node in self.world.list_programs())
+        return max(states, key=lambda state: state.size)
+
+    def find_leader(self) -> int | None:
+        """Return the index of the running leader with the highest term, if any."""
+        replicas = [node.context.replica for node in self.world.list_programs()]
+        leaders = [(item.term, item.leader_index) for item in replicas if item.is_leader]
+        return max(leaders)[1] if leaders else None
+
+    def list_exposed_voters(self) -> list[int]:
+        """Return the voters whom the ledger or any of their own joins marks as exposed."""
+        state = self.get_state()
+        headers = (h for h in self.privacy.joins if h.is_exposed or state.is_exposed(h.voter_index))
+        return sorted({header.voter_index for header in headers})
+
+    def fetch_election_key(self) -> Point | None:
+        """Return the verified election key, once any ready server has published it."""
+        for node in () if self._election_key else self.world.list_programs():
+            replica, index = node.context.replica, node.context.state.opened_index
+            if replica.is_ready and index is not None:
+                self._election_key = verify_election_key(self.manifest, replica.prove_entry(index))
+                break
+        return self._election_key
+
+    def add_devices(self, count: int, spread_s: float = 0, **columns: Any) -> list[SimulatedDevice]:
+        """Let `count` devices cast within `spread_s`. `columns` override their `TraceRow`."""
+        devices = []
+        for _ in range(count):
+            defaults = {
+                "arrival_s": self.world.now_s + self.rng.uniform(0, spread_s),
+                "voter_index": next(self._unused_voters),
+                "region": self.rng.randrange(len(self.manifest.region_names)),
+                "choice": self.rng.randrange(len(self.manifest.options)),
+                "rtt_ms": min(600.0, 70 * self.rng.lognormvariate(0, 0.8)),
+            }
+            devices.append(SimulatedDevice(TraceRow(**(defaults | columns))))
+            self._start_cast(devices[-1])
+        self.devices += devices
+        return devices
+
+    def cast_again(self, devices: Iterable[SimulatedDevice]) -> None:
+        """Let finished `devices` vote again, with their stored state and the same choice."""
+        for device in devices:
+            device.result, device.finish_s, device.return_s = None, None, self.world.now_s
+            self._start_cast(device)
+
+    def crash_server(self, index: int, is_power_loss: bool = False) -> None:
+        """Crash a server. After a power loss, devices get neither a reset nor a refusal."""
+        host = self.world.hosts[index]
+        if is_power_loss:
+            self._powered_off_servers.add(index)
+        for socket in () if is_power_loss else self.sockets:
+            if socket.runtime is host.runtime:
+                socket.close_server_side()
+        host.crash()
+
+    def schedule_close(self, delay_s: float = 0) -> None:
+        """Step every wall clock forward, so that the voting period ends in `delay_s`."""
+        step_s = self.close_s - self.world.now_s - delay_s
+        self.world.wall_time_origin_s += step_s
+        self.close_s -= step_s
+
+    def wait_until(self, predicate: Callable[[], object], timeout_s: float, goal: str) -> None:
+        """Run until `predicate()` is true, or report that `goal` was not reached."""
+        try:
+            self.world.run_until(predicate, timeout_s, poll_interval_s=0.1)
+        except TimeoutError:
+            nodes = self.world.list_programs()
+            blockers = sorted({text for node in nodes for text in node.describe_blockers()})
+            description = f"no {goal} within {timeout_s} s; blockers: {blockers}"
+            raise ViolationError("liveness", description) from None
+
+    def wait_until_open(self, timeout_s: float = 30) -> None:
+        """Run until every running server is live and has the election key."""
+
+        def is_open(node: TallyNode) -> bool:
+            return node.context.replica.is_live and node.context.state.election_key is not None
+
+        self.wait_until(
+            lambda: all(map(is_open, self.world.list_programs())), timeout_s, "open election"
+        )
+
+    def wait_for_devices(self, devices: list[SimulatedDevice], timeout_s: float = 300) -> None:
+        """Run until each of `devices` has a result or has vanished permanently."""
+        self.wait_until(
+            lambda: all(device.finish_s is not None for device in devices),
+            timeout_s,
+            "result for every device",
+        )
+
+    def _boot_node(self, runtime: Runtime, storage: Storage) -> TallyNode:
+        identity = self.configuration.identities[runtime.server_index]
+        node = TallyNode(runtime, storage, self.manifest, self.configuration.roll, identity)
+        self._powered_off_servers.discard(runtime.server_index)
+        self.ledger.attach_node(node)
+        node.start()
+        return node
+
+    def _observe_frame(self, socket: DeviceSocket, frame: Frame) -> None:
+        for observer in list(self.frame_observers):
+            observer(socket, frame)
+
+    async def _connect_server(self, server: ServerInfo) -> DeviceSocket:
+        host = self.world.hosts[self.manifest.servers.index(server)]
+        while host.index in self._powered_off_servers or (host.runtime and not host.is_running):
+            await asyncio.sleep(CONNECT_RETRY_INTERVAL_S)
+        self.sockets.append(DeviceSocket(host, self._observe_frame))
+        return self.sockets[-1]
+
+    def _start_cast(self, device: SimulatedDevice) -> None:
+        task = self._loop.create_task(self._run_device(device, Random(self.rng.getrandbits(64))))
+        task.add_done_callback(lambda task: task.cancelled() or task.result())
+
+    async def _run_device(self, device: SimulatedDevice, rng: Random) -> None:
+        row = device.row
+        await asyncio.sleep(row.arrival_s - self.world.now_s)
+        while (election_key := self.fetch_election_key()) is None:
+            await asyncio.sleep(CONNECT_RETRY_INTERVAL_S)
+        vanish_at = None if device.has_vanished else row.vanish_at
+        link = DeviceLink(row.rtt_ms / 1000, vanish_at, self._connect_server)
+
+        async def cast_ballot(choice: int | None) -> None:
+            client = VoterClient(
+                self.manifest,
+                election_key,
+                self.configuration.credentials[row.voter_index],
+                device.store,
+                region=row.region,
+                connector=link.connect,
+                device_class=DEVICE_CLASSES[row.behavior],
+                rng=rng,
+            )
+            with suppress(DeviceVanishedError):
+                device.result = await client.cast(choice)
+            device.has_vanished |= device.result is None
+            device.commitment_digests = client.device.commitment_digests
+
+        await cast_ballot(row.choice)
+        if device.result is None and row.return_after_s is not None:
+            await asyncio.sleep(row.return_after_s)
+            device.return_s = self.world.now_s
+            await cast_ballot(None)
+        device.finish_s = self.world.now_s

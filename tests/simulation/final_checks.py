@@ -1,0 +1,93 @@
+"""The checks at the end of every simulated election."""
+
+from ruvera.election.entries import SubtotalCommitted
+from ruvera.node.evidence_store import read_evidence
+from ruvera.protocol.evidence import encode_evidence, verify_evidence
+from ruvera.simulator.checker import check_history
+from ruvera.simulator.device_runner import extract_ballot
+from ruvera.simulator.history import DeviceHistory, ServerResult, StoredSubtotal
+from tests.simulation.election import SimulatedDevice, SimulatedElection
+from tests.simulation.ledger_monitor import has_evidence
+from tests.simulation.violations import ViolationError
+
+RESULT_TIMEOUT_S = 60
+EVIDENCE_REPAIR_TIMEOUT_S = 120
+# The largest error of a clock that counts as correct.
+MAX_CLOCK_ERROR_S = 2.0
+
+
+def wait_for_receipts(
+    election: SimulatedElection, devices: list[SimulatedDevice], timeout_s: float = 300
+) -> None:
+    """Require a receipt on each honest device of `devices` that did not vanish permanently."""
+    election.wait_for_devices(devices, timeout_s)
+    for device in devices:
+        if device.row.behavior == "honest" and device.result and not device.has_receipt:
+            voter, reason = device.row.voter_index, device.result.reason
+            raise ViolationError("liveness", f"voter {voter} got {reason}; expected a receipt")
+
+
+def finish_election(election: SimulatedElection) -> None:
+    """Close the election, wait for the result on every server, and check the whole history."""
+    world = election.world
+    if election.close_s > world.now_s:
+        election.schedule_close()
+    election.wait_until(
+        lambda: all(h.program and h.program.context.state.counts for h in world.hosts),
+        RESULT_TIMEOUT_S,
+        "result on every server",
+    )
+    election.wait_for_devices(election.devices)
+    violations = check_history(
+        [_build_history(index, device) for index, device in enumerate(election.devices)],
+        [_build_stored_subtotal(entry) for entry in election.ledger.subtotals],
+        [
+            ServerResult(index, list(node.context.state.counts or ()))
+            for index, node in enumerate(world.list_programs())
+        ],
+        election.close_s - MAX_CLOCK_ERROR_S,
+    )
+    if violations:
+        raise ViolationError(violations[0].promise, violations[0].description)
+    for entry in election.ledger.subtotals:
+        check_evidence(election, entry)
+    election.privacy.check_disks(disk for host in world.hosts for disk in host.list_disks())
+
+
+def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> None:
+    """Wait until every holder of `entry` stores its evidence, and verify each distinct copy."""
+    cluster_id = entry.subtotal.cluster_id
+    hosts = [election.world.hosts[holder] for holder in entry.holders]
+    election.wait_until(
+        lambda: all(has_evidence(host.disk, cluster_id) for host in hosts),
+        EVIDENCE_REPAIR_TIMEOUT_S,
+        "evidence on every holder",
+    )
+    election_key, roll = election.fetch_election_key(), election.configuration.roll
+    for stored in dict.fromkeys(read_evidence(host.disk, cluster_id) for host in hosts):
+        evidence = encode_evidence(stored.draft, stored.completion)
+        verify_evidence(election.manifest, election_key, entry.subtotal, evidence, roll)
+
+
+def _build_history(row_index: int, device: SimulatedDevice) -> DeviceHistory:
+    row, result = device.row, device.result
+    return DeviceHistory(
+        row_index=row_index,
+        voter_index=row.voter_index,
+        choice=row.choice,
+        behavior=row.behavior,
+        cast_s=row.arrival_s,
+        finish_s=device.finish_s,
+        vanished=device.has_vanished,
+        outcome=result.outcome.value if result else "vanished",
+        cluster_id=extract_ballot(result.receipt).cluster_id if device.has_receipt else None,
+        commitments=[digest.hex() for digest in device.commitment_digests],
+        reason=result.reason if result else "",
+        return_s=device.return_s,
+    )
+
+
+def _build_stored_subtotal(entry: SubtotalCommitted) -> StoredSubtotal:
+    subtotal = entry.subtotal
+    digests = [subtotal.get_commitment_digest(voter).hex() for voter in subtotal.voter_indexes]
+    return StoredSubtotal(subtotal.cluster_id.hex(), list(subtotal.voter_indexes), digests)

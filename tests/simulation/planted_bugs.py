@@ -1,0 +1,115 @@
+"""Bugs that are patched into the product to show that the simulation's checks can fail."""
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from typing import Any
+from unittest.mock import patch
+
+from ruvera.election.entries import Entry, Rejection, SubtotalCommitted, Verdict
+from ruvera.election.receipt import RECEIPT_VERSION, Receipt
+from ruvera.ledger import rules
+from ruvera.ledger.context import ReplicaContext
+from ruvera.ledger.incarnations import Incarnations
+from ruvera.ledger.leader import Leader
+from ruvera.ledger.state import ElectionState
+from ruvera.ledger.store import LedgerStore
+from ruvera.node.gateway import Gateway
+from ruvera.protocol import frames
+from ruvera.protocol.device import Device
+from ruvera.protocol.member import Member
+
+Patch = AbstractContextManager[object]
+
+
+def _wrap_function(owner: object, name: str, wrapper: Callable[..., Any]) -> Patch:
+    """Replace `owner.name` with `wrapper`, whose first argument is the original function."""
+    original = getattr(owner, name)
+    return patch.object(owner, name, lambda *arguments: wrapper(original, *arguments))
+
+
+def acknowledge_before_fsync() -> Patch:
+    return patch.object(LedgerStore, "call_when_durable", lambda store, callback: callback())
+
+
+def commit_with_minority() -> Patch:
+    def add_signature(original: Callable, leader: Leader, pending: Any, item: Any) -> None:
+        original(leader, pending, item)
+        if len(pending.signatures) == leader._context.manifest.majority - 1:
+            leader._commit_round(item.size, pending)
+
+    return _wrap_function(Leader, "_add_signature", add_signature)
+
+
+def issue_receipt_for_rejected_entry() -> Patch:
+    def handle_entry(
+        original: Callable, gateway: Gateway, index: int, entry: Entry, verdict: Verdict
+    ) -> None:
+        original(gateway, index, entry, verdict)
+        context = gateway._context
+        for voter in entry.subtotal.voter_indexes if isinstance(entry, SubtotalCommitted) else ():
+            for join in list(gateway._joins_by_voter.get(voter, ())):
+                proven = context.replica.prove_entry(index)
+                receipt = Receipt(RECEIPT_VERSION, context.manifest.digest, voter, proven)
+                join.session.finish(frames.Counted(receipt))
+
+    return _wrap_function(Gateway, "_handle_entry", handle_entry)
+
+
+@contextmanager
+def vote_before_rejoin() -> Iterator[None]:
+    """Trust the disk after a restart, as plain Raft does."""
+
+    def initialize_context(original: Callable, context: ReplicaContext, *arguments: Any) -> None:
+        original(context, *arguments)
+        context.is_member = True
+
+    with (
+        _wrap_function(ReplicaContext, "__init__", initialize_context),
+        patch.object(Incarnations, "is_current", lambda *_: True),
+    ):
+        yield
+
+
+def omit_overlap_check() -> Patch:
+    def check_membership(original: Callable, *arguments: Any) -> Rejection | None:
+        rejection = original(*arguments)
+        return None if rejection is Rejection.VOTER_NOT_RESERVED else rejection
+
+    return _wrap_function(rules, "_check_membership", check_membership)
+
+
+def confirm_two_sets() -> Patch:
+    def confirm_set(original: Callable, member: Member, proposal: frames.Proposal) -> object:
+        member.seat.confirmed_positions = None
+        return original(member, proposal)
+
+    return _wrap_function(Member, "confirm_set", confirm_set)
+
+
+@contextmanager
+def omit_freshness_rule() -> Iterator[None]:
+    """Treat every voter as unexposed, on the device and in the ledger."""
+
+    def start_attempt(original: Callable, device: Device, choice: int) -> None:
+        device._state.is_exposed = False
+        original(device, choice)
+
+    with (
+        _wrap_function(Device, "_start_attempt", start_attempt),
+        patch.object(ElectionState, "is_exposed", lambda *_: False),
+    ):
+        yield
+
+
+PLANTED_BUGS: dict[str, Callable[[], Patch]] = {
+    function.__name__: function
+    for function in (
+        acknowledge_before_fsync,
+        commit_with_minority,
+        issue_receipt_for_rejected_entry,
+        vote_before_rejoin,
+        omit_overlap_check,
+        confirm_two_sets,
+        omit_freshness_rule,
+    )
+}

@@ -1,0 +1,83 @@
+"""One election whose size, voters and faults all follow from a seed."""
+
+from tests.simulation import misbehaviors
+from tests.simulation.election import SimulatedElection
+from tests.simulation.faults import FaultInjector
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+
+SERVER_COUNTS = (3, 4, 5, 9, 25)
+MALICIOUS_BEHAVIORS = ("invalid_ballot", "bad_shares", "bad_partial_sum")
+RECOVERY_TIMEOUT_S = 30
+# A remainder of fewer than 10 unexposed voters can only finish together with later arrivals.
+LATE_BURST_SIZE = 22
+LATE_BURST_INTERVAL_S = 40
+
+
+def create_election(seed: int) -> SimulatedElection:
+    """Return the election of `seed`. Consecutive seeds cycle through SERVER_COUNTS."""
+    option_count = 3 if seed % 7 == 0 else 2
+    return SimulatedElection(seed, SERVER_COUNTS[seed % len(SERVER_COUNTS)], option_count)
+
+
+def run_election(election: SimulatedElection) -> None:
+    """Vote under faults, heal and require receipts; close under faults, heal and check all."""
+    rng, world = election.rng, election.world
+    world.conditions.remote_delay_s = rng.uniform(0.005, 0.045)
+    world.conditions.max_fsync_s = rng.choice([0.002, 0.02, 0.1])
+    injector = FaultInjector(election)
+    if rng.random() < 0.6:  # Otherwise the faults start during key generation.
+        election.wait_until_open()
+    if rng.random() < 0.2:
+        misbehaviors.propose_second_set(election)
+    if rng.random() < 0.2:
+        misbehaviors.abort_released_cluster(election)
+
+    injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
+    for _ in range(rng.randint(1, 3)):
+        _add_mixed_devices(election, rng.randint(12, 42), spread_s=rng.choice([0.2, 2, 6]))
+        world.run_for(rng.uniform(3, 12))
+    injector.heal_faults()
+    election.wait_until_open(RECOVERY_TIMEOUT_S)
+    _serve_remaining_voters(election)
+    if rng.random() < 0.2:
+        misbehaviors.resubmit_counted_ballots(election)
+
+    election.schedule_close(delay_s=3)
+    if rng.random() < 0.6:
+        _add_mixed_devices(election, rng.randint(5, 30), spread_s=rng.choice([1, 4]))
+    world.run_for(rng.uniform(0, 7))
+    injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
+    world.run_for(rng.uniform(4, 14))
+    injector.heal_faults()
+    finish_election(election)
+
+
+def _add_mixed_devices(election: SimulatedElection, count: int, spread_s: float) -> None:
+    rng = election.rng
+    dropout_probability = rng.choice([0, 0.03, 0.1, 0.3])
+    malicious_probability = rng.choice([0, 0, 0.05])
+    second_device_probability = rng.choice([0, 0.05, 0.2])
+    for _ in range(count):
+        columns: dict[str, object] = {}
+        if rng.random() < dropout_probability:
+            columns["vanish_at"] = rng.random()
+            columns["return_after_s"] = rng.choice([None, rng.uniform(0, 2), rng.uniform(0, 15)])
+        if rng.random() < malicious_probability:
+            columns["behavior"] = rng.choice(MALICIOUS_BEHAVIORS)
+        if election.devices and rng.random() < second_device_probability:
+            columns["voter_index"] = rng.choice(election.devices[-30:]).row.voter_index
+        election.add_devices(1, spread_s, **columns)
+
+
+def _serve_remaining_voters(election: SimulatedElection) -> None:
+    """Require a receipt for each honest voter so far, and for one burst of new voters."""
+    world = election.world
+    election.add_devices(LATE_BURST_SIZE, spread_s=0.5)
+    devices = [device for device in election.devices if device.row.behavior == "honest"]
+    next_burst_s = world.now_s + LATE_BURST_INTERVAL_S
+    while any(device.finish_s is None for device in devices):  # The client has its own timeout.
+        world.run_for(0.5)
+        if world.now_s >= next_burst_s:
+            next_burst_s += LATE_BURST_INTERVAL_S
+            election.add_devices(LATE_BURST_SIZE, spread_s=0.5)
+    wait_for_receipts(election, devices)

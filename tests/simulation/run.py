@@ -1,0 +1,93 @@
+"""Runs a range of seeds: `python -m tests.simulation.run --seed-count 100 --processes 4`."""
+
+import argparse
+import json
+import logging
+import sys
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
+from functools import partial
+from typing import NamedTuple
+
+from tests.simulation.election import SimulatedElection
+from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.random_election import create_election, run_election
+from tests.simulation.tracing import enable_tracing
+
+
+class SeedReport(NamedTuple):
+    """The outcome of one seed. Equal runs have an equal `trace_checksum`."""
+
+    seed: int
+    failure: str | None
+    trace_checksum: int
+    statistics: Counter[str]
+
+
+def run_seed(seed: int, planted_bug: str | None = None, is_traced: bool = False) -> SeedReport:
+    """Run the election of `seed`. Any exception, of the product or of a check, is a failure."""
+    failure, start_s = None, time.process_time()
+    patch = PLANTED_BUGS[planted_bug]() if planted_bug else nullcontext()
+    with patch, create_election(seed) as election:
+        if is_traced:
+            enable_tracing(election)
+        try:
+            run_election(election)
+        except Exception as error:
+            failure = f"at {election.world.now_s:.2f} s: {type(error).__name__}: {error}"
+            if is_traced:
+                traceback.print_exc()
+    statistics = _collect_statistics(election)
+    statistics["cpu_ms"] = round(1000 * (time.process_time() - start_s))
+    return SeedReport(seed, failure, election.world.trace_checksum, statistics)
+
+
+def _collect_statistics(election: SimulatedElection) -> Counter[str]:
+    statistics = Counter(
+        virtual_s=round(election.world.now_s), messages=election.world.message_counts.total()
+    )
+    statistics[f"servers.{len(election.world.hosts)}"] = 1
+    statistics.update(f"fault.{name}" for name in election.fault_names)
+    for device in election.devices:
+        statistics[f"device.{device.result.reason if device.result else 'vanished'}"] += 1
+    for _, entry, verdict in election.ledger.entries:
+        suffix = verdict.rejection or ("dissolved" if verdict.is_dissolved else "accepted")
+        statistics[f"entry.{type(entry).__name__}.{suffix}"] += 1
+    for description, count in election.world.rejected_messages.items():
+        statistics[f"rejected_message.{description}"] += count
+    return statistics
+
+
+def main() -> int:
+    """Print one line for each failing seed and then the totals. Return 1 if any seed failed."""
+    parser = argparse.ArgumentParser(description="Run seeded elections under random faults.")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--seed-count", type=int, default=1)
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--planted-bug", choices=PLANTED_BUGS, help="run with this bug patched in")
+    parser.add_argument("--trace", action="store_true", help="log faults, entries and frames")
+    options = parser.parse_args()
+    if min(options.seed_count, options.processes) < 1:
+        parser.error("--seed-count and --processes must be at least 1")
+    logging.getLogger().addHandler(logging.NullHandler())
+    seeds = range(options.first_seed, options.first_seed + options.seed_count)
+    run = partial(run_seed, planted_bug=options.planted_bug, is_traced=options.trace)
+    totals: Counter[str] = Counter()
+    failure_count = checksum = 0
+    with ProcessPoolExecutor(options.processes) as executor:
+        for report in executor.map(run, seeds):
+            totals += report.statistics
+            checksum ^= report.trace_checksum
+            if report.failure is not None:
+                failure_count += 1
+                print(f"seed {report.seed} failed {report.failure}", flush=True)
+    print(json.dumps(totals, sort_keys=True))
+    print(f"{failure_count} of {len(seeds)} seeds failed; trace checksum {checksum:08x}")
+    return int(failure_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,54 @@
+"""The checks can fail: one scenario passes on the product and fails with each planted bug."""
+
+import pytest
+
+from tests.simulation import misbehaviors
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.violations import ViolationError
+
+EXPECTED_VIOLATIONS = {
+    "acknowledge_before_fsync": "P1: entry .* is durable only on servers",
+    "commit_with_minority": "P1: entry .* is durable only on servers",
+    "issue_receipt_for_rejected_entry": "P1: voter .* got a receipt for a rejected entry",
+    "vote_before_rejoin": "P8: server .* voted as a member without committed entry",
+    "omit_overlap_check": "P3: stored sets overlap",
+    "confirm_two_sets": "P2: voter .* confirmed two sets",
+    "omit_freshness_rule": "P2: sums permit differencing",
+}
+
+
+def run_provoking_election() -> None:
+    with SimulatedElection(seed=0, server_count=5) as election:
+        world = election.world
+        world.conditions.max_fsync_s = 0.1
+        election.wait_until_open()
+        misbehaviors.propose_second_set(election)
+        misbehaviors.abort_released_cluster(election)
+        election.add_devices(22)
+        world.run_for(15)
+        election.add_devices(22)
+        wait_for_receipts(election, election.devices)
+        misbehaviors.resubmit_counted_ballots(election)
+        world.run_for(2)
+
+        leader = world.hosts[election.find_leader()]
+        follower = world.hosts[leader.index - 1]
+        leader.pause()
+        world.run_for(0.5)
+        follower.wipe_disk()
+        follower.start()
+        world.run_for(5)
+        leader.resume()
+        finish_election(election)
+
+
+def test_scenario_passes_without_a_planted_bug() -> None:
+    run_provoking_election()
+
+
+@pytest.mark.parametrize("name", PLANTED_BUGS)
+def test_planted_bug_is_caught(name: str) -> None:
+    with PLANTED_BUGS[name](), pytest.raises(ViolationError, match=EXPECTED_VIOLATIONS[name]):
+        run_provoking_election()

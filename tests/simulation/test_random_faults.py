@@ -1,0 +1,33 @@
+"""The quick set of seeds. `python -m tests.simulation.run` runs any number of them."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.random_election import create_election, run_election
+from tests.simulation.run import run_seed
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_promises_hold_under_random_faults(seed: int) -> None:
+    with create_election(seed) as election:
+        run_election(election)
+        assert election.fault_names
+        assert sum(election.get_state().counts) >= 22
+
+
+def test_seed_reproduces_in_a_process_with_another_hash_seed() -> None:
+    process = subprocess.run(
+        [sys.executable, "-m", "tests.simulation.run", "--first-seed", "12"],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"PYTHONHASHSEED": "12345"},
+        capture_output=True,
+        text=True,
+        check=True,
+        timeout=300,
+    )
+    expected_checksum = run_seed(12).trace_checksum
+    assert f"0 of 1 seeds failed; trace checksum {expected_checksum:08x}" in process.stdout

@@ -1,0 +1,180 @@
+"""Server faults at chosen steps. Times are virtual."""
+
+from collections.abc import Callable
+
+import pytest
+
+from ruvera.node.messages import EvidenceStored, ForwardReply, ForwardRequest, StartCluster
+from ruvera.protocol.frames import decode_device_frame, decode_server_frame
+from ruvera.protocol.outcome import Outcome
+from ruvera.serialization import Record
+from tests.simulation.election import VOTING_PERIOD_S, SimulatedElection
+from tests.simulation.final_checks import check_evidence, finish_election, wait_for_receipts
+from tests.simulation.ledger_monitor import has_evidence
+
+# Each step is the nth message with a label, which the coordinator sends or is about to receive.
+STEPS = [
+    ("start", 1),
+    ("roster", 1),
+    ("deal", 15),
+    ("proposal", 1),
+    ("confirm", 21),
+    ("certificate", 1),
+    ("release", 10),
+    ("evidence", 1),
+    ("evidence", 3),
+]
+
+
+def label_message(sender: int, receiver: int, message: Record) -> tuple[str, int] | None:
+    """Return the label of a message of the cluster protocol, and its coordinator."""
+    match message:
+        case StartCluster():
+            return "start", receiver
+        case ForwardRequest():
+            return decode_server_frame(message.frame).__struct_config__.tag, sender
+        case ForwardReply():
+            return decode_device_frame(message.frame).__struct_config__.tag, receiver
+        case EvidenceStored(is_complete=True):
+            return "evidence", receiver
+    return None
+
+
+def inject_fault_at_step(
+    election: SimulatedElection, step: tuple[str, int], inject_fault: Callable[[int], None]
+) -> int:
+    """Run until `step`, call `inject_fault(coordinator)`, and return the coordinator.
+
+    The messages that the coordinator sends in the same instant are lost, so only some members
+    get a roster, a proposal or a certificate.
+    """
+    world, (label, remaining_count) = election.world, step
+    fault: tuple[int, float] | None = None
+
+    def observe_message(sender: int, receiver: int, message: Record) -> bool:
+        nonlocal remaining_count, fault
+        if fault is not None:
+            return fault != (sender, world.now_s)
+        labeled = label_message(sender, receiver, message)
+        if labeled and labeled[0] == label and not (remaining_count := remaining_count - 1):
+            fault = labeled[1], world.now_s
+            world.schedule(0, inject_fault, labeled[1])
+        return True
+
+    world.message_filters.append(observe_message)
+    election.wait_until(lambda: fault, 30, f"step {step}")
+    return fault[0]
+
+
+@pytest.mark.parametrize("step", STEPS, ids=str)
+@pytest.mark.parametrize("action", ["kill", "pause"])
+def test_thirty_voters_get_receipts_unexposed_when_their_coordinator_fails(
+    election: SimulatedElection, action: str, step: tuple[str, int]
+) -> None:
+    hosts = election.world.hosts
+    actions = {"kill": election.crash_server, "pause": lambda index: hosts[index].pause()}
+    devices = election.add_devices(30)
+    coordinator = hosts[inject_fault_at_step(election, step, actions[action])]
+    wait_for_receipts(election, devices, timeout_s=30)
+    assert election.list_exposed_voters() == []
+    coordinator.resume()
+    coordinator.start()
+    finish_election(election)
+
+
+@pytest.mark.parametrize("step", [("roster", 1), ("confirm", 21), ("certificate", 1)], ids=str)
+def test_receipts_resume_within_thirty_seconds_of_a_cold_start(
+    election: SimulatedElection, step: tuple[str, int]
+) -> None:
+    def cut_power(_coordinator: int) -> None:
+        for host in election.world.hosts:
+            election.crash_server(host.index, is_power_loss=True)
+
+    devices = election.add_devices(30)
+    inject_fault_at_step(election, step, cut_power)
+    election.world.run_for(10)
+    for host in election.world.hosts:
+        host.start()
+    wait_for_receipts(election, devices, timeout_s=30)
+    assert election.list_exposed_voters() == []
+    finish_election(election)
+
+
+@pytest.mark.parametrize("step", [("deal", 15), ("release", 10)], ids=str)
+def test_voters_are_told_to_vote_again_during_six_minutes_without_a_majority(
+    election: SimulatedElection, step: tuple[str, int]
+) -> None:
+    def split_network(_coordinator: int) -> None:
+        election.world.isolate_servers([0, 1])
+        election.world.isolate_servers([2, 3])
+
+    devices = election.add_devices(20)
+    inject_fault_at_step(election, step, split_network)
+    election.world.run_for(360)
+    assert {device.result.outcome for device in devices} == {Outcome.VOTE_AGAIN}
+    assert max(device.finish_s - device.row.arrival_s for device in devices) <= 300
+    election.world.heal_partitions()
+    new_devices = election.add_devices(40)
+    election.wait_until(lambda: any(item.has_receipt for item in new_devices), 10, "receipt")
+    election.cast_again(devices)
+    wait_for_receipts(election, election.devices)
+    finish_election(election)
+    assert election.get_state().ballot_count == 60
+
+
+@pytest.mark.parametrize("server_count", [9])
+def test_voters_fail_over_when_the_region_of_the_leader_is_partitioned(
+    election: SimulatedElection,
+) -> None:
+    world = election.world
+    region = world.hosts[election.find_leader()].region
+    servers = [host.index for host in world.hosts if host.region == region]
+    devices = election.add_devices(60, spread_s=1, region=region)
+    inject_fault_at_step(election, ("deal", 15), lambda _: world.isolate_servers(servers))
+    wait_for_receipts(election, devices, timeout_s=30)
+    world.heal_partitions()
+    finish_election(election)
+
+
+@pytest.mark.parametrize("offset_s", [-2 * VOTING_PERIOD_S, 2 * VOTING_PERIOD_S])
+def test_minority_of_wrong_clocks_refuses_no_voter(
+    election: SimulatedElection, offset_s: float
+) -> None:
+    leader = election.find_leader()
+    for index in (leader, leader - 1):
+        election.world.hosts[index].clock_offset_s = offset_s
+    election.world.run_for(30)
+    wait_for_receipts(election, election.add_devices(30), timeout_s=20)
+    finish_election(election)
+
+
+def test_wiped_holders_recover_the_evidence_and_their_key_shares(
+    election: SimulatedElection,
+) -> None:
+    wait_for_receipts(election, election.add_devices(20))
+    [entry] = election.ledger.subtotals
+    others = [host.index for host in election.world.hosts if host.index not in entry.holders]
+    for minority in (entry.holders[:2], entry.holders[2:], others):
+        for index in minority:
+            election.world.hosts[index].wipe_disk()
+            election.world.hosts[index].start()
+        election.wait_until_open()
+        check_evidence(election, entry)
+    finish_election(election)
+
+
+def test_evidence_of_a_holder_that_stays_down_is_copied_to_another_server(
+    election: SimulatedElection,
+) -> None:
+    wait_for_receipts(election, election.add_devices(20))
+    [entry], hosts = election.ledger.subtotals, election.world.hosts
+
+    def count_copies() -> int:
+        disks = [host.disk for host in hosts if host.is_running]
+        return sum(has_evidence(disk, entry.subtotal.cluster_id) for disk in disks)
+
+    election.crash_server(entry.holders[0])
+    assert count_copies() == 2
+    election.wait_until(lambda: count_copies() == 3, 120, "third copy of the evidence")
+    hosts[entry.holders[0]].start()
+    finish_election(election)

@@ -1,0 +1,135 @@
+"""Arrival patterns and device faults, on servers without faults. Times are virtual."""
+
+import pytest
+
+from ruvera.protocol.outcome import Outcome
+from tests.simulation.election import SimulatedDevice, SimulatedElection
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+
+PROTOCOL_FRAME_COUNT = 8
+
+
+def count_attempts(devices: list[SimulatedDevice]) -> set[int]:
+    return {len(device.commitment_digests) for device in devices}
+
+
+@pytest.mark.parametrize(
+    "regional_counts",
+    [
+        (10, 0, 0, 0),
+        (3, 3, 2, 2),
+        (0, 9, 1, 1),
+        (5, 5, 5, 4),
+        (0, 0, 20, 1),
+        (25, 1, 0, 0),
+        (9, 9, 9, 9),
+        (0, 37, 0, 1),
+        (51, 0, 0, 0),
+        (13, 13, 13, 12),
+        (50, 3, 3, 3),
+        (37, 37, 26, 1),
+    ],
+    ids=str,
+)
+def test_every_voter_of_a_burst_gets_a_receipt(
+    election: SimulatedElection, regional_counts: tuple[int, ...]
+) -> None:
+    for region, count in enumerate(regional_counts):
+        election.add_devices(count, spread_s=1, region=region)
+    wait_for_receipts(election, election.devices)
+    finish_election(election)
+    assert election.get_state().ballot_count == sum(regional_counts)
+
+
+def test_nine_voters_are_told_to_vote_again_and_nothing_is_stored(
+    election: SimulatedElection,
+) -> None:
+    ledger_size = election.get_state().size
+    devices = election.add_devices(9)
+    election.wait_for_devices(devices)
+    assert {device.result.outcome for device in devices} == {Outcome.VOTE_AGAIN}
+    assert election.get_state().size == ledger_size
+    finish_election(election)
+    assert election.get_state().counts == (0, 0)
+
+
+@pytest.mark.parametrize("frame_count", range(PROTOCOL_FRAME_COUNT))
+def test_vanishing_devices_cost_their_clustermates_no_second_attempt(
+    election: SimulatedElection, frame_count: int
+) -> None:
+    dropouts = election.add_devices(3, vanish_at=frame_count / PROTOCOL_FRAME_COUNT)
+    clustermates = election.add_devices(22)
+    wait_for_receipts(election, clustermates, timeout_s=20)
+    assert count_attempts(clustermates) == {1}
+    finish_election(election)
+    assert all(device.has_vanished for device in dropouts)
+
+
+@pytest.mark.parametrize("return_after_s", [0.5, 30])
+def test_device_resumes_from_its_stored_state_after_any_frame(
+    election: SimulatedElection, return_after_s: float
+) -> None:
+    for frame_count in range(PROTOCOL_FRAME_COUNT):
+        vanish_at = frame_count / PROTOCOL_FRAME_COUNT
+        election.add_devices(1, vanish_at=vanish_at, return_after_s=return_after_s)
+    election.add_devices(24)
+    election.world.run_for(45)
+    election.add_devices(20)
+    wait_for_receipts(election, election.devices, timeout_s=20)
+    finish_election(election)
+
+
+def test_voter_on_a_hundred_devices_is_counted_once(election: SimulatedElection) -> None:
+    duplicates = election.add_devices(100, spread_s=1, voter_index=0)
+    clustermates = election.add_devices(24, spread_s=1)
+    wait_for_receipts(election, election.devices, timeout_s=60)
+    assert [device.result.outcome for device in duplicates].count(Outcome.RECEIPT) == 1
+    assert count_attempts(clustermates) == {1}
+    finish_election(election)
+    assert election.get_state().ballot_count == 25
+
+
+@pytest.mark.parametrize("behavior", ["invalid_ballot", "bad_shares", "bad_partial_sum"])
+def test_malicious_devices_neither_block_nor_expose_honest_voters(
+    election: SimulatedElection, behavior: str
+) -> None:
+    election.add_devices(2, behavior=behavior)
+    honest_devices = election.add_devices(24)
+    wait_for_receipts(election, honest_devices)
+    assert election.list_exposed_voters() == []
+    finish_election(election)
+
+
+@pytest.mark.parametrize("server_count", [4])
+def test_six_voters_a_minute_get_receipts(election: SimulatedElection) -> None:
+    for index in range(50):
+        election.add_devices(1, vanish_at=0.25 if index in (4, 20) else None)
+        election.world.run_for(10)
+    wait_for_receipts(election, election.devices[:30])
+    finish_election(election)
+
+
+def test_device_with_a_three_second_round_trip_gets_a_receipt_among_fast_ones(
+    election: SimulatedElection,
+) -> None:
+    [slow_device] = election.add_devices(1, region=0, rtt_ms=3000)
+    election.world.run_for(8)
+    while slow_device.finish_s is None and len(election.devices) < 900:
+        election.add_devices(30, spread_s=1, region=0, rtt_ms=40)
+        election.world.run_for(1)
+    assert slow_device.has_receipt
+    finish_election(election)
+
+
+def test_voters_just_before_close_get_receipts_and_later_ones_are_refused(
+    election: SimulatedElection,
+) -> None:
+    election.schedule_close(delay_s=15)
+    early_devices = election.add_devices(23, spread_s=1)
+    election.world.run_for(14)
+    early_devices += election.add_devices(3, rtt_ms=70)
+    election.world.run_for(2)
+    [late_device] = election.add_devices(1)
+    wait_for_receipts(election, early_devices)
+    finish_election(election)
+    assert late_device.result.outcome is Outcome.CLOSED
