@@ -1,0 +1,111 @@
+import socket
+from contextlib import AsyncExitStack
+
+import msgspec
+import pytest
+from aiohttp import web
+
+from ruvera.audit.export import export_record
+from ruvera.audit.verify import verify_record
+from ruvera.client.api import ApiError, UnreachableError
+from ruvera.election.result import build_result
+from ruvera.errors import InputError
+from ruvera.server.api_types import LedgerEntry, LedgerPage, StatusResponse
+from tests.support.elections import create_test_election
+from tests.support.https import start_https_server
+from tests.support.ledgers import LedgerBuilder
+from tests.support.records import commit_subtotal, create_evidence
+
+PAGE_SIZE = 4
+
+
+class MockApi:
+    """Serves a finished election. `statuses[port, resource]` overrides a response's status."""
+
+    def __init__(self, ports):
+        self.election = election = create_test_election(3, 30, ports=[(port, 0) for port in ports])
+        self.manifest, self.ports, self.statuses = election.manifest, ports, {}
+        self.ledger = ledger = LedgerBuilder(election)
+        self.bodies = {"/v1/roll": bytes(election.roll.data)}
+        ledger.open_election()
+        for start in (0, 10, 20):
+            votes = [(item, int(start > 0)) for item in election.credentials[start : start + 10]]
+            key = ledger.state.election_key
+            subtotal, evidence = create_evidence(
+                self.manifest, election.roll, key, votes, ledger.rng
+            )
+            commit_subtotal(ledger, subtotal)
+            self.bodies[f"/v1/evidence/{subtotal.cluster_id.hex()}"] = evidence
+        ledger.close_election()
+        ledger.decrypt_total()
+        result = build_result(self.manifest, ledger.state.counts)
+        self.bodies["/v1/result"] = msgspec.json.encode(result)
+        self.bodies["/v1/checkpoint"] = msgspec.json.encode(ledger.create_checkpoint())
+
+    async def handle_request(self, request):
+        port, resource = request.url.port, request.path.split("/")[2]
+        if status := self.statuses.get((port, resource)):
+            return web.json_response({"error": "error", "message": f"no {resource}"}, status=status)
+        if resource == "ledger":
+            return web.Response(body=self._encode_ledger_page(int(request.query["start"])))
+        if resource == "status":
+            return web.Response(body=self._encode_status(self.ports.index(port)))
+        return web.Response(body=self.bodies[request.path])
+
+    def _encode_ledger_page(self, start):
+        log, end = self.ledger.log, start + PAGE_SIZE
+        entries = [LedgerEntry(index, *pair) for index, pair in enumerate(log[start:end], start)]
+        return msgspec.json.encode(LedgerPage(entries, len(log), end if end < len(log) else None))
+
+    def _encode_status(self, server_index):
+        status = dict.fromkeys(StatusResponse.__struct_fields__, 0)
+        status.update(server_index=server_index, manifest_digest=self.manifest.digest.hex())
+        status.update(is_ready=True, has_quorum=True, phase="decrypted", regions=[], blockers=[])
+        return msgspec.json.encode(status)
+
+
+@pytest.fixture
+async def api(tmp_path, monkeypatch):
+    monkeypatch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0,))
+    async with AsyncExitStack() as exit_stack:
+        listeners = [
+            exit_stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)
+        ]
+        api = MockApi([listener.getsockname()[1] for listener in listeners])
+        for listener, identity in zip(listeners, api.election.identities, strict=True):
+            runner = await start_https_server(listener, identity, tmp_path, api.handle_request)
+            exit_stack.push_async_callback(runner.cleanup)
+        yield api
+
+
+async def test_export_fails_over_when_no_server_has_every_part(api, tmp_path):
+    for serving_port, resource in zip(api.ports, ("roll", "ledger", "evidence"), strict=True):
+        api.statuses |= {(port, resource): 503 for port in api.ports if port != serving_port}
+    await export_record(api.manifest, tmp_path / "record")
+    assert verify_record(tmp_path / "record").result.counts == (10, 20)
+
+
+@pytest.mark.parametrize(
+    ("resource", "status", "error_type", "message"),
+    [
+        ("evidence", 503, UnreachableError, r"evidence of cluster \w+ .* indexes \[0, 1\]"),
+        ("result", 409, ApiError, "no result"),
+    ],
+)
+async def test_failed_export_leaves_no_output(api, tmp_path, resource, status, error_type, message):
+    api.statuses = {(port, resource): status for port in api.ports}
+    with pytest.raises(error_type, match=message):
+        await export_record(api.manifest, tmp_path / "record")
+    assert not (tmp_path / "record").exists()
+
+
+async def test_export_without_result_does_not_request_it(api, tmp_path):
+    api.statuses = {(port, "result"): 409 for port in api.ports}
+    await export_record(api.manifest, tmp_path / "record", include_result=False)
+    assert len((tmp_path / "record/evidence.jsonl").read_bytes().splitlines()) == 3
+    assert not (tmp_path / "record/result.json").exists()
+
+
+async def test_export_refuses_a_directory_with_files(api, tmp_path):
+    with pytest.raises(InputError, match="is not empty"):
+        await export_record(api.manifest, tmp_path)
