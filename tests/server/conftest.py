@@ -3,6 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from ruvera.server import fatal
+from tests.server.support import Deployment
 
 
 @pytest.fixture(autouse=True)
@@ -12,3 +13,15 @@ def exit_statuses(monkeypatch):
     monkeypatch.setattr(fatal, "os", SimpleNamespace(_exit=statuses.append))
     yield statuses
     assert statuses == []
+
+
+@pytest.fixture
+def server_count():
+    return 1
+
+
+@pytest.fixture
+async def deployment(tmp_path, server_count):
+    deployment = Deployment(tmp_path, server_count)
+    yield deployment
+    await deployment.close()

@@ -1,9 +1,24 @@
 """Helpers for tests that open loopback sockets."""
 
 import asyncio
+import ssl
 from collections.abc import Callable
+from contextlib import AsyncExitStack
+from pathlib import Path
+from typing import NamedTuple
 
-TIMEOUT_S = 30
+import aiohttp
+import msgspec
+
+from ruvera.election.identity import save_identity
+from ruvera.server.peer_transport import PeerTransport
+from ruvera.server.process import ServerOptions, load_configuration, start_components
+from ruvera.server.storage import initialize_data_directory
+from ruvera.simulator.processes import reserve_port
+from tests.support.elections import HOST, create_test_election
+
+TIMEOUT_S = 60
+VOTER_COUNT = 30
 
 
 async def wait_until(condition: Callable[[], object]) -> None:
@@ -11,3 +26,90 @@ async def wait_until(condition: Callable[[], object]) -> None:
     async with asyncio.timeout(TIMEOUT_S):
         while not condition():
             await asyncio.sleep(0.01)
+
+
+class Response(NamedTuple):
+    status: int
+    headers: dict
+    body: bytes
+
+    @property
+    def document(self):
+        return msgspec.json.decode(self.body)
+
+    @property
+    def error(self):
+        return self.status, self.document["error"]
+
+
+class Deployment:
+    """The directories of an election, whose servers can run on the test's event loop."""
+
+    def __init__(self, directory: Path, server_count: int) -> None:
+        self._reservations = [reserve_port(HOST) for _ in range(2 * server_count)]
+        ports = [item.getsockname()[1] for item in self._reservations]
+        self.election = create_test_election(
+            server_count, VOTER_COUNT, ports=list(zip(ports[::2], ports[1::2], strict=True))
+        )
+        self.election.write(directory / "election")
+        self.manifest = self.election.manifest
+        self.options = [
+            ServerOptions(
+                directory / "election",
+                directory / f"keys-{index}",
+                directory / f"data-{index}",
+                HOST,
+            )
+            for index in range(server_count)
+        ]
+        self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        for identity, options in zip(self.election.identities, self.options, strict=True):
+            save_identity(identity, options.key_directory)
+            self.tls_context.load_verify_locations(cadata=identity.certificate)
+        connector = aiohttp.TCPConnector(ssl=self.tls_context, force_close=True)
+        self.session = aiohttp.ClientSession(connector=connector)
+        self._resources = [AsyncExitStack() for _ in range(server_count)]
+
+    async def start_server(self, index: int) -> None:
+        options = self.options[index]
+        configuration = load_configuration(options)
+        await start_components(self._resources[index], options, configuration, PeerTransport)
+
+    async def stop_server(self, index: int) -> None:
+        await self._resources[index].aclose()
+
+    async def open_election(self) -> None:
+        for index, options in enumerate(self.options):
+            initialize_data_directory(options.data_directory, self.manifest)
+            await self.start_server(index)
+        for index in range(len(self.options)):
+            await self.wait_for_status("/v1/election-key", index)
+            await self.wait_for_status("/readyz", index)
+
+    async def close(self) -> None:
+        await self.session.close()
+        for resources in self._resources:
+            await resources.aclose()
+        for reservation in self._reservations:
+            reservation.close()
+
+    def build_url(self, path: str, index: int = 0) -> str:
+        return f"https://{HOST}:{self.manifest.servers[index].port}{path}"
+
+    async def open_stream(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        port = self.manifest.servers[0].port
+        return await asyncio.open_connection(HOST, port, ssl=self.tls_context)
+
+    async def send_request(self, path: str, index: int = 0, method: str = "GET") -> Response:
+        async with self.session.request(method, self.build_url(path, index)) as response:
+            return Response(response.status, dict(response.headers), await response.read())
+
+    async def wait_for_status(self, path: str, index: int = 0, status: int = 200) -> Response:
+        async with asyncio.timeout(TIMEOUT_S):
+            while True:
+                try:
+                    if (response := await self.send_request(path, index)).status == status:
+                        return response
+                except aiohttp.ClientConnectionError:
+                    pass
+                await asyncio.sleep(0.05)

@@ -4,6 +4,7 @@ import resource
 import sys
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -13,8 +14,6 @@ from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.storage import GroupCommitStorage
-
-_MAXRSS_UNIT_BYTES = 1 if sys.platform == "darwin" else 1024
 
 
 @dataclass(eq=False)
@@ -42,7 +41,6 @@ class ServerCollector(Collector):
 
     def _read_gauges(self) -> Iterator[tuple[str, str, float]]:
         replica, gateway = self.node.context.replica, self.node.gateway
-        peak_rss_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * _MAXRSS_UNIT_BYTES
         yield "ready", "1 once the server has rejoined and caught up.", replica.is_ready
         yield "has_quorum", "1 while in contact with a leader that has a majority.", replica.is_live
         yield "leader", "1 on the leader.", replica.is_leader
@@ -52,7 +50,7 @@ class ServerCollector(Collector):
         yield "device_sessions", "Connected devices.", gateway.session_count
         yield "event_loop_lag_seconds", "Smoothed timer delay.", gateway.event_loop_lag_s
         yield "overloaded", "1 while new devices are refused.", gateway.is_overloaded
-        yield "peak_rss_bytes", "Peak resident memory.", peak_rss_bytes
+        yield "peak_rss_bytes", "Peak resident memory.", _read_peak_rss_bytes()
         if replica.is_ready:
             state = self.node.context.state
             yield "live_servers", "Live servers in the leader's view.", len(replica.live_servers)
@@ -64,3 +62,11 @@ class ServerCollector(Collector):
         yield "storage_commits", "Group commits.", self.storage.commit_count
         yield "peer_frames_dropped", "Frames over a send limit.", self.transport.dropped_frame_count
         yield "connections_refused", "Connections closed before TLS.", self.admission.refused_count
+
+
+def _read_peak_rss_bytes() -> int:
+    if sys.platform != "linux":
+        return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    # Linux's ru_maxrss includes the parent's memory from before the exec.
+    status = Path("/proc/self/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) * 1024

@@ -1,0 +1,159 @@
+import asyncio
+import time
+from random import Random
+
+import aiohttp
+import msgspec
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from ruvera.audit.verify import verify_record
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import VoterClient
+from ruvera.crypto.merkle import MerkleTree
+from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf, verify_checkpoint
+from ruvera.election.manifest import encode_manifest
+from ruvera.election.receipt import decode_receipt, verify_election_key, verify_receipt
+from ruvera.election.roll import verify_membership
+from ruvera.node.evidence_fetcher import EvidenceFetcher
+from ruvera.server import views
+from ruvera.server.api_types import LedgerPage, RollMembership
+from ruvera.server.loop_runtime import LoopRuntime
+
+BALLOT_COUNT = 24
+LEDGER_PATHS = [
+    *(f"/v1/{name}" for name in ("election-key", "turnout", "ledger", "checkpoint", "subtotals")),
+    *(f"/v1/{name}" for name in ("evidence/" + "0" * 64, "receipts/0", "result", "record")),
+]
+
+
+async def fetch_body(deployment, path, body_type):
+    return msgspec.json.decode((await deployment.send_request(path)).body, type=body_type)
+
+
+async def cast_ballots(deployment):
+    """Open the election and cast BALLOT_COUNT ballots, a third of them for option 1."""
+    await deployment.open_election()
+    manifest, credentials = deployment.manifest, deployment.election.credentials
+    proven = await fetch_body(deployment, "/v1/election-key", ProvenEntry)
+    key = verify_election_key(manifest, proven)
+    clients = [
+        VoterClient(manifest, key, credentials[index], MemoryStateStore(), rng=Random(index))
+        for index in range(BALLOT_COUNT)
+    ]
+    results = await asyncio.gather(
+        *(client.cast(int(index % 3 == 0)) for index, client in enumerate(clients))
+    )
+    assert all(result.receipt for result in results)
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_server_that_has_not_caught_up_serves_no_ledger_data(deployment):
+    await deployment.start_server(0)
+    for path in [*LEDGER_PATHS, "/readyz"]:
+        response = await deployment.send_request(path)
+        assert response.error == (503, "not_ready")
+        assert response.headers["Retry-After"] == "1"
+    status = (await deployment.send_request("/v1/status")).document
+    assert (status["phase"], status["ballot_count"], status["ledger_size"]) == (None, None, None)
+    assert status["blockers"]
+    assert (await deployment.send_request("/healthz")).status == 200
+    assert b"ruvera_stored_ballots" not in (await deployment.send_request("/metrics")).body
+
+
+async def test_manifest_and_roll_are_served_exactly(deployment):
+    await deployment.start_server(0)
+    manifest = deployment.manifest
+    assert (await deployment.send_request("/v1/manifest")).body == encode_manifest(manifest)
+    assert (await deployment.send_request("/v1/roll")).body == deployment.election.roll.data
+    membership = await fetch_body(deployment, "/v1/roll/7", RollMembership)
+    verify_membership(manifest, 7, membership.public_key, membership.proof)
+
+
+async def test_bad_requests_get_json_errors_that_any_origin_can_read(deployment):
+    await deployment.open_election()
+    expected_errors = {
+        "/v1/ledger?start=-1": (400, "bad_request"),
+        "/v1/ledger?start=" + "9" * 5000: (400, "bad_request"),
+        "/v1/ledger?limit=0": (400, "bad_request"),
+        "/v1/subtotals?limit=1001": (400, "bad_request"),
+        "/v1/subtotals?start=\u0663": (400, "bad_request"),
+        "/v1/evidence/xyz": (400, "bad_request"),
+        "/v1/evidence/" + "0" * 64: (404, "no_subtotal"),
+        "/v1/receipts/one": (400, "bad_request"),
+        "/v1/receipts/0": (404, "no_receipt"),
+        "/v1/receipts/30": (404, "not_on_roll"),
+        "/v1/roll/30": (404, "not_on_roll"),
+        "/v2/status": (404, "not_found"),
+    }
+    for path, expected in expected_errors.items():
+        response = await deployment.send_request(path)
+        assert response.error == expected, path
+        assert response.headers["Access-Control-Allow-Origin"] == "*"
+    response = await deployment.send_request("/v1/status", method="POST")
+    assert response.error == (405, "method_not_allowed")
+
+
+@pytest.mark.parametrize("max_page_bytes", [1, views.MAX_PAGE_BYTES])
+async def test_ledger_pages_hash_to_the_checkpoint(deployment, monkeypatch, max_page_bytes):
+    monkeypatch.setattr(views, "MAX_PAGE_BYTES", max_page_bytes)
+    await deployment.open_election()
+    checkpoint = await fetch_body(deployment, "/v1/checkpoint", Checkpoint)
+    verify_checkpoint(deployment.manifest, checkpoint)
+    entries, start = [], 0
+    while start is not None:
+        page = await fetch_body(deployment, f"/v1/ledger?start={start}&limit=2", LedgerPage)
+        assert 1 <= len(page.entries) <= min(2, max_page_bytes)
+        entries += page.entries
+        start = page.next_start
+    tree = MerkleTree(hash_ledger_leaf(entry.payload, entry.verdict) for entry in entries)
+    assert tree.get_root(checkpoint.size) == checkpoint.root
+    page = await fetch_body(deployment, "/v1/ledger?start=9999", LedgerPage)
+    assert page == LedgerPage([], len(entries), None)
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_election_from_cast_to_verified_record(deployment, tmp_path, monkeypatch):
+    await cast_ballots(deployment)
+    for index in range(BALLOT_COUNT):
+        receipt = decode_receipt((await deployment.wait_for_status(f"/v1/receipts/{index}")).body)
+        details = verify_receipt(deployment.manifest, receipt)
+        subtotals = (await deployment.send_request("/v1/subtotals")).document["subtotals"]
+        (subtotal,) = [item for item in subtotals if index in item["voter_indexes"]]
+        commitment = subtotal["commitments"][subtotal["voter_indexes"].index(index)]
+        assert commitment == details.commitment_digest.hex()
+    evidence_path = f"/v1/evidence/{details.cluster_id.hex()}"
+    copies = {(await deployment.wait_for_status(evidence_path, index)).body for index in range(3)}
+    assert len(copies) == 1
+    samples = (await deployment.send_request("/v1/turnout")).document["samples"]
+    assert (samples[0]["ballot_count"], samples[-1]["ballot_count"]) == (0, BALLOT_COUNT)
+    metrics_text = (await deployment.send_request("/metrics")).body.decode()
+    metrics = {item.name: item.samples[0] for item in text_string_to_metric_families(metrics_text)}
+    assert metrics["ruvera_stored_ballots"].value == BALLOT_COUNT
+    for path in ("/v1/result", "/v1/record"):
+        assert (await deployment.send_request(path)).error == (409, "not_available")
+
+    closes_at_s = deployment.manifest.closes_at_s
+    monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
+    for index in range(3):
+        assert (await deployment.wait_for_status("/v1/result", index)).document["counts"] == [16, 8]
+    (tmp_path / "record.zip").write_bytes((await deployment.send_request("/v1/record")).body)
+    report = await asyncio.to_thread(verify_record, tmp_path / "record.zip")
+    assert list(report.result.counts) == [16, 8]
+
+    monkeypatch.setattr(EvidenceFetcher, "fetch", lambda _, entry, callback: callback(None))
+    assert (await deployment.send_request(evidence_path)).error == (503, "evidence_unreachable")
+    with pytest.raises(aiohttp.ClientError):
+        await deployment.send_request("/v1/record")
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_server_without_a_quorum_serves_receipts_but_denies_none(deployment):
+    await cast_ballots(deployment)
+    await deployment.wait_for_status("/v1/receipts/0")
+    await deployment.stop_server(1)
+    await deployment.stop_server(2)
+    assert (await deployment.wait_for_status("/readyz", status=503)).error == (503, "no_quorum")
+    assert (await deployment.send_request("/v1/receipts/0")).status == 200
+    assert (await deployment.send_request("/v1/receipts/29")).error == (503, "no_quorum")
+    assert not (await deployment.send_request("/v1/status")).document["has_quorum"]
