@@ -21,7 +21,7 @@ async def connect_authenticated(
 ) -> T:
     """Return the result of `connect` with a TLS context that authenticates `server`.
 
-    A server that browsers use presents a publicly trusted certificate instead of the pinned one.
+    A reverse proxy presents a publicly trusted certificate instead of the pinned one.
     """
     try:
         return await connect(_get_pinned_context(server.certificate))
