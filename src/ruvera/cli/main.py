@@ -20,6 +20,7 @@ COMMANDS = {
     "roll": "ruvera.cli.roll:roll_group",
     "verify": "ruvera.cli.audit:verify_election",
     "init": "ruvera.cli.server:initialize_server",
+    "page": "ruvera.cli.page:page_group",
     "receipt": "ruvera.cli.receipt:show_receipt",
     "result": "ruvera.cli.result:show_result",
     "status": "ruvera.cli.status:show_status",

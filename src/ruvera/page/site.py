@@ -1,0 +1,125 @@
+"""Builds the static site of one election. Equal arguments give identical files."""
+
+import html
+import json
+import re
+from base64 import b64encode
+from collections.abc import Sequence
+from hashlib import sha256
+from importlib.resources import files
+from string import Template
+
+import msgspec
+
+from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
+from ruvera.errors import InputError
+from ruvera.page.translation import Translation, load_english
+
+INDEX_FILE = "index.html"
+
+_PACKAGE = files("ruvera.page")
+_STYLE_FILE = "style.css"
+_PAGE_SCRIPTS = {INDEX_FILE: "voter.js", "status.html": "status.js"}
+# Only what a Content Security Policy can name: it has no syntax for an IPv6 address.
+_SERVER_URL_PATTERN = re.compile(r"https://[A-Za-z0-9.-]+(:[0-9]{1,5})?(/[A-Za-z0-9._~-]+)*")
+
+
+def expand_server_urls(manifest: Manifest, url_template: str) -> list[str]:
+    """Return the URL at which browsers reach each server.
+
+    `url_template` may contain {name}, {host}, {port} and {index}.
+    """
+    urls = []
+    for index, server in enumerate(manifest.servers):
+        url = url_template.rstrip("/")
+        fields = {"name": server.name, "host": server.host, "port": server.port, "index": index}
+        for field_name, value in fields.items():
+            url = url.replace(f"{{{field_name}}}", str(value))
+        if not _SERVER_URL_PATTERN.fullmatch(url):
+            raise InputError(
+                f"URL of server {server.name} is {url!r}, expected https://HOSTNAME[:PORT][/PATH]; "
+                "the placeholders are {name}, {host}, {port} and {index}"
+            )
+        urls.append(url)
+    if len(set(urls)) != len(urls):
+        raise InputError(
+            f"server URL {url_template!r} is the same for two servers; add {{name}} or {{port}}"
+        )
+    return urls
+
+
+def build_site(
+    manifest: Manifest, server_urls: Sequence[str], translations: Sequence[Translation] = ()
+) -> dict[str, bytes]:
+    """Return the content of each file by name.
+
+    Each of `server_urls` is an HTTPS URL or is relative to the site. The first of `translations`
+    is the default language; with none, the site is in English.
+    """
+    translations = translations or [load_english()]
+    languages = [translation.language for translation in translations]
+    if len(set(languages)) != len(languages):
+        raise InputError(f"translations must have distinct languages, got {languages}")
+    site = {path.name: path.read_bytes() for path in (_PACKAGE / "static").iterdir()}
+    site[MANIFEST_FILE] = encode_manifest(manifest)
+    data = {"manifest": pin_manifest(manifest, server_urls), "translations": translations}
+    # Escaping "<" keeps an officer's text from closing the script element.
+    site_json = json.dumps(msgspec.to_builtins(data), ensure_ascii=False).replace("<", "\\u003c")
+    template = Template((_PACKAGE / "template.html").read_text(encoding="utf-8"))
+    for page_name, script_name in _PAGE_SCRIPTS.items():
+        fields = {
+            "language": translations[0].language,
+            "direction": translations[0].direction,
+            "title": translations[0].messages["site.name"],
+            "no_script": translations[0].messages["site.no_script"],
+            "policy": _build_policy(server_urls),
+            **_describe_asset("style", _STYLE_FILE, site[_STYLE_FILE]),
+            **_describe_asset("script", script_name, site[script_name]),
+        }
+        escaped_fields = {name: html.escape(value) for name, value in fields.items()}
+        site[page_name] = template.substitute(escaped_fields, site_json=site_json).encode()
+    return site
+
+
+def pin_manifest(manifest: Manifest, server_urls: Sequence[str]) -> dict[str, object]:
+    """Return the digest of `manifest` and the fields that web/src/election/manifest.ts reads."""
+    return {
+        "digest": manifest.digest,
+        "question": manifest.question,
+        "options": manifest.options,
+        "slotCount": manifest.slot_count,
+        "opensAtS": manifest.opens_at_s,
+        "closesAtS": manifest.closes_at_s,
+        "majorityRule": manifest.rules.majority,
+        "quorumBallotCount": manifest.rules.quorum_ballot_count,
+        "rollSize": manifest.roll_size,
+        "rollRoot": manifest.roll_root,
+        "majority": manifest.majority,
+        "servers": [
+            {"name": item.name, "region": item.region, "url": url, "signingKey": item.signing_key}
+            for item, url in zip(manifest.servers, server_urls, strict=True)
+        ],
+    }
+
+
+def _describe_asset(role: str, file_name: str, content: bytes) -> dict[str, str]:
+    digest = sha256(content).digest()
+    # Without the query, a cached file of an earlier release would fail the integrity check.
+    return {
+        f"{role}_url": f"{file_name}?v={digest[:6].hex()}",
+        f"{role}_integrity": f"sha256-{b64encode(digest).decode()}",
+    }
+
+
+def _build_policy(server_urls: Sequence[str]) -> str:
+    sources = set()
+    for url in server_urls:
+        if url.startswith("https://"):
+            sources.update([f"{url}/v1/", f"wss{url.removeprefix('https')}/v1/vote"])
+        else:
+            sources.add("'self'")
+    return (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+        "worker-src blob:; base-uri 'none'; form-action 'none'; "
+        f"connect-src {' '.join(sorted(sources))}"
+    )

@@ -1,0 +1,60 @@
+"""Translation files, which hold every text of the pages."""
+
+import re
+from importlib.resources import files
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from ruvera.election.files import decode_versioned_json
+from ruvera.errors import InputError
+
+TRANSLATION_VERSION = 1
+ENGLISH_FILE = files("ruvera.page") / "english.json"
+
+_PLACEHOLDER_PATTERN = re.compile(r"\{\w+\}")
+# The language, script and region subtags of BCP 47. Browsers throw on a malformed tag.
+_LanguageTag = Annotated[
+    str, msgspec.Meta(pattern=r"^[a-z]{2,3}(-[A-Z][a-z]{3})?(-[A-Z]{2}|-[0-9]{3})?\Z")
+]
+_Text = Annotated[str, msgspec.Meta(min_length=1)]
+
+
+class Translation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The messages in one language. `name` is that language's name for itself."""
+
+    version: int
+    language: _LanguageTag
+    name: _Text
+    direction: Literal["ltr", "rtl"]
+    messages: dict[str, _Text]
+
+
+def load_english() -> Translation:
+    """Return the built-in translation."""
+    return msgspec.json.decode(ENGLISH_FILE.read_bytes(), type=Translation)
+
+
+def load_translation(path: Path) -> Translation:
+    """Read `path`. Raise InputError unless it has the English file's keys and placeholders."""
+    description = f"translation {path}"
+    translation = decode_versioned_json(
+        path.read_bytes(), Translation, TRANSLATION_VERSION, description
+    )
+    messages, english_messages = translation.messages, load_english().messages
+    if missing_keys := sorted(english_messages.keys() - messages.keys()):
+        raise InputError(f"{description} lacks the messages {missing_keys}")
+    if unknown_keys := sorted(messages.keys() - english_messages.keys()):
+        raise InputError(f"{description} has the unknown messages {unknown_keys}")
+    for key, english_message in english_messages.items():
+        actual, expected = _find_placeholders(messages[key]), _find_placeholders(english_message)
+        if actual != expected:
+            raise InputError(
+                f"{description}: message {key} has the placeholders {actual}, expected {expected}"
+            )
+    return translation
+
+
+def _find_placeholders(message: str) -> list[str]:
+    return sorted(set(_PLACEHOLDER_PATTERN.findall(message)))

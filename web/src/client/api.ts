@@ -1,0 +1,28 @@
+/** Requests to the public HTTP API. */
+
+import * as z from "zod/mini";
+import type { Server } from "../election/manifest.ts";
+import { decodeJson } from "../serialization.ts";
+
+const ErrorResponse = z.object({ error: z.string(), message: z.string() });
+const ABSENCE_CODES = ["not_available", "no_receipt", "not_on_roll"];
+
+/** Returns the JSON resource at `path`, or null if `server` says that it does not exist. */
+export async function fetchResource<T>(
+  server: Server,
+  path: string,
+  schema: z.ZodMiniType<T>,
+  signal: AbortSignal,
+): Promise<T | null> {
+  const response = await fetch(server.url + path, {
+    signal,
+    credentials: "omit",
+    cache: "no-store",
+    redirect: "error",
+  });
+  const text = await response.text();
+  if (response.ok) return decodeJson(schema, text, `response to ${path}`);
+  const { error, message } = decodeJson(ErrorResponse, text, `error response to ${path}`);
+  if (ABSENCE_CODES.includes(error)) return null;
+  throw new Error(`server ${server.name}: ${message}`);
+}

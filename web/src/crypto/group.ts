@@ -1,0 +1,63 @@
+/** The secp256k1 group, with the encodings of `ruvera.crypto.group`. */
+
+import { secp256k1 } from "@noble/curves/secp256k1.js";
+import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { concatBytes, splitBytes } from "../bytes.ts";
+import { VerificationError } from "../errors.ts";
+
+export type Point = typeof secp256k1.Point.BASE;
+
+const POINT_SIZE = 65;
+export const SCALAR_SIZE = 32;
+export const Scalar = secp256k1.Point.Fn;
+export const IDENTITY = secp256k1.Point.ZERO;
+export const BASE = secp256k1.Point.BASE;
+/** Derived by hashing in `ruvera.crypto.group`. A test vector compares the two. */
+export const VALUE_GENERATOR = secp256k1.Point.fromHex(
+  "02f5af2c095f8da6ce632eafdf09a5ce0f7c46467bc67a16e622f12830b4dfb8ce",
+);
+
+/** Returns the point with the canonical encoding `data`, or throws VerificationError. */
+export function decodePoint(data: Uint8Array): Point {
+  if (data.length !== POINT_SIZE) {
+    throw new VerificationError(`point has ${data.length} bytes, expected ${POINT_SIZE}`);
+  }
+  if (data.every((byte) => byte === 0)) return IDENTITY;
+  try {
+    return secp256k1.Point.fromBytes(data);
+  } catch (error) {
+    throw new VerificationError("point is not an uncompressed secp256k1 point", { cause: error });
+  }
+}
+
+export function decodePoints(data: Uint8Array, count: number): Point[] {
+  return splitBytes(data, count, POINT_SIZE, "points").map(decodePoint);
+}
+
+/** Returns the uncompressed SEC1 encoding, or 65 zero bytes for the identity. */
+export function encodePoint(point: Point): Uint8Array {
+  return point.is0() ? new Uint8Array(POINT_SIZE) : point.toBytes(false);
+}
+
+export function encodePoints(points: readonly Point[]): Uint8Array {
+  return concatBytes(...points.map(encodePoint));
+}
+
+/** Returns each of `scalars`, reduced modulo the group order, as 32 big-endian bytes. */
+export function encodeScalars(scalars: readonly bigint[]): Uint8Array {
+  return concatBytes(...scalars.map((scalar) => Scalar.toBytes(Scalar.create(scalar))));
+}
+
+/** Returns exactly `count` reduced scalars from `data`, or throws VerificationError. */
+export function decodeScalars(data: Uint8Array, count: number): bigint[] {
+  const scalars = splitBytes(data, count, SCALAR_SIZE, "scalars").map(bytesToNumberBE);
+  if (!scalars.every((scalar) => Scalar.isValid(scalar))) {
+    throw new VerificationError("scalar is not less than the group order");
+  }
+  return scalars;
+}
+
+/** Returns a uniformly random nonzero scalar. */
+export function generateScalar(): bigint {
+  return bytesToNumberBE(secp256k1.utils.randomSecretKey());
+}

@@ -1,0 +1,26 @@
+import { base64urlnopad, hex } from "@scure/base";
+import { concatBytes } from "../bytes.ts";
+
+export interface KeyPair {
+  privateKey: CryptoKey;
+  publicKey: Uint8Array;
+}
+
+// WebCrypto imports a private key only in a container. These are the PKCS #8 headers of RFC 8410.
+const ALGORITHMS = {
+  Ed25519: { header: "302e020100300506032b657004220420", usage: "sign" },
+  X25519: { header: "302e020100300506032b656e04220420", usage: "deriveBits" },
+} as const;
+
+/** Returns the key pair whose private key is the 32-byte `seed`. */
+export async function importKeyPair(
+  algorithm: keyof typeof ALGORITHMS,
+  seed: Uint8Array,
+): Promise<KeyPair> {
+  const { header, usage } = ALGORITHMS[algorithm];
+  const container = concatBytes(hex.decode(header), seed);
+  const privateKey = await crypto.subtle.importKey("pkcs8", container, algorithm, true, [usage]);
+  const { x } = await crypto.subtle.exportKey("jwk", privateKey);
+  if (x === undefined) throw new TypeError(`the exported ${algorithm} key has no public half`);
+  return { privateKey, publicKey: base64urlnopad.decode(x) };
+}

@@ -1,0 +1,30 @@
+/** Shamir sharing of openings, and its counterpart on commitments. */
+
+import type { Opening } from "./elgamal.ts";
+import { IDENTITY, type Point, Scalar } from "./group.ts";
+
+/** Returns the unreduced value at `position` of the polynomial with `coefficients`. */
+export function evaluatePolynomial(coefficients: readonly Opening[], position: number): Opening {
+  const x = BigInt(position);
+  return coefficients.reduceRight((sum, term) => [sum[0] * x + term[0], sum[1] * x + term[1]]);
+}
+
+/** Returns the commitment to f(`position`), given commitments to the coefficients of f. */
+export function evaluateCommitments(points: readonly Point[], position: number): Point {
+  const x = BigInt(position);
+  return points.reduceRight((sum, point) => sum.multiplyUnsafe(x).add(point), IDENTITY);
+}
+
+/** Returns the weight of `position` in the interpolation at 0 over the positions 1 to `size`. */
+export function computeLagrangeWeight(position: number, size: number): bigint {
+  // Over consecutive positions, the weight is a binomial coefficient with alternating sign.
+  let binomial = 1n;
+  for (let factor = 1; factor <= position; factor++) {
+    binomial = (binomial * BigInt(size - factor + 1)) / BigInt(factor);
+  }
+  return Scalar.create(position % 2 === 1 ? binomial : -binomial);
+}
+
+export function scaleOpening([value, blinding]: Opening, factor: bigint): Opening {
+  return [Scalar.create(value * factor), Scalar.create(blinding * factor)];
+}

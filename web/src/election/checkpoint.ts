@@ -1,0 +1,63 @@
+/** Ledger entries with their proof of inclusion under a majority-signed checkpoint. */
+
+import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
+import * as z from "zod/mini";
+import { getItem, isStrictlyAscending } from "../arrays.ts";
+import { concatBytes, splitBytes } from "../bytes.ts";
+import { hashFields } from "../crypto/hashing.ts";
+import { hashLeaf, verifyInclusion } from "../crypto/merkle.ts";
+import { verifySignature } from "../crypto/signing.ts";
+import { VerificationError } from "../errors.ts";
+import { Base64Bytes, Bytes, type BytesSchema, Index } from "../serialization.ts";
+import { decodeEntry, decodeVerdict, type Entry } from "./entries.ts";
+import type { Manifest } from "./manifest.ts";
+
+const SERVER_INDEX_SIZE = 2;
+const PACKED_SIGNATURE_SIZE = SERVER_INDEX_SIZE + 64;
+
+export function defineProvenEntry(bytes: BytesSchema) {
+  const checkpoint = z.strictObject({ term: Index, size: Index, root: bytes, signatures: bytes });
+  return z.strictObject({ index: Index, payload: bytes, verdict: bytes, proof: bytes, checkpoint });
+}
+
+export const ProvenEntry = defineProvenEntry(Bytes);
+export const JsonProvenEntry = defineProvenEntry(Base64Bytes);
+export type ProvenEntry = z.output<typeof ProvenEntry>;
+
+async function verifyCheckpoint(
+  manifest: Manifest,
+  { term, size, root, signatures }: ProvenEntry["checkpoint"],
+): Promise<void> {
+  const count = Math.floor(signatures.length / PACKED_SIGNATURE_SIZE);
+  if (count < manifest.majority) {
+    throw new VerificationError(
+      `${count} server signatures are fewer than the required ${manifest.majority}`,
+    );
+  }
+  const items = splitBytes(signatures, count, PACKED_SIGNATURE_SIZE, "signatures").map((item) => ({
+    serverIndex: Number(bytesToNumberBE(item.subarray(0, SERVER_INDEX_SIZE))),
+    signature: item.subarray(SERVER_INDEX_SIZE),
+  }));
+  if (!isStrictlyAscending([...items.map((item) => item.serverIndex), manifest.servers.length])) {
+    throw new VerificationError("server indexes are not strictly ascending within the manifest");
+  }
+  const digest = hashFields("checkpoint", manifest.digest, term, size, root);
+  await Promise.all(
+    items.map(({ serverIndex, signature }) =>
+      verifySignature(getItem(manifest.servers, serverIndex).signingKey, digest, signature),
+    ),
+  );
+}
+
+/** Returns the entry in `proven`. Throws VerificationError unless it is committed and accepted. */
+export async function verifyProvenEntry(manifest: Manifest, proven: ProvenEntry): Promise<Entry> {
+  const { index, payload, verdict, proof, checkpoint } = proven;
+  const leafHash = hashLeaf(concatBytes(numberToBytesBE(payload.length, 4), payload, verdict));
+  verifyInclusion(leafHash, index, checkpoint.size, proof, checkpoint.root);
+  await verifyCheckpoint(manifest, checkpoint);
+  const { rejection } = decodeVerdict(verdict);
+  if (rejection !== null) {
+    throw new VerificationError(`ledger entry ${index} was rejected: ${rejection}`);
+  }
+  return decodeEntry(payload);
+}

@@ -1,0 +1,52 @@
+/** The digests of `ruvera.protocol.digests`. */
+
+import { hashFields } from "../crypto/hashing.ts";
+import type { JoinHeader, SealedBallot } from "./frames.ts";
+
+export function computeCommitmentDigest(ballot: SealedBallot): Uint8Array {
+  return hashFields("commitment", ballot.commitments);
+}
+
+export function computeBallotDigest(ballot: SealedBallot): Uint8Array {
+  return hashFields("ballot", ballot.commitments, ballot.sealedShare);
+}
+
+export function computeJoinId(
+  manifestDigest: Uint8Array,
+  header: Omit<JoinHeader, "signature">,
+): Uint8Array {
+  return hashFields(
+    "join",
+    manifestDigest,
+    header.voterIndex,
+    header.attempt,
+    header.signingKey,
+    header.exchangeKey,
+    Number(header.isExposed),
+    header.ballotDigest,
+  );
+}
+
+export function computeBallotContext(
+  manifestDigest: Uint8Array,
+  voterIndex: number,
+  signingKey: Uint8Array,
+): Uint8Array {
+  return hashFields("ballot-context", manifestDigest, voterIndex, signingKey);
+}
+
+export function computeReleaseContext(clusterId: Uint8Array, position: number): Uint8Array {
+  return hashFields("release-context", clusterId, position);
+}
+
+export function computeDealDigest(
+  clusterId: Uint8Array,
+  position: number,
+  commitments: Uint8Array,
+): Uint8Array {
+  return hashFields("deal", clusterId, position, hashFields("coefficients", commitments));
+}
+
+export function computeSetDigest(clusterId: Uint8Array, positions: readonly number[]): Uint8Array {
+  return hashFields("confirm", clusterId, Uint8Array.from(positions));
+}

@@ -1,0 +1,161 @@
+/** The frames of `ruvera.protocol.frames`, one binary WebSocket message each. */
+
+import * as z from "zod/mini";
+import { ProvenEntry } from "../election/checkpoint.ts";
+import { defineMemberArray, MemberSignature, RosterKeys } from "../election/cluster.ts";
+import { MAX_CLUSTER_SIZE } from "../election/limits.ts";
+import { Receipt } from "../election/receipt.ts";
+import { VerificationError } from "../errors.ts";
+import {
+  Bytes,
+  Bytes32,
+  decodeMessage,
+  defineRecord,
+  encodeMessage,
+  Index,
+  Signature,
+} from "../serialization.ts";
+
+export const PROTOCOL_VERSION = 1;
+export const DEFAULT_NEXT_FRAME_MS = 2000;
+const MAX_SERVER_FRAME_BYTES = 1024 * 1024;
+
+const Position = z.int().check(z.gte(1), z.lte(MAX_CLUSTER_SIZE));
+export const Positions = defineMemberArray(Position);
+const DelayMs = Index.check(z.lte(30_000));
+
+function defineClusterFrame<Tag extends string, Shape extends Record<string, z.ZodMiniType>>(
+  tag: Tag,
+  shape: Shape,
+) {
+  return defineRecord({ tag: z.literal(tag), clusterId: Bytes32, ...shape });
+}
+
+const JoinHeader = defineRecord({
+  voterIndex: Index,
+  attempt: Index,
+  signingKey: Bytes32,
+  exchangeKey: Bytes32,
+  isExposed: z.boolean(),
+  ballotDigest: Bytes32,
+  signature: Signature,
+});
+export type JoinHeader = z.output<typeof JoinHeader>;
+
+const SealedBallot = defineRecord({
+  commitments: Bytes,
+  validityProof: Bytes,
+  sealedShare: Bytes,
+  sealedShareProof: Bytes,
+});
+export type SealedBallot = z.output<typeof SealedBallot>;
+
+export const Join = defineRecord({ header: JoinHeader, ballot: SealedBallot });
+
+const Roster = defineRecord({
+  tag: z.literal("roster"),
+  nonce: Bytes32,
+  members: defineMemberArray(
+    defineRecord({ header: JoinHeader, voterKey: Bytes32, rollProof: Bytes }),
+  ),
+});
+export type Roster = z.output<typeof Roster>;
+
+const Proposal = defineClusterFrame("proposal", {
+  positions: Positions,
+  shares: Bytes,
+  commitments: Bytes,
+});
+export type Proposal = z.output<typeof Proposal>;
+
+export const Certificate = defineClusterFrame("certificate", {
+  positions: Positions,
+  signatures: defineMemberArray(MemberSignature),
+});
+export type Certificate = z.output<typeof Certificate>;
+
+const DealerCommitments = defineClusterFrame("dealer_commitments", {
+  proposal: Proposal,
+  dealers: defineMemberArray(
+    defineRecord({ position: Position, commitments: Bytes, signature: Signature }),
+  ),
+});
+export type DealerCommitments = z.output<typeof DealerCommitments>;
+
+const Excluded = defineClusterFrame("excluded", {
+  entry: ProvenEntry,
+  certificate: z.nullable(Certificate),
+});
+export type Excluded = z.output<typeof Excluded>;
+
+const RefusalReason = z.enum([
+  "unsupported_version",
+  "wrong_election",
+  "malformed_frame",
+  "wrong_code",
+  "invalid_ballot",
+  "not_open",
+  "closed",
+  "too_few_voters",
+]);
+export type RefusalReason = z.output<typeof RefusalReason>;
+
+const ServerFrame = z.union([
+  defineRecord({ tag: z.literal("waiting"), nextFrameMs: DelayMs, isReplyRequired: z.boolean() }),
+  Roster,
+  Proposal,
+  Certificate,
+  defineRecord({ tag: z.literal("counted"), receipt: Receipt }),
+  DealerCommitments,
+  defineClusterFrame("poll", {}),
+  defineClusterFrame("dissolve_request", {}),
+  Excluded,
+  defineRecord({ tag: z.literal("refused"), reason: RefusalReason }),
+  defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs }),
+]);
+type ServerFrame = z.output<typeof ServerFrame>;
+export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;
+
+export const Deal = defineClusterFrame("deal", {
+  commitments: Bytes,
+  shares: Bytes,
+  signature: Signature,
+});
+export type Deal = z.output<typeof Deal>;
+
+const DeviceFrame = z.union([
+  defineRecord({
+    tag: z.literal("hello"),
+    version: Index,
+    manifestDigest: Bytes32,
+    join: Join,
+    clusterId: z.nullable(Bytes32),
+    responseTimeMs: Index,
+  }),
+  Deal,
+  defineClusterFrame("confirm", { signature: Signature }),
+  defineClusterFrame("release", { ciphertexts: Bytes, proof: Bytes }),
+  defineClusterFrame("complaint", {}),
+  defineClusterFrame("report", { position: Position }),
+  defineClusterFrame("progress", {
+    memberCount: Position,
+    confirmation: z.nullable(Signature),
+    hasReleased: z.boolean(),
+  }),
+  defineClusterFrame("dissolve", { keys: RosterKeys, signature: MemberSignature }),
+  defineRecord({ tag: z.literal("present") }),
+]);
+export type DeviceFrame = z.output<typeof DeviceFrame>;
+
+export function decodeServerFrame(data: Uint8Array): ServerFrame {
+  if (data.length > MAX_SERVER_FRAME_BYTES) {
+    throw new VerificationError(
+      `server frame has ${data.length} bytes, expected at most ${MAX_SERVER_FRAME_BYTES}`,
+    );
+  }
+  return decodeMessage(ServerFrame, data, "server frame");
+}
+
+export function encodeDeviceFrame(frame: DeviceFrame): Uint8Array {
+  return encodeMessage(DeviceFrame, frame);
+}

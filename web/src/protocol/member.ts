@@ -1,0 +1,167 @@
+/** A device's answers to its coordinator: deal, confirm, release, report or dissolve. */
+
+import { areArraysEqual, getItem, zipArrays } from "../arrays.ts";
+import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
+import { decodeOpenings, encodeOpenings } from "../crypto/elgamal.ts";
+import { importKeyPair, type KeyPair } from "../crypto/key-pair.ts";
+import { sealWithProof } from "../crypto/proofs.ts";
+import { signMessage, verifySignature } from "../crypto/signing.ts";
+import { computeDissolveDigest } from "../election/cluster.ts";
+import { VerificationError } from "../errors.ts";
+import type { ElectionContext } from "./context.ts";
+import type { Attempt, Seat } from "./device-state.ts";
+import {
+  computeDealDigest,
+  computeJoinId,
+  computeReleaseContext,
+  computeSetDigest,
+} from "./digests.ts";
+import type { Certificate, DealerCommitments, DeviceFrame, Proposal, Roster } from "./frames.ts";
+import {
+  type Cluster,
+  getClusterSize,
+  verifyCertificate,
+  verifyMembers,
+  verifySet,
+} from "./roster.ts";
+import { derivePairSecrets, InvalidShareError, ShareExchange } from "./shares.ts";
+
+/** Verifies the members of `roster`, and returns the seat of `attempt` with its deal. */
+export async function createSeat(
+  election: ElectionContext,
+  attempt: Attempt,
+  roster: Roster,
+  cluster: Cluster,
+): Promise<Seat> {
+  const { manifest } = election;
+  const joinId = computeJoinId(manifest.digest, attempt.join.header);
+  const position =
+    1 +
+    roster.members.findIndex(({ header }) =>
+      equalBytes(computeJoinId(manifest.digest, header), joinId),
+    );
+  if (position === 0) throw new VerificationError("the roster does not contain this device's join");
+  await verifyMembers(manifest, roster);
+  const pairSecrets = await derivePairSecrets(attempt.exchangeSeed, roster);
+  const exchange = new ShareExchange(election, { cluster, position, pairSecrets });
+  const remainders = decodeOpenings(attempt.remainders, manifest.slotCount);
+  const { commitments, shares } = await exchange.dealShares(remainders);
+  const digest = computeDealDigest(cluster.clusterId, position, commitments);
+  const signature = await signMessage(await importKeyPair("Ed25519", attempt.signingSeed), digest);
+  return {
+    cluster,
+    position,
+    pairSecrets,
+    deal: { tag: "deal", clusterId: cluster.clusterId, commitments, shares, signature },
+    confirmedPositions: null,
+    partialSum: EMPTY_BYTES,
+    certificate: null,
+    hasReleased: false,
+    hasDissolved: false,
+  };
+}
+
+/** Updates `seat` and returns replies. The caller persists `seat` before it sends a reply. */
+export class Member {
+  readonly #exchange: ShareExchange;
+  readonly #clusterId: Uint8Array;
+
+  constructor(
+    private readonly election: ElectionContext,
+    private readonly seat: Seat,
+    private readonly signingKey: KeyPair,
+  ) {
+    this.#exchange = new ShareExchange(election, seat);
+    this.#clusterId = seat.cluster.clusterId;
+  }
+
+  /** Checks `proposal` and signs its set. A member signs one set for a cluster, ever. */
+  async confirmSet(proposal: Proposal): Promise<DeviceFrame> {
+    const { seat } = this;
+    const clusterId = this.#clusterId;
+    if (seat.hasDissolved) return this.#signDissolve();
+    if (!seat.confirmedPositions) {
+      verifySet(seat.cluster, proposal.positions);
+      let partialSum;
+      try {
+        partialSum = this.#exchange.sumShares(await this.#exchange.decryptShares(proposal));
+      } catch (error) {
+        if (!(error instanceof InvalidShareError)) throw error;
+        return { tag: "report", clusterId, position: error.position };
+      }
+      if (!this.#exchange.matchesCommitments(partialSum, proposal.commitments)) {
+        return { tag: "complaint", clusterId };
+      }
+      seat.confirmedPositions = proposal.positions;
+      seat.partialSum = encodeOpenings(partialSum);
+    } else if (!areArraysEqual(seat.confirmedPositions, proposal.positions)) {
+      throw new VerificationError("the server proposed a second set for one cluster");
+    }
+    return { tag: "confirm", clusterId, signature: await this.#signSet(proposal.positions) };
+  }
+
+  /** Reports the first dealer whose share contradicts its own signed commitments. */
+  async reportDealer({ clusterId, proposal, dealers }: DealerCommitments): Promise<DeviceFrame> {
+    const { cluster } = this.seat;
+    verifySet(cluster, proposal.positions);
+    const dealerPositions = dealers.map((dealer) => dealer.position);
+    if (!areArraysEqual(dealerPositions, proposal.positions)) {
+      throw new VerificationError("the dealer commitments do not match the proposed set");
+    }
+    const shares = await this.#exchange.decryptShares(proposal);
+    for (const [{ position, commitments, signature }, share] of zipArrays(dealers, shares)) {
+      const digest = computeDealDigest(clusterId, position, commitments);
+      await verifySignature(getItem(cluster.keys.signingKeys, position - 1), digest, signature);
+      if (!this.#exchange.matchesCommitments(this.#exchange.sumShares([share]), commitments)) {
+        return { tag: "report", clusterId, position };
+      }
+    }
+    throw new VerificationError("every share is valid, so the summed commitments are wrong");
+  }
+
+  /** Seals the partial sum, if this member confirmed the certified set and has not dissolved. */
+  async releaseSum(certificate: Certificate): Promise<DeviceFrame | null> {
+    const { seat, election } = this;
+    await verifyCertificate(seat.cluster, certificate);
+    const knownSets = [seat.confirmedPositions, seat.certificate?.positions];
+    if (
+      knownSets.some((positions) => positions && !areArraysEqual(positions, certificate.positions))
+    ) {
+      throw new VerificationError("the server certified a second set for one cluster");
+    }
+    seat.certificate = certificate;
+    if (seat.hasDissolved) return this.#signDissolve();
+    if (!seat.confirmedPositions) return null;
+    seat.hasReleased = true;
+    const openings = decodeOpenings(seat.partialSum, election.manifest.slotCount);
+    const proofContext = computeReleaseContext(this.#clusterId, seat.position);
+    const sealedSum = sealWithProof(election.electionKey, proofContext, openings);
+    return { tag: "release", clusterId: this.#clusterId, ...sealedSum };
+  }
+
+  /** Returns what a successor needs to finish or dissolve the cluster. */
+  async describeProgress(): Promise<DeviceFrame> {
+    const { hasDissolved, hasReleased, confirmedPositions, cluster } = this.seat;
+    if (hasDissolved) return this.#signDissolve();
+    const confirmation = confirmedPositions && (await this.#signSet(confirmedPositions));
+    const memberCount = getClusterSize(cluster);
+    return { tag: "progress", clusterId: this.#clusterId, memberCount, confirmation, hasReleased };
+  }
+
+  /** Promises never to release. A member that has released says so instead. */
+  dissolveCluster(): Promise<DeviceFrame> {
+    this.seat.hasDissolved = !this.seat.hasReleased;
+    return this.describeProgress();
+  }
+
+  #signSet(positions: readonly number[]): Promise<Uint8Array> {
+    return signMessage(this.signingKey, computeSetDigest(this.#clusterId, positions));
+  }
+
+  async #signDissolve(): Promise<DeviceFrame> {
+    const { position } = this.seat;
+    const { clusterId, keys } = this.seat.cluster;
+    const signature = await signMessage(this.signingKey, computeDissolveDigest(clusterId));
+    return { tag: "dissolve", clusterId, keys, signature: { position, signature } };
+  }
+}

@@ -1,0 +1,108 @@
+/** The rules for a roster, a set, a certificate and a dissolve proof. */
+
+import * as z from "zod/mini";
+import { hasDuplicates, isStrictlyAscending } from "../arrays.ts";
+import { concatBytes } from "../bytes.ts";
+import { hashFields } from "../crypto/hashing.ts";
+import { verifySignature } from "../crypto/signing.ts";
+import {
+  computeClusterId,
+  computeDissolveDigest,
+  type DissolveProof,
+  RosterKeys,
+  verifyMemberSignatures,
+} from "../election/cluster.ts";
+import { computeDissolveQuorum, computeThreshold, MIN_SET_SIZE } from "../election/limits.ts";
+import type { Manifest } from "../election/manifest.ts";
+import { verifyMembership } from "../election/roll.ts";
+import { VerificationError } from "../errors.ts";
+import { Bytes32, defineRecord } from "../serialization.ts";
+import { computeJoinId, computeSetDigest } from "./digests.ts";
+import type { Certificate, Roster } from "./frames.ts";
+
+/** What the steps after the roster need to know about it. */
+export const Cluster = defineRecord({
+  clusterId: Bytes32,
+  keys: RosterKeys,
+  exposureFlags: z.array(z.boolean()),
+});
+export type Cluster = z.output<typeof Cluster>;
+
+export function getClusterSize(cluster: Cluster): number {
+  return cluster.exposureFlags.length;
+}
+
+/** Returns the cluster of `roster`, after checking its size and that its voters are distinct. */
+export function deriveCluster(manifest: Manifest, roster: Roster): Cluster {
+  const headers = roster.members.map((member) => member.header);
+  if (headers.length < MIN_SET_SIZE) {
+    throw new VerificationError(
+      `roster has ${headers.length} members, expected at least ${MIN_SET_SIZE}`,
+    );
+  }
+  if (hasDuplicates(headers.map((header) => header.voterIndex))) {
+    throw new VerificationError("roster lists a voter twice");
+  }
+  const joinIds = concatBytes(...headers.map((header) => computeJoinId(manifest.digest, header)));
+  const keys = {
+    rosterDigest: hashFields("roster", roster.nonce, joinIds),
+    signingKeys: headers.map((header) => header.signingKey),
+  };
+  const exposureFlags = headers.map((header) => header.isExposed);
+  return { clusterId: computeClusterId(manifest.digest, keys), keys, exposureFlags };
+}
+
+/** Verifies that every member of `roster` is on the roll and signed its keys and flag. */
+export async function verifyMembers(manifest: Manifest, roster: Roster): Promise<void> {
+  await Promise.all(
+    roster.members.map(async ({ header, voterKey, rollProof }) => {
+      verifyMembership(manifest, header.voterIndex, voterKey, rollProof);
+      await verifySignature(voterKey, computeJoinId(manifest.digest, header), header.signature);
+    }),
+  );
+}
+
+/** Verifies that the sum of the ballots at `positions` may leave the cluster. */
+export function verifySet(cluster: Cluster, positions: readonly number[]): void {
+  const size = getClusterSize(cluster);
+  if (!isStrictlyAscending([0, ...positions, size + 1])) {
+    throw new VerificationError(`positions are not strictly ascending within 1 to ${size}`);
+  }
+  const unexposedCount = positions.filter(
+    (position) => !cluster.exposureFlags[position - 1],
+  ).length;
+  if (unexposedCount < MIN_SET_SIZE) {
+    throw new VerificationError(
+      `set has ${unexposedCount} unexposed members, expected at least ${MIN_SET_SIZE}`,
+    );
+  }
+}
+
+/** Verifies that exactly a threshold of members confirmed the valid set in `certificate`. */
+export async function verifyCertificate(
+  cluster: Cluster,
+  { positions, signatures }: Certificate,
+): Promise<void> {
+  verifySet(cluster, positions);
+  const threshold = computeThreshold(getClusterSize(cluster));
+  if (signatures.length !== threshold) {
+    throw new VerificationError(
+      `certificate has ${signatures.length} signatures, expected ${threshold}`,
+    );
+  }
+  const digest = computeSetDigest(cluster.clusterId, positions);
+  await verifyMemberSignatures(cluster.keys, digest, signatures, threshold);
+}
+
+/** Returns whether `proof` shows that nobody can assemble a sum of `cluster`. */
+export async function isDissolved(cluster: Cluster, proof: DissolveProof | null): Promise<boolean> {
+  const digest = computeDissolveDigest(cluster.clusterId);
+  const quorum = computeDissolveQuorum(getClusterSize(cluster));
+  try {
+    await verifyMemberSignatures(cluster.keys, digest, proof?.signatures ?? [], quorum);
+    return true;
+  } catch (error) {
+    if (error instanceof VerificationError) return false;
+    throw error;
+  }
+}

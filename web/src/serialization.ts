@@ -1,0 +1,60 @@
+/** Schemas for the MessagePack and JSON formats of `ruvera.serialization`. */
+
+import { decode, encode } from "@msgpack/msgpack";
+import { base64 } from "@scure/base";
+import * as z from "zod/mini";
+import { VerificationError } from "./errors.ts";
+
+export type BytesSchema = z.ZodMiniType<Uint8Array>;
+
+export const Bytes = z.custom<Uint8Array>((value) => value instanceof Uint8Array);
+export const Bytes32 = Bytes.check(z.length(32));
+export const Signature = Bytes.check(z.length(64));
+export const Index = z.int().check(z.gte(0), z.lt(2 ** 31));
+export const Base64Bytes = z.codec(z.base64(), Bytes, {
+  decode: (text) => base64.decode(text),
+  encode: (data) => base64.encode(data),
+});
+
+/** Defines an object that is encoded as the array of its fields, in the order of `shape`. */
+export function defineRecord<Shape extends Record<string, z.ZodMiniType>>(shape: Shape) {
+  type Value = { [Name in keyof Shape]: z.output<Shape[Name]> };
+  const names = Object.keys(shape);
+  const fields = z.tuple(Object.values(shape) as [z.ZodMiniType]);
+  return z.codec(fields, z.custom<Value>(), {
+    decode: (values) =>
+      Object.fromEntries(names.map((name, index) => [name, values[index]])) as Value,
+    encode: (value) => names.map((name) => value[name]) as [unknown],
+  });
+}
+
+function parseUntrusted<T>(
+  schema: z.ZodMiniType<T>,
+  readValue: () => unknown,
+  description: string,
+): T {
+  try {
+    return schema.parse(readValue());
+  } catch (error) {
+    throw new VerificationError(`malformed ${description}`, { cause: error });
+  }
+}
+
+/** Returns the value in the MessagePack `data`, or throws VerificationError. */
+export function decodeMessage<T>(
+  schema: z.ZodMiniType<T>,
+  data: Uint8Array,
+  description: string,
+): T {
+  // Without a limit, a five-byte array header could allocate 2**32 items.
+  return parseUntrusted(schema, () => decode(data, { maxArrayLength: data.length }), description);
+}
+
+/** Returns the value in the JSON `text`, or throws VerificationError. */
+export function decodeJson<T>(schema: z.ZodMiniType<T>, text: string, description: string): T {
+  return parseUntrusted(schema, () => JSON.parse(text), description);
+}
+
+export function encodeMessage<T>(schema: z.ZodMiniType<T>, value: NoInfer<T>): Uint8Array {
+  return encode(z.encode(schema, value)).slice();
+}

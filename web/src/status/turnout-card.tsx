@@ -1,0 +1,74 @@
+import { manifest } from "../ui/site.ts";
+import { formatCount, formatDateTime, formatPercent, translate } from "../ui/translation.ts";
+import type { Turnout } from "./snapshot.ts";
+
+export function TurnoutCard({ turnout, nowS }: { turnout: Turnout; nowS: number }) {
+  const count = turnout.ballot_count;
+  const quorum = manifest.quorumBallotCount;
+  return (
+    <section class="card">
+      <h2>{translate("turnout.title")}</h2>
+      <div>
+        <p class="figure">{formatPercent(count, manifest.rollSize)}</p>
+        <p>{translate("turnout.count", { count, total: manifest.rollSize })}</p>
+        {quorum > 0 && (
+          <p class="hint">
+            {translate(count >= quorum ? "turnout.quorum_reached" : "turnout.quorum_missing", {
+              quorum,
+            })}
+          </p>
+        )}
+      </div>
+      {count > 0 && <TurnoutChart turnout={turnout} nowS={nowS} />}
+    </section>
+  );
+}
+
+/** Returns a round, even number of at least `count`. */
+function computeAxisMaximum(count: number): number {
+  const step = 2 * 10 ** Math.floor(Math.log10(Math.max(count / 4, 1)));
+  return Math.ceil(count / step) * step;
+}
+
+function TurnoutChart({ turnout, nowS }: { turnout: Turnout; nowS: number }) {
+  const count = turnout.ballot_count;
+  const startS = manifest.opensAtS;
+  const endS = Math.max(Math.min(nowS, manifest.closesAtS), startS + 1);
+  const maximum = computeAxisMaximum(count);
+  // The last sample carries the end of its time bucket, which may be in the future.
+  const samples = [
+    ...turnout.samples.filter((sample) => sample.time_s < endS),
+    { time_s: endS, ballot_count: count },
+  ];
+  const points = samples
+    .map(({ time_s, ballot_count }) => [
+      Math.max(time_s - startS, 0) / (endS - startS),
+      1 - ballot_count / maximum,
+    ])
+    .map((point) => point.map((fraction) => (100 * fraction).toFixed(2)).join())
+    .join(" ");
+  const times = { start: formatDateTime(startS, "short"), end: formatDateTime(endS, "short") };
+  return (
+    <div
+      class="chart"
+      dir="ltr"
+      role="img"
+      aria-label={translate("turnout.chart", { count, ...times })}
+    >
+      <div class="y-axis">
+        {[maximum, maximum / 2, 0].map((tick) => (
+          <span key={tick}>{formatCount(tick, "compact")}</span>
+        ))}
+      </div>
+      <svg viewBox="0 0 100 100" preserveAspectRatio="none">
+        <path d="M0 0H100M0 50H100M0 100H100" />
+        <polygon points={`0,100 ${points} 100,100`} />
+        <polyline points={points} />
+      </svg>
+      <div class="x-axis">
+        <span>{times.start}</span>
+        <span>{times.end}</span>
+      </div>
+    </div>
+  );
+}

@@ -1,0 +1,107 @@
+/** The frame and the components that both pages share. */
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { type ComponentChildren, render } from "preact";
+import { Icon, type IconName } from "./icon.tsx";
+import { manifest, translations } from "./site.ts";
+import { formatDigest, translate, translation } from "./translation.ts";
+
+const PAGES = [
+  { name: "vote", path: "./" },
+  { name: "status", path: "status.html" },
+] as const;
+type PageName = (typeof PAGES)[number]["name"];
+
+/** Only "success" is green, and the voter page uses it only for a verified receipt. */
+export type Tone = "neutral" | "warning" | "success";
+
+export function renderPage(currentPage: PageName, content: ComponentChildren): void {
+  document.documentElement.lang = translation.language;
+  document.documentElement.dir = translation.direction;
+  const root = document.body.appendChild(document.createElement("div"));
+  root.className = `page page-${currentPage}`;
+  render(
+    <>
+      <Header currentPage={currentPage} />
+      <main>{content}</main>
+      <Footer />
+    </>,
+    root,
+  );
+}
+
+function Header({ currentPage }: { currentPage: PageName }) {
+  return (
+    <header>
+      <p class="brand">
+        <Icon name="ballot" />
+        {translate("site.name")}
+      </p>
+      <nav aria-label={translate("site.navigation")}>
+        {PAGES.map(({ name, path }) => (
+          <a
+            key={name}
+            href={path + location.search}
+            aria-current={name === currentPage ? "page" : undefined}
+          >
+            {translate(`site.${name}`)}
+          </a>
+        ))}
+      </nav>
+    </header>
+  );
+}
+
+function Footer() {
+  return (
+    <footer>
+      {translations.length > 1 && (
+        <nav aria-label={translate("site.language")}>
+          {translations.map(({ language, name }) => (
+            <a
+              key={language}
+              href={`?lang=${language}`}
+              lang={language}
+              aria-current={language === translation.language || undefined}
+            >
+              {name}
+            </a>
+          ))}
+        </nav>
+      )}
+      <p>{translate("site.fingerprint")}</p>
+      <Digest value={bytesToHex(manifest.digest)} />
+    </footer>
+  );
+}
+
+export function Digest({ value }: { value: string }) {
+  return <code dir="ltr">{formatDigest(value)}</code>;
+}
+
+export function Notice({
+  tone,
+  icon,
+  children,
+}: {
+  tone: Tone;
+  icon: IconName;
+  children: ComponentChildren;
+}) {
+  return (
+    <div class={`notice ${tone}`}>
+      <Icon name={icon} />
+      <div>{children}</div>
+    </div>
+  );
+}
+
+/** One row of a description list. */
+export function Fact({ label, children }: { label: string; children: ComponentChildren }) {
+  return (
+    <div>
+      <dt>{label}</dt>
+      <dd>{children}</dd>
+    </div>
+  );
+}

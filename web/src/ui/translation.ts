@@ -1,0 +1,67 @@
+/** Messages, numbers and dates in the reader's language. */
+
+import type english from "../../../src/ruvera/page/english.json";
+import { translations } from "./site.ts";
+
+export type MessageKey = keyof typeof english.messages;
+
+function selectTranslation() {
+  const preferences = [
+    ...new URLSearchParams(location.search).getAll("lang"),
+    ...navigator.languages,
+  ];
+  const candidates = preferences.flatMap((tag) => [
+    ...translations.filter(({ language }) => language === tag),
+    ...translations.filter(({ language }) => getPrimarySubtag(language) === getPrimarySubtag(tag)),
+  ]);
+  return candidates[0] ?? translations[0];
+}
+
+function getPrimarySubtag(tag: string): string {
+  return tag.replace(/-.*/, "");
+}
+
+export const translation = selectTranslation();
+// The reader's regional variant of the page's language decides the order of day and month.
+const locale =
+  navigator.languages.find(
+    (tag) => tag.startsWith(`${translation.language}-`) && !tag.includes("@"),
+  ) ?? translation.language;
+
+/** Returns the message `key`, with each `{name}` replaced by `values[name]`. */
+export function translate(key: MessageKey, values: Record<string, string | number> = {}): string {
+  return (translation.messages[key] ?? key).replace(
+    /\{(\w+)\}/g,
+    (placeholder, name: string) => values[name]?.toLocaleString(locale) ?? placeholder,
+  );
+}
+
+export function formatCount(count: number, notation: "standard" | "compact" = "standard"): string {
+  return count.toLocaleString(locale, { notation, maximumFractionDigits: 2 });
+}
+
+export function formatPercent(count: number, total: number): string {
+  return (total && count / total).toLocaleString(locale, {
+    style: "percent",
+    minimumFractionDigits: 1,
+  });
+}
+
+export function formatTime(timeS: number): string {
+  return new Date(timeS * 1000).toLocaleTimeString(locale, { timeStyle: "short" });
+}
+
+export function formatDateTime(timeS: number, style: "full" | "short" = "full"): string {
+  return new Date(timeS * 1000).toLocaleString(locale, {
+    month: "short",
+    day: "numeric",
+    hour: "numeric",
+    minute: "2-digit",
+    ...(style === "full" && { year: "numeric", timeZoneName: "short" }),
+  });
+}
+
+/** Separates a hexadecimal digest into groups that are easy to compare. */
+export function formatDigest(digest: string): string {
+  return digest.replace(/.{8}(?!$)/g, "$& ");
+}

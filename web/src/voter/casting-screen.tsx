@@ -1,0 +1,86 @@
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
+import type { CastProgress } from "../client/voter.ts";
+import type { Stage } from "../protocol/device.ts";
+import { Notice } from "../ui/layout.tsx";
+import { translate } from "../ui/translation.ts";
+import { Screen } from "./screen.tsx";
+
+const SLOW_HINT_DELAY_MS = 10_000;
+const PHASES = ["connecting", "waiting", "sharing", "storing"] as const;
+const STAGE_PHASES: Record<Stage, (typeof PHASES)[number]> = {
+  idle: "connecting",
+  joined: "waiting",
+  dealt: "sharing",
+  confirmed: "sharing",
+  released: "storing",
+  saved: "storing",
+};
+
+/** Shows no check mark, no green and no percentage: a voter could mistake them for success. */
+export function CastingScreen({ stage, isConnected }: CastProgress) {
+  const [isSlow, setIsSlow] = useState(false);
+  useEffect(() => {
+    const timer = setTimeout(setIsSlow, SLOW_HINT_DELAY_MS, true);
+    return () => {
+      clearTimeout(timer);
+    };
+  }, []);
+  useLayoutEffect(() => {
+    const confirmUnload = (event: Event) => {
+      event.preventDefault();
+    };
+    addEventListener("beforeunload", confirmUnload);
+    return () => {
+      removeEventListener("beforeunload", confirmUnload);
+    };
+  }, []);
+  const currentPhase = isConnected ? STAGE_PHASES[stage] : "connecting";
+  const slowHint = currentPhase === "waiting" ? "casting.few_voters" : "casting.slow";
+  return (
+    <Screen step={4} title={translate("casting.title")}>
+      <Notice tone="warning" icon="clock">
+        {translate("casting.warning")}
+      </Notice>
+      <ol class="phases">
+        {PHASES.map((phase) => (
+          <li key={phase} aria-current={phase === currentPhase ? "step" : undefined}>
+            <span class={phase === currentPhase ? "spinner" : "marker"} />
+            {translate(`casting.${phase}`)}
+          </li>
+        ))}
+      </ol>
+      <p class="hint" role="status">
+        <span class="visually-hidden">{translate(`casting.${currentPhase}`)}. </span>
+        {translate(isSlow ? slowHint : "casting.duration")}
+      </p>
+    </Screen>
+  );
+}
+
+export function LoadingScreen() {
+  return (
+    <Screen step={1} title={translate("loading.title")}>
+      <p class="pending">
+        <span class="spinner" />
+        {translate("loading.text")}
+      </p>
+    </Screen>
+  );
+}
+
+export function OtherTabScreen({ onTakeOver }: { onTakeOver: () => void }) {
+  return (
+    <Screen step={4} title={translate("casting.title")}>
+      <Notice tone="warning" icon="clock">
+        {translate("other_tab.text")}
+      </Notice>
+      <p class="pending">
+        <span class="spinner" />
+        {translate("other_tab.waiting")}
+      </p>
+      <button class="primary" onClick={onTakeOver}>
+        {translate("other_tab.take_over")}
+      </button>
+    </Screen>
+  );
+}

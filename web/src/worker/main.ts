@@ -1,0 +1,4 @@
+import { expose } from "comlink";
+import { VoterSession } from "./session.ts";
+
+expose(VoterSession);
