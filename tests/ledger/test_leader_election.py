@@ -43,6 +43,16 @@ def test_leader_that_cannot_receive_is_replaced():
     cluster.commit_payloads()
 
 
+def test_leader_with_a_stalled_disk_is_replaced():
+    cluster = start_cluster(5)
+    leader = cluster.find_leader()
+    cluster.hosts[leader].extra_fsync_s = 600.0
+    cluster.commit_payloads()
+    cluster.world.run_until(lambda: cluster.find_leader() not in (None, leader), timeout_s=8)
+    cluster.world.run_for(5)
+    cluster.commit_payloads()
+
+
 def test_stall_of_every_process_causes_no_election():
     cluster = start_cluster(9)
     term = cluster.get_replica(0).term

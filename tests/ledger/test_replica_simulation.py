@@ -4,9 +4,11 @@ For more seeds: python -m tests.ledger.test_replica_simulation FIRST_SEED SEED_C
 """
 
 import sys
+from unittest.mock import patch
 
 import pytest
 
+from ruvera.ledger import catch_up, log
 from tests.simulation.world import Conditions
 from tests.support.replicas import ReplicaCluster
 
@@ -84,6 +86,9 @@ class FaultInjector:
         host.extra_fsync_s = self.rng.choice([0.0, 0.05, 0.5])
 
 
+# Small limits make short logs use stored checkpoints, disk reads and transfers of several slices.
+@patch.multiple(log, CHECKPOINT_INTERVAL_ENTRIES=16, REPLAY_SLICE_ENTRIES=8, CACHE_ENTRIES=4)
+@patch.multiple(catch_up, MAX_FETCH_ENTRIES=16, LARGE_GAP_ENTRIES=8)
 def run_simulation(seed):
     """Run one seed, and return the cluster for statistics."""
     cluster = ReplicaCluster(SERVER_COUNTS[seed % len(SERVER_COUNTS)], seed)

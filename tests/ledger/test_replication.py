@@ -7,7 +7,7 @@ from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import hash_ledger_leaf
 from ruvera.election.entries import Rejoined, TermStarted, encode_entry
 from ruvera.errors import VerificationError
-from ruvera.ledger.leader import MAX_UNCOMMITTED_ENTRIES
+from ruvera.ledger.leader import MAX_UNCOMMITTED_ENTRIES, ROUND_INTERVAL_S
 from ruvera.ledger.messages import Commit, FetchRequest
 from ruvera.ledger.replica import MAX_PAYLOAD_BYTES
 from tests.support.replicas import ReplicaCluster, start_cluster
@@ -83,7 +83,7 @@ def test_rounds_are_pipelined():
     checkpoint_count = len(cluster.checkpoints)
     for _ in range(10):
         cluster.get_replica(cluster.find_leader()).submit(cluster.create_payload())
-        cluster.world.run_for(0.03)
+        cluster.world.run_for(1.2 * ROUND_INTERVAL_S)
     cluster.world.run_for(0.6)
     assert len(cluster.checkpoints) == checkpoint_count + 10
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ruvera.ledger.messages import AcknowledgementBatch, RejoinRequest
+from ruvera.ledger.messages import AcknowledgementBatch, PreVoteRequest, RejoinRequest
 from ruvera.ledger.quorum import COLD_START_DELAY_S
 from tests.support.replicas import ReplicaCluster, start_cluster
 
@@ -66,6 +66,16 @@ def test_acknowledgement_of_an_earlier_incarnation_is_not_counted():
     assert b"entry" not in cluster.committed_indexes
 
 
+def test_vote_of_an_earlier_incarnation_is_not_counted():
+    cluster = start_cluster(3)
+    superseded = cluster.get_replica(cluster.list_followers()[0])
+    cluster.crash_servers([cluster.find_leader()])
+    # A member whose nonce is not the log's latest, as when a replaced machine is resumed.
+    superseded._context.nonce = b"earlier"
+    cluster.world.run_for(30)
+    assert cluster.find_leader() is None
+
+
 def test_delayed_rejoin_request_does_not_supersede_a_later_incarnation():
     cluster = start_cluster(3)
     leader, restarted = cluster.find_leader(), cluster.list_followers()[0]
@@ -115,6 +125,27 @@ def test_cold_start_adopts_the_only_log_with_a_committed_entry():
     cluster.wait_until_converged()
 
 
+def test_more_advanced_log_vetoes_a_cold_start_by_three_quarters():
+    cluster = start_cluster(8)
+    followers = cluster.list_followers()
+    holders = (cluster.find_leader(), followers[6])
+    snapshots = {index: cluster.hosts[index].disk.create_snapshot() for index in followers[:3]}
+    cluster.crash_servers(followers[3:6])
+    cluster.commit_payloads()
+    cluster.crash_servers(cluster.indexes)
+    for index, snapshot in snapshots.items():
+        cluster.hosts[index].restore_disk(snapshot)
+    cluster.world.run_for(1)
+    cluster.world.message_filters.append(
+        lambda sender, _, message: sender not in holders or not isinstance(message, PreVoteRequest)
+    )
+    cluster.start_servers(cluster.indexes)
+    cluster.world.run_for(30)
+    assert cluster.find_leader() is None
+    cluster.world.message_filters.pop()
+    cluster.wait_until_converged()
+
+
 def test_first_start_with_three_quarters_waits_for_the_others_then_proceeds():
     cluster = ReplicaCluster(8)
     cluster.start_servers(range(6))
@@ -124,6 +155,13 @@ def test_first_start_with_three_quarters_waits_for_the_others_then_proceeds():
     cluster.wait_until_live()
     cluster.start_servers([6, 7])
     cluster.wait_until_converged()
+
+
+def test_candidate_that_cannot_receive_does_not_block_a_cold_start():
+    cluster = ReplicaCluster(8)
+    cluster.world.block_links(cluster.indexes, [0, 1])
+    cluster.start_servers(cluster.indexes)
+    cluster.world.run_until(lambda: cluster.committed, timeout_s=30)
 
 
 def test_cold_start_is_refused_below_three_quarters_with_data():

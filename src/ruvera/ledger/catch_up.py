@@ -26,13 +26,13 @@ class CatchUp:
         self._follower = follower
         self._is_check_scheduled = False
         self._source = context.server_index
-        self._failure_count = 0
-        self._request: FetchRequest | None = None
+        self.reset_term_state()
 
-    def cancel_request(self) -> None:
-        """Drop the outstanding request, whose term has ended."""
-        self._request = None
+    def reset_term_state(self) -> None:
+        """Drop the previous term's request."""
+        self._request: FetchRequest | None = None
         self._failure_count = 0
+        self._has_tried_log_end = False
 
     def schedule_gap_check(self) -> None:
         """Fetch what the leader is now known to have, unless it arrives in REORDER_DELAY_S."""
@@ -48,8 +48,7 @@ class CatchUp:
         def check_gap() -> None:
             self._is_check_scheduled = False
             if term == self._context.term and self._should_fetch(size, committed_size):
-                self._source = self._choose_source()
-                self._send_request(self._context.matched_size, self._context.log.committed_size)
+                self._start_transfer()
             self.schedule_gap_check()
 
         self._context.runtime.call_later(REORDER_DELAY_S, check_gap)
@@ -87,10 +86,19 @@ class CatchUp:
             end_index = reply.first_index + len(reply.records)
             if is_usable and self._follower.leader_size - end_index >= LARGE_GAP_ENTRIES:
                 # Requested before the merge, so that the transfer overlaps with it.
-                self._send_request(end_index, self._context.log.committed_size)
+                self._send_request(end_index)
         if is_usable:
             self._merge_reply(reply)
         self.schedule_gap_check()
+
+    def _start_transfer(self) -> None:
+        first_index = self._context.matched_size
+        if not self._has_tried_log_end:
+            # The uncommitted suffix is long after a restart, and rarely conflicts.
+            self._has_tried_log_end = True
+            first_index = min(self._context.log.size, self._follower.leader_size)
+        self._source = self._choose_source()
+        self._send_request(first_index)
 
     def _merge_reply(self, reply: FetchReply) -> None:
         # A majority has computed the verdicts of committed entries. This server may be among the
@@ -105,6 +113,8 @@ class CatchUp:
             if reply.checkpoint is not None and reply.checkpoint.size <= self._context.matched_size:
                 self._context.commit(reply.checkpoint)
             self._follower.apply_buffered_rounds()
+        else:
+            self._request = None  # The slice after this one would not connect either.
 
     def _should_fetch(self, size: int, committed_size: int) -> bool:
         context = self._context
@@ -125,7 +135,8 @@ class CatchUp:
         tiers = [tier for tier in tiers if tier]
         return context.runtime.rng.choice(tiers[self._failure_count % len(tiers)])
 
-    def _send_request(self, first_index: int, committed_size: int) -> None:
+    def _send_request(self, first_index: int) -> None:
+        committed_size = self._context.log.committed_size
         request = self._request = FetchRequest(self._context.term, first_index, committed_size)
         self._context.runtime.send(self._source, request)
         # The timeout grows with each failure, so that a slow link is not sent duplicates forever.

@@ -35,9 +35,9 @@ logger = logging.getLogger(__name__)
 
 HEARTBEAT_INTERVAL_S = 0.15
 PROBE_INTERVAL_S = 0.25
-# A round costs the leader a majority of signature checks, so larger clusters run fewer rounds.
-BASE_ROUND_INTERVAL_S = 0.008
-ROUND_INTERVAL_PER_SERVER_S = 0.0002
+# A round costs every server an fsync, and the leader a majority of signature checks. An entry
+# that finds the leader idle is sent at once. See journal/ledger-fan-out.md.
+ROUND_INTERVAL_S = 0.05
 MAX_BATCH_BYTES = 256 * 1024
 MAX_UNCOMMITTED_ENTRIES = 8192
 MAX_UNCOMMITTED_BYTES = 32 * 1024 * 1024
@@ -77,9 +77,6 @@ class Leader:
         self._uncommitted_payloads: set[bytes] = set()
         self._uncommitted_bytes = 0
         self._rounds: dict[int, _Round] = {}
-        self._round_interval_s = (
-            BASE_ROUND_INTERVAL_S + ROUND_INTERVAL_PER_SERVER_S * context.manifest.server_count
-        )
         self._last_batch_s = self._last_probe_s = -inf
         self._is_batch_scheduled = False
         self._is_stopped = False
@@ -192,7 +189,7 @@ class Leader:
         if not self._is_batch_scheduled:
             self._is_batch_scheduled = True
             elapsed_s = self._context.clock.get_time_s() - self._last_batch_s
-            delay_s = max(self._round_interval_s - elapsed_s, 0.0)
+            delay_s = max(ROUND_INTERVAL_S - elapsed_s, 0.0)
             self._context.runtime.call_later(delay_s, self._send_batch)
 
     def _send_batch(self) -> None:

@@ -55,7 +55,9 @@ class FailureDetector:
         return [peer for peer in self._context.peers if self._last_contact_s[peer] < oldest_s]
 
     def has_quorum(self, now_s: float) -> bool:
-        """Return whether a majority acknowledged within QUORUM_TIMEOUT_S."""
+        """Return whether a majority, this server included, acknowledged recently."""
         oldest_s = now_s - QUORUM_TIMEOUT_S
+        if self._last_contact_s[self._context.server_index] <= oldest_s:
+            return False  # The leader's own disk has stalled, so it is not live for its duties.
         contact_count = sum(contact_s > oldest_s for contact_s in self._last_contact_s)
         return contact_count >= self._context.manifest.majority

@@ -69,7 +69,7 @@ class Replica:
             self._step_down,
             self._follower.reset_term_state,
             self._relay.discard_batch,
-            self._catch_up.cancel_request,
+            self._catch_up.reset_term_state,
             self._election.cancel_campaign,
         ]
         self._subscribe(PreVoteRequest, self._election.handle_pre_vote_request)
