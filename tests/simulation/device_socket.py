@@ -36,7 +36,7 @@ class DeviceSocket:
         self._session = host.program.gateway.open_session(endpoint)
 
     async def send(self, frame: bytes) -> None:
-        self.host.world.schedule(0, self._deliver_to_server, frame)
+        self.host.world.schedule(0, self.deliver_to_server, frame)
 
     async def receive(self) -> bytes:
         frame = await self._received.get()
@@ -56,7 +56,8 @@ class DeviceSocket:
         """Make `receive` fail after the queued frames."""
         self._received.put_nowait(None)
 
-    def _deliver_to_server(self, data: bytes) -> None:
+    def deliver_to_server(self, data: bytes) -> None:
+        """Pass the encoded frame `data` to the gateway."""
         frame = frames.decode_device_frame(data)
         if isinstance(frame, frames.Hello):
             self.hello = frame

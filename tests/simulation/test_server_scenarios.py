@@ -148,6 +148,17 @@ def test_minority_of_wrong_clocks_refuses_no_voter(
     finish_election(election)
 
 
+def test_minority_of_wrong_clocks_admits_no_voter_before_opening(
+    election: SimulatedElection,
+) -> None:
+    for host in election.world.hosts[:3]:
+        host.clock_offset_s = -3600
+    election.world.run_for(5)
+    devices = election.add_devices(30)
+    election.wait_for_devices(devices, timeout_s=60)
+    assert {device.result.reason for device in devices} == {"not_open"}
+
+
 def test_wiped_holders_recover_the_evidence_and_their_key_shares(
     election: SimulatedElection,
 ) -> None:

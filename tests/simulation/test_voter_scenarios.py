@@ -1,8 +1,14 @@
 """Arrival patterns and device faults, on servers without faults. Times are virtual."""
 
 import pytest
+from msgspec.structs import replace
 
+from ruvera.election.entries import ClusterReassigned
+from ruvera.protocol.device import Device
+from ruvera.protocol.frames import decode_device_frame
 from ruvera.protocol.outcome import Outcome
+from ruvera.serialization import encode
+from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.election import SimulatedDevice, SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 
@@ -98,6 +104,21 @@ def test_malicious_devices_neither_block_nor_expose_honest_voters(
     wait_for_receipts(election, honest_devices)
     assert election.list_exposed_voters() == []
     finish_election(election)
+
+
+def test_invented_cluster_ids_of_one_voter_are_adopted_at_a_bounded_rate(
+    election: SimulatedElection,
+) -> None:
+    election_key, credential = election.fetch_election_key(), election.configuration.credentials[0]
+    device = Device(election.manifest, election_key, credential, None, election.rng)
+    device.cast(0)
+    hello = decode_device_frame(device.build_hello(100))
+    for host in 20 * election.world.hosts:
+        socket = DeviceSocket(host, lambda *_: None)
+        socket.deliver_to_server(encode(replace(hello, cluster_id=election.rng.randbytes(32))))
+        election.world.run_for(0.3)
+    adoptions = [item for _, item, _ in election.ledger.entries if type(item) is ClusterReassigned]
+    assert 1 <= len(adoptions) <= 3
 
 
 @pytest.mark.parametrize("server_count", [4])

@@ -2,12 +2,19 @@
 
 from ruvera.crypto.channel import verify_exchange_key
 from ruvera.errors import VerificationError
-from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
+from ruvera.node.majority_clock import ClockBounds
 from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.frames import PROTOCOL_VERSION, Hello, RefusalReason
 from ruvera.protocol.join import verify_header, verify_sealed_ballot
 from ruvera.protocol.roster import get_voter_key
+
+# ClockBounds trail the clocks by the network delay of two messages.
+MAX_BOUNDS_LAG_S = 2.0
+
+
+class UndecidedError(Exception):
+    """This server's clock or ledger cannot decide on a join, but another server's may."""
 
 
 class RefusalError(VerificationError):
@@ -35,17 +42,28 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
         raise RefusalError(RefusalReason.WRONG_CODE) from error
 
 
-def verify_new_join(context: NodeContext, hello: Hello) -> None:
-    """Verify that voting is open to this authenticated join and that its ballot is valid."""
-    manifest, state, header = context.manifest, context.state, hello.join.header
+def verify_voting_period(context: NodeContext, bounds: ClockBounds, voter_index: int) -> None:
+    """Verify that voting is open. A refusal needs this server's clock and those of a majority."""
+    manifest, state = context.manifest, context.state
     wall_time_s = context.runtime.get_wall_time_s()
-    if state.election_key is None or wall_time_s < manifest.opens_at_s:
-        raise RefusalError(RefusalReason.NOT_OPEN)
-    # A voter who had a seat before may retry while the clusters drain.
-    if state.phase is not Phase.OPEN or (
-        wall_time_s >= manifest.closes_at_s and not state.was_reserved(header.voter_index)
-    ):
+    if state.closed_index is not None:
         raise RefusalError(RefusalReason.CLOSED)
+    if max(wall_time_s, bounds.latest_s) < manifest.opens_at_s:
+        raise RefusalError(RefusalReason.NOT_OPEN)
+    if min(wall_time_s, bounds.latest_s + MAX_BOUNDS_LAG_S) < manifest.opens_at_s:
+        raise UndecidedError
+    # A voter who had a seat before may retry while the clusters drain.
+    if wall_time_s >= manifest.closes_at_s and not state.was_reserved(voter_index):
+        if bounds.earliest_s < manifest.closes_at_s:
+            raise UndecidedError
+        raise RefusalError(RefusalReason.CLOSED)
+
+
+def verify_new_join(context: NodeContext, hello: Hello) -> None:
+    """Verify the exchange key and the ballot of an authenticated join."""
+    manifest, state, header = context.manifest, context.state, hello.join.header
+    if state.election_key is None:
+        raise UndecidedError  # The device got the key from a server whose ledger is ahead.
     try:
         verify_exchange_key(header.exchange_key)
         verify_sealed_ballot(manifest, state.election_key, header, hello.join.ballot)

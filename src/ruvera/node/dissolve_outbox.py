@@ -4,10 +4,10 @@ Devices give up after five minutes. Without their statements, every cluster that
 interrupted would be aborted with all of its members exposed.
 """
 
-from ruvera.election.entries import ClusterReassigned, encode_entry
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.messages import ForwardReply
+from ruvera.node.supervisor import request_adoption
 from ruvera.runtime import call_periodically
 
 DELIVERY_INTERVAL_S = 2.0
@@ -34,14 +34,13 @@ class DissolveOutbox:
         context, state = self._context, self._context.state
         if not context.replica.is_live:
             return
-        unknown_clusters = set()
+        unknown_clusters: dict[bytes, int] = {}
         for voter, (cluster_id, frame) in list(self._statements.items()):
             if cluster := state.open_clusters.get(cluster_id):
                 context.runtime.send(cluster.coordinator, ForwardReply(voter, frame))
             elif state.phase is Phase.OPEN and state.get_cluster_end_index(cluster_id) is None:
-                unknown_clusters.add(cluster_id)
+                unknown_clusters[cluster_id] = voter
             else:
                 del self._statements[voter]
-        for cluster_id in sorted(unknown_clusters):
-            entry = ClusterReassigned(cluster_id, context.runtime.server_index, epoch=1)
-            context.replica.submit(encode_entry(entry))
+        for cluster_id, voter in unknown_clusters.items():
+            request_adoption(context, cluster_id, voter)

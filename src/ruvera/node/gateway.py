@@ -3,11 +3,18 @@
 from dataclasses import dataclass
 
 from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
-from ruvera.node.admission import RefusalError, authenticate_hello, verify_new_join
+from ruvera.node.admission import (
+    RefusalError,
+    UndecidedError,
+    authenticate_hello,
+    verify_new_join,
+    verify_voting_period,
+)
 from ruvera.node.context import NodeContext
 from ruvera.node.dissolve_outbox import DissolveOutbox
 from ruvera.node.evidence_fetcher import EvidenceFetcher
 from ruvera.node.live_clock import LiveClock
+from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.member_relay import MemberRelay
 from ruvera.node.messages import ForwardRequest
 from ruvera.node.placement import Placement
@@ -53,6 +60,7 @@ class Gateway:
         self._placement = placement
         self._evidence = evidence
         self._clock = LiveClock(context)
+        self._majority_clock = MajorityClock(context)
         self._outbox = DissolveOutbox(context)
         self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
         self._sessions: dict[Session, AdmittedJoin | None] = {}
@@ -76,6 +84,7 @@ class Gateway:
 
     def start(self) -> None:
         """Start the timers."""
+        self._majority_clock.start()
         self._outbox.start()
         call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
 
@@ -102,6 +111,8 @@ class Gateway:
                 self._handle_hello(session, frame)
             except RefusalError as error:
                 session.finish(frames.Refused(error.reason))
+            except UndecidedError:
+                session.finish(frames.RetryAfter(0))
         elif join := self._sessions[session]:
             if frame.cluster_id == join.relay.cluster_id:
                 join.relay.forward_reply(data)
@@ -131,6 +142,7 @@ class Gateway:
             session.finish(frames.RetryAfter(OVERLOAD_RETRY_MS))
             return
         if hello.cluster_id is None:
+            verify_voting_period(context, self._majority_clock.get_bounds(), voter)
             verify_new_join(context, hello)
         self._admit_join(session, hello, join_id)
 

@@ -1,9 +1,9 @@
 """Connects one join on a gateway to whichever server coordinates its cluster."""
 
-from ruvera.election.entries import ClusterReassigned, encode_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.messages import AttachMember, ForwardReply, ForwardRequest
+from ruvera.node.supervisor import request_adoption
 
 ATTACH_INTERVAL_S = 1.5
 # A coordinator can fail between sending the roster and committing ClusterOpened. After these live
@@ -78,5 +78,4 @@ class MemberRelay:
         timeout_s = ORPHAN_ADOPTION_TIMEOUT_S if is_orphan else ADOPTION_TIMEOUT_S
         if now_s - self._unknown_since_s >= timeout_s:
             self._unknown_since_s = now_s
-            entry = ClusterReassigned(cluster_id, context.runtime.server_index, epoch=1)
-            context.replica.submit(encode_entry(entry))
+            request_adoption(context, cluster_id, self.voter_index)

@@ -60,6 +60,13 @@ class AttachMember(Record, frozen=True, tag="attach_member"):
     has_roster: bool
 
 
+class AdoptionRequest(Record, frozen=True, tag="adoption_request"):
+    """Asks the leader to assign the sender a cluster that a voter names and the ledger lacks."""
+
+    cluster_id: Bytes32
+    voter_index: Index
+
+
 class StoreEvidence(Record, frozen=True, tag="store_evidence"):
     """Asks a holder to store one or both parts of a cluster's evidence."""
 

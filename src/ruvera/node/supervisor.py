@@ -4,6 +4,7 @@ from ruvera.election.entries import ClusterAborted, ClusterReassigned, Entry, en
 from ruvera.ledger.state import OpenCluster
 from ruvera.node.context import NodeContext
 from ruvera.node.live_clock import LiveClock
+from ruvera.node.messages import AdoptionRequest
 from ruvera.node.round import ROUND_TIMEOUT_S
 from ruvera.runtime import call_periodically
 
@@ -11,6 +12,15 @@ TICK_INTERVAL_S = 0.2
 RESUBMIT_INTERVAL_S = 1.0
 # Bounds a cluster whose coordinators stay live but never end it.
 CLUSTER_TIMEOUT_S = 2.5 * ROUND_TIMEOUT_S
+# A device can invent cluster IDs, and each adoption costs two ledger entries and a round.
+ADOPTION_INTERVAL_PER_VOTER_S = 10.0
+MAX_RECENT_ADOPTION_COUNT = 1000
+
+
+def request_adoption(context: NodeContext, cluster_id: bytes, voter_index: int) -> None:
+    """Ask to coordinate a cluster whose ClusterOpened was lost. The caller retries."""
+    if (leader := context.replica.leader_index) is not None:
+        context.runtime.send(leader, AdoptionRequest(cluster_id, voter_index))
 
 
 class Supervisor:
@@ -21,10 +31,27 @@ class Supervisor:
         self._clock = LiveClock(context)
         self._first_seen_s: dict[bytes, float] = {}
         self._submitted_s: dict[bytes, float] = {}
+        self._adoption_times_s: dict[int, float] = {}
+        context.runtime.subscribe(AdoptionRequest, self._handle_adoption_request)
 
     def start(self) -> None:
         """Start the timer."""
         call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+
+    def _handle_adoption_request(self, sender: int, request: AdoptionRequest) -> None:
+        replica, state, cluster_id = self._context.replica, self._context.state, request.cluster_id
+        if (
+            not replica.is_leader
+            or cluster_id in self._submitted_s
+            or cluster_id in state.open_clusters
+            or state.get_cluster_end_index(cluster_id) is not None
+            or request.voter_index in self._adoption_times_s
+            or len(self._adoption_times_s) >= MAX_RECENT_ADOPTION_COUNT
+        ):
+            return
+        now_s = self._clock.get_time_s()
+        self._submitted_s[cluster_id] = self._adoption_times_s[request.voter_index] = now_s
+        replica.submit(encode_entry(ClusterReassigned(cluster_id, sender, epoch=1)))
 
     def _handle_tick(self) -> None:
         replica, open_clusters = self._context.replica, self._context.state.open_clusters
@@ -37,6 +64,11 @@ class Supervisor:
             cluster_id: time_s
             for cluster_id, time_s in self._submitted_s.items()
             if now_s - time_s < RESUBMIT_INTERVAL_S
+        }
+        self._adoption_times_s = {
+            voter: time_s
+            for voter, time_s in self._adoption_times_s.items()
+            if now_s - time_s < ADOPTION_INTERVAL_PER_VOTER_S
         }
         live_servers = set(replica.live_servers)
         for cluster_id, cluster in list(open_clusters.items()):
