@@ -33,6 +33,8 @@ async def connect_authenticated(
 def _get_pinned_context(certificate: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # The default key share follows the system's OpenSSL configuration; P-384 costs 3 ms a side.
+    context.set_ecdh_curve("X25519")
     # The only trusted certificate identifies the server, whatever its address.
     context.check_hostname = False
     context.load_verify_locations(cadata=certificate)
