@@ -1,5 +1,6 @@
 """ApiClient and server authentication, against loopback servers with scripted responses."""
 
+import asyncio
 import socket
 import ssl
 from io import BytesIO
@@ -102,6 +103,13 @@ async def test_certificate_of_another_server_is_rejected(ledger):
     servers = ledger.manifest.servers
     with pytest.raises(ConnectionError, match="CERTIFICATE_VERIFY_FAILED"):
         await open_websocket(replace(servers[0], port=servers[1].port))
+
+
+async def test_disconnect_before_tls_is_reported_as_a_reset(ledger):
+    async with await asyncio.start_server(lambda _, writer: writer.close(), HOST, 0) as listener:
+        server = replace(ledger.manifest.servers[0], port=listener.sockets[0].getsockname()[1])
+        with pytest.raises(ConnectionResetError):
+            await open_websocket(server)
 
 
 async def test_publicly_trusted_certificate_must_match_the_host(ledger, responses, monkeypatch):

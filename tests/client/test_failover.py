@@ -196,6 +196,23 @@ def test_overload_backoff_honours_retry_after_and_grows(network):
         assert minimum_s < interval_s < 2 * minimum_s + 1
 
 
+def test_reset_before_tls_causes_overload_backoff(network):
+    network.cast_ballot(lambda _: MockConnection([], connect_error=ConnectionResetError()))
+    assert 2 < sum(connection.start_s < 10 for connection in network.connections) <= 5
+
+
+def test_lagging_event_loop_delays_the_hedge(network):
+    def stall_event_loop():
+        network.clock.now_s += 1.3
+
+    async def cast_with_lag():
+        asyncio.get_running_loop().call_later(0.1, stall_event_loop)
+        return await network.create_client(lambda _: MockConnection([network.counted], 0.6)).cast(0)
+
+    assert network.run_coroutine(cast_with_lag()).receipt
+    assert len(network.connections) == 1
+
+
 def test_failover_after_the_deal_resumes_the_cluster(network, ledger):
     cluster = ScriptedCluster(start_voters(ledger, range(10)))
     scripts = iter([[cluster.roster, ConnectionResetError()], [network.counted]])

@@ -12,8 +12,10 @@ from ruvera.errors import RuveraError
 T = TypeVar("T")
 
 HEDGE_DELAY_S = 1.0
-HEDGE_DELAY_FACTOR = 1.5
-MAX_HEDGE_DELAY_S = 4.0
+HEDGE_DELAY_FACTOR = 2.5
+MAX_HEDGE_DELAY_S = 5.0
+# A TLS WebSocket handshake spans about this many iterations of the event loop.
+REQUEST_ITERATION_COUNT = 10
 IMMEDIATE_RETRY_COUNT = 3
 INITIAL_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 3.0
@@ -54,6 +56,10 @@ class Backoff:
         self._failure_count = 0
         self._overload_count = 0
 
+    def skip_immediate_retries(self) -> None:
+        """Delay the next connection, because several servers have just failed."""
+        self._failure_count = max(self._failure_count, IMMEDIATE_RETRY_COUNT)
+
     def record_failure(self, retry_after_s: float = 0.0) -> float:
         """Return the delay before the next connection, at least the server's `retry_after_s`."""
         exponent = min(self._failure_count - IMMEDIATE_RETRY_COUNT, _MAX_EXPONENT)
@@ -85,7 +91,7 @@ async def run_hedged(
         while (server := next(remaining_servers, None)) or tasks:
             if server is not None:
                 tasks.append(asyncio.ensure_future(request(server)))
-            await asyncio.wait(tasks, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
+            await _wait_for_first(tasks, hedge_delay_s)
             finished = next((task for task in tasks if task.done()), None)
             if finished is None:
                 hedge_delay_s = min(hedge_delay_s * HEDGE_DELAY_FACTOR, MAX_HEDGE_DELAY_S)
@@ -103,6 +109,19 @@ async def run_hedged(
     finally:
         await _cancel_tasks(tasks, discard)
     raise UnreachableError(f"no server is available; last failure: {last_failure}")
+
+
+async def _wait_for_first(tasks: list[asyncio.Future[T]], timeout_s: float) -> None:
+    """Wait until one of `tasks` is done, for `timeout_s`, or longer if the event loop lags.
+
+    A late timer shows that this process is the slow party, and a hedge would only add to its load.
+    """
+    loop = asyncio.get_running_loop()
+    due_s = loop.time() + timeout_s
+    done, _ = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+    if not done:
+        extension_s = min(REQUEST_ITERATION_COUNT * (loop.time() - due_s), MAX_HEDGE_DELAY_S)
+        await asyncio.wait(tasks, timeout=extension_s, return_when=asyncio.FIRST_COMPLETED)
 
 
 async def _cancel_tasks(

@@ -67,6 +67,8 @@ async def open_websocket(server: ServerInfo) -> Connection:
         )
     except BaseException as error:
         await session.close()
+        if isinstance(error.__cause__, ConnectionResetError):
+            raise ConnectionResetError(f"server {server.name} reset the connection") from error
         if isinstance(error, aiohttp.ClientError):
             raise ConnectionError(f"server {server.name}: {error}") from error
         raise

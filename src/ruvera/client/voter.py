@@ -34,6 +34,7 @@ DEAL_COMPUTE_TIME_S = 0.02
 FRAME_SLACK_S = 0.75
 MAX_FRAME_SLACK_S = 12.0
 READ_GRACE_S = 0.05
+RESET_RETRY_AFTER_S = 0.5
 
 DeviceFactory = Callable[[Manifest, Point, Credential, bytes | None, Random], Device]
 
@@ -119,6 +120,7 @@ class VoterClient:
             )
         except UnreachableError as error:
             logger.info("%s", error)
+            self._backoff.skip_immediate_retries()
             return Step(retry_after_s=0)
         try:
             return await self._exchange_frames(gateway)
@@ -137,8 +139,13 @@ class VoterClient:
     async def _connect_gateway(self, server: ServerInfo) -> _Gateway:
         loop = asyncio.get_running_loop()
         start_s = loop.time()
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            connection = await self._connector(server)
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                connection = await self._connector(server)
+        except ConnectionResetError:
+            # An overloaded server resets a connection before TLS, where it cannot send a frame.
+            await asyncio.sleep(self._backoff.record_failure(RESET_RETRY_AFTER_S))
+            raise
         return _Gateway(server, connection, (loop.time() - start_s) / CONNECT_ROUND_TRIP_COUNT)
 
     async def _exchange_frames(self, gateway: _Gateway) -> Step:
