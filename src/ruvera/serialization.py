@@ -31,5 +31,5 @@ class Decoder(Generic[T]):
         """Return the value in `data`, or raise VerificationError."""
         try:
             return self._decoder.decode(data)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise VerificationError(f"malformed {self._description}: {error}") from error

@@ -22,8 +22,8 @@ STATEMENT_INTERVAL_S = 1.0
 # A statement expires unless repeated, so clocks that were wrong at different times do not add up.
 STATEMENT_TIMEOUT_S = 5.0
 # Voters who cast before the closing time may still be in a lobby, or between two attempts.
-MIN_DRAIN_S = 4.0
-MIN_IDLE_S = 2.0
+MIN_DRAIN_S = 6.0
+MIN_IDLE_S = 4.0
 MAX_DRAIN_S = 20.0
 
 

@@ -4,24 +4,25 @@ Any lobby seals a cluster while enough voters stay behind for another. A lobby t
 hands its tickets to the root lobby, and only the root seals a remainder, once arrivals stop.
 """
 
-from dataclasses import dataclass
+from collections import deque
+from math import inf
 
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
-from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.node.context import NodeContext
 from ruvera.node.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.placement import Placement
+from ruvera.node.seating import (
+    CLUSTER_SIZE,
+    MIN_SIZE_WITH_SPARE,
+    Standing,
+    WaitingVoter,
+    get_standing,
+    select_full_clusters,
+    select_remainder,
+)
 from ruvera.runtime import call_periodically
-
-CLUSTER_SIZE = 25
-MIN_USUAL_SIZE = 20
-MIN_SIZE_WITH_SPARE = MIN_SET_SIZE + 2
-SMALL_CLUSTER_WAIT_S = 60.0
-LAST_RESORT_WAIT_S = 150.0
-# A voter who missed this many deals no longer counts toward a minimum.
-MAX_ABSENCE_COUNT = 2
 
 TICK_INTERVAL_S = 0.1
 LINGER_S = 0.7
@@ -29,22 +30,12 @@ IDLE_S = 1.0
 # An open cluster may still return voters, so the remainder waits this long for it to end.
 OPEN_CLUSTER_WAIT_S = 15.0
 HOLD_BEFORE_CLOSE_S = 20.0
-DRAIN_WAIT_S = 6.0
+DRAIN_WAIT_S = 4.0
+# After a fault, devices and tickets return over several seconds, with gaps longer than IDLE_S.
+FAULT_HOLD_S = 7.0
 TICKET_LIFETIME_S = 8.0
 SEALED_LIFETIME_S = 2.5
 MAX_TICKET_COUNT = 10_000
-
-
-@dataclass(slots=True)
-class WaitingVoter:
-    """A ticket with its times on this server's clock. A fresh voter is unexposed and reliable."""
-
-    ticket: Ticket
-    joined_s: float
-    arrived_s: float
-    expires_s: float
-    is_reliable: bool
-    is_fresh: bool
 
 
 class Lobby:
@@ -57,7 +48,10 @@ class Lobby:
         self._waiting: dict[int, WaitingVoter] = {}
         # Voters whose roster is sealed and whose reservation is not committed yet, with expiry.
         self._sealed: dict[int, float] = {}
-        self._last_arrival_s = self._last_open_cluster_s = 0.0
+        # These voters' returns are no arrivals, or one voter could hold the remainder forever.
+        self._withdrawn: deque[int] = deque(maxlen=64)
+        self._last_arrival_s = self._last_open_cluster_s = self._last_fault_s = -inf
+        self._live_servers: tuple[int, ...] = ()
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
         context.machine.subscribe(self._handle_entry)
@@ -72,7 +66,8 @@ class Lobby:
             self._add_ticket(ticket, now_s)
         if len(self._waiting) >= CLUSTER_SIZE + MIN_SIZE_WITH_SPARE:
             self._remove_stale_tickets(now_s)
-            self._seal_full_clusters()
+            for members in select_full_clusters(self._waiting.values()):
+                self._seal_cluster(members, is_last=False)
 
     def _add_ticket(self, ticket: Ticket, now_s: float) -> None:
         state, voter = self._context.state, ticket.join.header.voter_index
@@ -90,13 +85,10 @@ class Lobby:
                 current.ticket, current.joined_s = ticket, joined_s
                 current.expires_s = now_s + TICKET_LIFETIME_S
         elif len(self._waiting) < MAX_TICKET_COUNT:
-            is_reliable = state.get_absence_count(voter) < MAX_ABSENCE_COUNT
-            is_exposed = ticket.join.header.is_exposed or state.is_exposed(voter)
-            is_fresh = is_reliable and not is_exposed
-            self._waiting[voter] = WaitingVoter(
-                ticket, joined_s, now_s, now_s + TICKET_LIFETIME_S, is_reliable, is_fresh
-            )
-            if is_fresh:
+            standing = get_standing(state, ticket)
+            expires_s = now_s + TICKET_LIFETIME_S
+            self._waiting[voter] = WaitingVoter(ticket, standing, joined_s, now_s, expires_s)
+            if standing is Standing.FRESH and voter not in self._withdrawn:
                 self._last_arrival_s = now_s
 
     def _handle_withdrawal(self, sender: int, message: WithdrawTicket) -> None:
@@ -106,6 +98,7 @@ class Lobby:
             sender,
         ):
             del self._waiting[message.voter_index]
+            self._withdrawn.append(message.voter_index)
 
     def _handle_entry(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
         if self._sealed and isinstance(entry, ClusterOpened):
@@ -114,11 +107,10 @@ class Lobby:
 
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
-        self._sealed = {voter: end_s for voter, end_s in self._sealed.items() if end_s > now_s}
+        self._detect_faults(now_s)
         if self._context.state.open_clusters or self._sealed:
             self._last_open_cluster_s = now_s
         if not self._context.replica.is_live:
-            self._last_arrival_s = now_s
             return
         self._remove_stale_tickets(now_s)
         if not self._waiting:
@@ -134,6 +126,16 @@ class Lobby:
             )
             self._waiting = {}
             self._runtime.send(root, SubmitTickets(tickets))
+
+    def _detect_faults(self, now_s: float) -> None:
+        """Note a ledger outage, a lost server, or a roster that no coordinator opened."""
+        replica, sealed_count = self._context.replica, len(self._sealed)
+        self._sealed = {voter: end_s for voter, end_s in self._sealed.items() if end_s > now_s}
+        has_lost_server = len(replica.live_servers) < len(self._live_servers)
+        self._live_servers = replica.live_servers
+        is_faulty = has_lost_server or not replica.is_live or len(self._sealed) < sealed_count
+        if is_faulty and self._runtime.get_wall_time_s() >= self._context.manifest.opens_at_s:
+            self._last_fault_s = now_s
 
     def _remove_stale_tickets(self, now_s: float) -> None:
         state = self._context.state
@@ -152,6 +154,8 @@ class Lobby:
         after_close_s = self._get_time_after_close_s()
         if -HOLD_BEFORE_CLOSE_S <= after_close_s < IDLE_S:
             return False
+        if now_s - self._last_fault_s < FAULT_HOLD_S and after_close_s < DRAIN_WAIT_S:
+            return False
         idle_s = now_s - self._last_arrival_s
         return idle_s >= IDLE_S and (
             now_s - self._last_open_cluster_s >= IDLE_S
@@ -159,34 +163,11 @@ class Lobby:
             or after_close_s >= DRAIN_WAIT_S
         )
 
-    def _seal_full_clusters(self) -> None:
-        fresh = [item for item in self._waiting.values() if item.is_fresh]
-        others = [item for item in self._waiting.values() if not item.is_fresh]
-        while True:
-            other_count = min(len(others), CLUSTER_SIZE // 5)
-            fresh_count = CLUSTER_SIZE - other_count
-            if len(fresh) < fresh_count + MIN_SIZE_WITH_SPARE:
-                return
-            self._seal_cluster(fresh[:fresh_count] + others[:other_count], is_last=False)
-            del fresh[:fresh_count], others[:other_count]
-
     def _seal_remainder(self, now_s: float) -> None:
-        waiting = sorted(
-            self._waiting.values(), key=lambda item: (not item.is_fresh, not item.is_reliable)
-        )
-        fresh_count = sum(item.is_fresh for item in waiting)
-        reliable_count = sum(item.is_reliable for item in waiting)
-        waited_s = now_s - min(item.joined_s for item in waiting)
-        if waited_s >= LAST_RESORT_WAIT_S or self._get_time_after_close_s() >= 0:
-            can_seal = fresh_count >= MIN_SET_SIZE
-        else:
-            can_seal = fresh_count >= MIN_SIZE_WITH_SPARE and (
-                reliable_count >= MIN_USUAL_SIZE or waited_s >= SMALL_CLUSTER_WAIT_S
-            )
-        if can_seal:
-            # The reliable members alone must exceed the threshold of two thirds.
-            size = min(MAX_CLUSTER_SIZE, reliable_count + reliable_count // 5)
-            self._seal_cluster(waiting[:size], is_last=True)
+        waited_s = now_s - min(item.joined_s for item in self._waiting.values())
+        is_closing = self._get_time_after_close_s() >= 0
+        if members := select_remainder(self._waiting.values(), waited_s, is_closing):
+            self._seal_cluster(members, is_last=True)
 
     def _seal_cluster(self, members: list[WaitingVoter], is_last: bool) -> None:
         expires_s = self._runtime.get_monotonic_s() + SEALED_LIFETIME_S

@@ -16,6 +16,7 @@ MAX_HEARTBEAT_INTERVAL_S = 20.0
 MIN_REPLY_INTERVAL_S = 8.0
 # Each frame to the device permits one from it, so a device cannot make a server work unprompted.
 INITIAL_FRAME_BUDGET = 2
+MAX_HELLO_COUNT = 10
 
 
 class Connection(Protocol):
@@ -43,6 +44,7 @@ class Session:
         self._on_frame = on_frame
         self._on_end = on_end
         self._frame_budget = INITIAL_FRAME_BUDGET
+        self._hello_count = 0
         self._last_progress_s = self._due_s = 0.0
         self._is_reply_required = self._is_hello_expected = False
         self.expect_hello()
@@ -62,6 +64,10 @@ class Session:
         if isinstance(frame, frames.Hello):
             if not self._is_hello_expected:
                 self.finish(frames.Refused(frames.RefusalReason.MALFORMED_FRAME))
+                return
+            self._hello_count += 1
+            if self._hello_count > MAX_HELLO_COUNT:
+                self.finish(frames.RetryAfter(0))
                 return
             self._is_hello_expected = False
             self._restart_heartbeats()

@@ -3,11 +3,12 @@
 from ruvera.node.context import NodeContext
 from ruvera.node.messages import SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.placement import Placement
+from ruvera.node.seating import MAX_ABSENCE_COUNT
 from ruvera.protocol.frames import Hello
 
 REFRESH_INTERVAL_S = 3.0
-FIRST_REPORT_BACKOFF_S = 8.0
-MAX_REPORT_BACKOFF_S = 120.0
+FIRST_BACKOFF_S = 8.0
+MAX_BACKOFF_S = 120.0
 
 # A cluster waits for its slowest dealer. In a busy region, slow devices therefore enter the root
 # lobby together at fixed wall times, so that they delay one cluster between them, not one each.
@@ -68,10 +69,12 @@ class TicketSender:
             self._context.runtime.broadcast(lobbies, message)
 
     def _compute_delay_s(self) -> float:
-        context = self._context
-        if report_count := context.state.get_report_count(self._hello.join.header.voter_index):
-            # The backoff also separates the reported voter from its accusers, who rejoin at once.
-            return min(MAX_REPORT_BACKOFF_S, FIRST_REPORT_BACKOFF_S * report_count**2)
+        context, voter = self._context, self._hello.join.header.voter_index
+        failure_count = context.state.get_report_count(voter)
+        failure_count += max(0, context.state.get_absence_count(voter) - MAX_ABSENCE_COUNT)
+        if failure_count:
+            # The backoff also separates a reported voter from its accusers, who rejoin at once.
+            return min(MAX_BACKOFF_S, FIRST_BACKOFF_S * failure_count**2)
         if self._is_batched:
             wall_time_s = context.runtime.get_wall_time_s()
             until_close_s = max(0.0, context.manifest.closes_at_s - wall_time_s)

@@ -1,0 +1,88 @@
+"""Which of a lobby's waiting voters form a roster."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from enum import IntEnum
+
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
+from ruvera.ledger.state import ElectionState
+from ruvera.node.messages import Ticket
+
+CLUSTER_SIZE = 25
+MIN_USUAL_SIZE = 20
+MIN_SIZE_WITH_SPARE = MIN_SET_SIZE + 2
+SMALL_CLUSTER_WAIT_S = 60.0
+LAST_RESORT_WAIT_S = 150.0
+MAX_ABSENCE_COUNT = 2
+
+
+class Standing(IntEnum):
+    """What a voter contributes to a cluster, best first. Only FRESH counts toward the minimum."""
+
+    FRESH = 0
+    EXPOSED = 1
+    OFTEN_ABSENT = 2
+    REPORTED = 3
+
+
+@dataclass(slots=True)
+class WaitingVoter:
+    """A ticket with its times on the lobby's clock."""
+
+    ticket: Ticket
+    standing: Standing
+    joined_s: float
+    arrived_s: float
+    expires_s: float
+
+
+def get_standing(state: ElectionState, ticket: Ticket) -> Standing:
+    """Return the standing of the voter of `ticket`."""
+    header = ticket.join.header
+    if state.get_report_count(header.voter_index):
+        return Standing.REPORTED
+    if state.get_absence_count(header.voter_index) >= MAX_ABSENCE_COUNT:
+        return Standing.OFTEN_ABSENT
+    if header.is_exposed or state.is_exposed(header.voter_index):
+        return Standing.EXPOSED
+    return Standing.FRESH
+
+
+def select_full_clusters(waiting: Iterable[WaitingVoter]) -> Iterator[list[WaitingVoter]]:
+    """Yield rosters of the oldest voters, as long as enough stay behind for another cluster."""
+    fresh, exposed, absent, reported = _group_by_standing(waiting)
+    others = exposed + absent
+    while True:
+        extras = (reported[:1] + others)[: CLUSTER_SIZE // 5]
+        fresh_count = CLUSTER_SIZE - len(extras)
+        if len(fresh) < fresh_count + MIN_SIZE_WITH_SPARE:
+            return
+        yield fresh[:fresh_count] + extras
+        del fresh[:fresh_count], others[: len(extras) - bool(reported)], reported[:1]
+
+
+def select_remainder(
+    waiting: Iterable[WaitingVoter], waited_s: float, is_closing: bool
+) -> list[WaitingVoter]:
+    """Return one roster of nearly all who wait, or an empty list if they should wait for more."""
+    fresh, exposed, absent, reported = _group_by_standing(waiting)
+    reliable = fresh + exposed
+    if is_closing or waited_s >= LAST_RESORT_WAIT_S:
+        can_seal = len(fresh) >= MIN_SET_SIZE
+    else:
+        can_seal = len(fresh) >= MIN_SIZE_WITH_SPARE and (
+            len(reliable) >= MIN_USUAL_SIZE or waited_s >= SMALL_CLUSTER_WAIT_S
+        )
+    if not can_seal:
+        return []
+    # After close there is little time to repeat a cluster that a reported dealer dissolves.
+    doubtful = absent if is_closing else reported[:1] + absent
+    # The reliable members alone must exceed the threshold of two thirds.
+    return (reliable + doubtful[: len(reliable) // 5])[:MAX_CLUSTER_SIZE]
+
+
+def _group_by_standing(waiting: Iterable[WaitingVoter]) -> list[list[WaitingVoter]]:
+    groups: list[list[WaitingVoter]] = [[] for _ in Standing]
+    for voter in waiting:
+        groups[voter.standing].append(voter)
+    return groups
