@@ -34,7 +34,7 @@ DEAL_COMPUTE_TIME_S = 0.02
 FRAME_SLACK_S = 0.75
 MAX_FRAME_SLACK_S = 12.0
 READ_GRACE_S = 0.05
-RESET_RETRY_AFTER_S = 0.5
+RESET_RETRY_AFTER_S = 2.0
 
 DeviceFactory = Callable[[Manifest, Point, Credential, bytes | None, Random], Device]
 
