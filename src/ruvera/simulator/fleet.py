@@ -12,6 +12,7 @@ from random import SystemRandom
 
 from ruvera.client.api import ApiClient
 from ruvera.election.manifest import Manifest, load_manifest
+from ruvera.election.parallel import get_core_count
 from ruvera.errors import InputError, RuveraError
 from ruvera.simulator import checker
 from ruvera.simulator.checker import StoredBallot, Violation
@@ -27,9 +28,10 @@ from ruvera.simulator.monitor import Monitor, retry_request
 from ruvera.simulator.observation import RESULT_TIMEOUT_S, observe_election
 from ruvera.simulator.output import ProgressLog, create_output_directory
 from ruvera.simulator.report import DeviceRecord, build_device_report
+from ruvera.simulator.schedule import choose_worker_count
 from ruvera.simulator.summary import Summary, limit_violations, write_summary
 from ruvera.simulator.tasks import run_with_background
-from ruvera.simulator.worker_pool import WorkerPool, choose_worker_count
+from ruvera.simulator.worker_pool import WorkerPool
 from ruvera.simulator.workload import Shard, TraceRow, read_trace
 
 _MAX_WAIT_FOR_CLOSE_S = 300
@@ -58,7 +60,9 @@ async def run_shard(options: ShardOptions, print_line: Callable[[str], None]) ->
     _validate_rows(rows, manifest)
     create_output_directory(directory)
     log = ProgressLog(manifest, print_line)
-    worker_count = options.worker_count or choose_worker_count(rows)
+    worker_count = options.worker_count or choose_worker_count(
+        rows.values(), manifest.slot_count, get_core_count()
+    )
     async with WorkerPool(options.election_directory, rows, options.seed, worker_count) as pool:
         await pool.wait_until_ready()
         await pool.start_devices(manifest)

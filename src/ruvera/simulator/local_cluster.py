@@ -40,6 +40,7 @@ class LocalCluster:
     """
 
     manifest: Manifest
+    server_module = "ruvera.simulator.server_main"
 
     def __init__(
         self,
@@ -60,6 +61,7 @@ class LocalCluster:
         self._port_reservations = ExitStack()
         self.servers = [
             ServerProcess(
+                self.server_module,
                 self.election_directory,
                 get_key_directory(self._prepared_directory, index),
                 directory / "data" / str(index),

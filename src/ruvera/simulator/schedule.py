@@ -1,14 +1,17 @@
 """Planning of the opening and closing times, which the manifest fixes before any server starts."""
 
+import math
+from collections import Counter
 from collections.abc import Iterable
 
 from ruvera.simulator.workload import TraceRow
 
-_CLOSE_MARGIN_S = 3.0
+_CLOSE_MARGIN_S = 2.5
 # Connection set-up and the join.
 _JOIN_ROUND_TRIP_COUNT = 4
-# A generous bound on the device and server CPU time of one ballot.
-_BALLOT_CPU_S = 0.03
+# Generous bounds on the device and server CPU time of one ballot and of each of its slots.
+_BALLOT_CPU_S = 0.025
+_SLOT_CPU_S = 0.01
 _PROCESS_START_CPU_S = 0.8
 # The TLS connection and the key generation messages between two servers.
 _SERVER_PAIR_CPU_S = 0.015
@@ -22,6 +25,12 @@ def estimate_startup_s(server_count: int, worker_count: int, core_count: int) ->
     return _MIN_STARTUP_S + server_count / 20 + cpu_s / core_count
 
 
+def choose_worker_count(rows: Iterable[TraceRow], slot_count: int, core_count: int) -> int:
+    """Return the number of workers that the busiest second needs, at most `core_count`."""
+    peak_arrival_count = max(Counter(int(row.arrival_s) for row in rows).values(), default=1)
+    return min(math.ceil(peak_arrival_count * _estimate_ballot_cpu_s(slot_count)), core_count)
+
+
 def compute_default_close_s(rows: Iterable[TraceRow], worker_count: int, slot_count: int) -> float:
     """Return a time shortly after the last arriving or returning device can have joined.
 
@@ -29,10 +38,16 @@ def compute_default_close_s(rows: Iterable[TraceRow], worker_count: int, slot_co
     """
     started_s = last_join_s = 0.0
     for row in sorted(rows, key=lambda row: row.arrival_s):
-        started_s = max(started_s, row.arrival_s) + _BALLOT_CPU_S * slot_count / worker_count
+        started_s = (
+            max(started_s, row.arrival_s) + _estimate_ballot_cpu_s(slot_count) / worker_count
+        )
         join_duration_s = _JOIN_ROUND_TRIP_COUNT * row.rtt_ms / 1000
         join_s = started_s + join_duration_s
         if row.vanish_at is not None and row.return_after_s is not None:
             join_s += row.return_after_s + 2 * join_duration_s
         last_join_s = max(last_join_s, join_s)
     return round(last_join_s + _CLOSE_MARGIN_S, 1)
+
+
+def _estimate_ballot_cpu_s(slot_count: int) -> float:
+    return _BALLOT_CPU_S + slot_count * _SLOT_CPU_S

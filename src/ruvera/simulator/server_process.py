@@ -16,11 +16,17 @@ class ServerProcess:
     """One server across its restarts. A pause or partition persists through a restart."""
 
     def __init__(
-        self, election_directory: Path, key_directory: Path, data_directory: Path, log_path: Path
+        self,
+        module: str,
+        election_directory: Path,
+        key_directory: Path,
+        data_directory: Path,
+        log_path: Path,
     ) -> None:
         self.key_directory = key_directory
         self.data_directory = data_directory
         self.log_path = log_path
+        self._module = module
         self._arguments = (election_directory, key_directory, data_directory, LOOPBACK_HOST)
         self._process: asyncio.subprocess.Process | None = None
         self._is_paused = False
@@ -31,9 +37,7 @@ class ServerProcess:
         if self._process is not None:
             return
         with self.log_path.open("ab") as log_file:
-            self._process = await start_child(
-                "ruvera.simulator.server_main", *self._arguments, log_file=log_file
-            )
+            self._process = await start_child(self._module, *self._arguments, log_file=log_file)
         self.set_partitioned(self._is_partitioned)
         self.set_paused(self._is_paused)
 

@@ -22,10 +22,14 @@ from ruvera.simulator.monitor import Monitor
 from ruvera.simulator.observation import Observation, observe_election
 from ruvera.simulator.output import ProgressLog, create_output_directory
 from ruvera.simulator.report import build_device_report
-from ruvera.simulator.schedule import compute_default_close_s, estimate_startup_s
+from ruvera.simulator.schedule import (
+    choose_worker_count,
+    compute_default_close_s,
+    estimate_startup_s,
+)
 from ruvera.simulator.summary import Summary, write_summary
 from ruvera.simulator.tasks import run_with_background
-from ruvera.simulator.worker_pool import WorkerPool, choose_worker_count
+from ruvera.simulator.worker_pool import WorkerPool
 from ruvera.simulator.workload import Fault, TraceRow
 
 _MAX_STARTUP_ATTEMPTS = 4
@@ -57,6 +61,9 @@ class SimulationResult:
 class Simulation:
     """One run. `print_line` receives progress messages."""
 
+    cluster_class = LocalCluster
+    injector_class = FaultInjector
+
     def __init__(self, options: SimulationOptions, print_line: Callable[[str], None]) -> None:
         rows = options.rows.values()
         if not rows:
@@ -70,7 +77,9 @@ class Simulation:
         self._options = options
         self._print_line = print_line
         self._option_count = max(MIN_OPTION_COUNT, 1 + max(row.choice for row in rows))
-        self._worker_count = options.worker_count or choose_worker_count(options.rows)
+        self._worker_count = options.worker_count or choose_worker_count(
+            rows, self._option_count - 1, get_core_count()
+        )
         self._close_s = options.close_s or compute_default_close_s(
             rows, self._worker_count, self._option_count - 1
         )
@@ -82,7 +91,7 @@ class Simulation:
         create_output_directory(output_directory)
         # The system's temporary directory may be in memory, where fsync costs nothing.
         with tempfile.TemporaryDirectory(prefix="cluster-", dir=output_directory) as directory:
-            cluster = LocalCluster(
+            cluster = self.cluster_class(
                 Path(directory),
                 options.server_count,
                 self._roll_size,
@@ -132,7 +141,7 @@ class Simulation:
     ) -> SimulationResult:
         options, directory = self._options, self._options.output_directory
         log = ProgressLog(cluster.manifest, self._print_line)
-        injector = FaultInjector(cluster, monitor, Random(options.seed), log.print_event)
+        injector = self.injector_class(cluster, monitor, Random(options.seed), log.print_event)
         devices_finished = asyncio.Event()
 
         async def run_devices() -> None:

@@ -1,7 +1,6 @@
 """Distribution of a trace's devices over worker processes."""
 
 import asyncio
-import math
 import tempfile
 import time
 from collections import Counter
@@ -14,7 +13,6 @@ import msgspec
 
 from ruvera.client.api import ApiClient
 from ruvera.election.manifest import Manifest
-from ruvera.election.parallel import get_core_count
 from ruvera.errors import RuveraError
 from ruvera.server.admission import raise_descriptor_limit
 from ruvera.simulator.history import write_json_lines
@@ -23,8 +21,6 @@ from ruvera.simulator.processes import kill_child, send_command, start_child
 from ruvera.simulator.report import DeviceRecord, WorkerUsage
 from ruvera.simulator.workload import TraceRow
 
-# At about 10 ms a device, this keeps a worker below half of a core in the busiest second.
-_PEAK_ARRIVALS_PER_WORKER = 40
 _KEY_RETRY_INTERVAL_S = 2
 
 
@@ -44,13 +40,6 @@ class WorkerReady(msgspec.Struct, tag=True):
 WorkerMessage = WorkerReady | DeviceRecord | WorkerUsage
 
 _decoder: "msgspec.json.Decoder[WorkerMessage]" = msgspec.json.Decoder(WorkerMessage)
-
-
-def choose_worker_count(rows: Mapping[int, TraceRow]) -> int:
-    """Return the number of workers that the busiest second needs, at most one for each core."""
-    arrivals = Counter(int(row.arrival_s) for row in rows.values())
-    needed_count = math.ceil(max(arrivals.values(), default=1) / _PEAK_ARRIVALS_PER_WORKER)
-    return min(needed_count, get_core_count())
 
 
 class WorkerPool:

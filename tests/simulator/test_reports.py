@@ -1,0 +1,96 @@
+"""Summary figures, and the merge of a fleet's reports."""
+
+from collections import Counter
+
+import pytest
+
+from ruvera.errors import InputError
+from ruvera.simulator.checker import StoredBallot
+from ruvera.simulator.fleet_report import (
+    FleetReport,
+    ObserverReport,
+    ShardReport,
+    compute_ballot_checksum,
+    merge_fleet_reports,
+)
+from ruvera.simulator.history import ServerResult
+from ruvera.simulator.report import (
+    DeviceRecord,
+    ResourceSample,
+    ServerReport,
+    WorkerUsage,
+    build_device_report,
+)
+from ruvera.simulator.summary import write_summary
+from ruvera.simulator.workload import Shard
+from tests.simulator.histories import create_history
+
+USAGE = WorkerUsage(cpu_s=1, peak_cpu_share=0.5)
+SERVERS = ServerReport(
+    # The CPU counter restarts between the second and the third sample.
+    samples=[[ResourceSample(time_s, cpu_s, 50, True) for time_s, cpu_s in enumerate([5, 6, 1])]],
+    results=[ServerResult(0, [100, 100])],
+    ballot_count=200,
+    subtotal_count=2,
+    probe_count=1,
+    key_generation_s=1,
+    close_to_result_s=1,
+)
+
+
+def create_record(voter_index: int, **fields) -> DeviceRecord:
+    history = create_history(voter_index, **fields)
+    return DeviceRecord(
+        history=history,
+        ballot=StoredBallot(history.cluster_id, history.commitments[0]),
+        lateness_s=voter_index / 1000,
+        step_durations_s={"join": voter_index / 100},
+        connection_count=1,
+        frame_count=8,
+        byte_count=100,
+    )
+
+
+RECORDS = [create_record(index, finish_s=1.01 + index / 100) for index in range(200)]
+
+
+def create_fleet_report(records, content) -> FleetReport:
+    checksum = compute_ballot_checksum({item.history.voter_index: item.ballot for item in records})
+    return FleetReport(manifest_digest="", ballot_checksum=checksum, violations=[], content=content)
+
+
+def create_fleet_reports(stored_records=RECORDS) -> list[FleetReport]:
+    reports = [create_fleet_report(stored_records, ObserverReport(SERVERS))]
+    for index in range(3):
+        records = RECORDS[index::3]
+        choices = Counter(record.history.choice for record in records)
+        content = ShardReport(Shard(index, 3), build_device_report(records, [USAGE]), choices)
+        reports.append(create_fleet_report(records, content))
+    return reports
+
+
+def test_merged_summary_equals_the_summary_of_all_devices(tmp_path):
+    expected = write_summary(tmp_path, build_device_report(RECORDS, [USAGE] * 3), SERVERS, [])
+    assert merge_fleet_reports(create_fleet_reports(), tmp_path / "merged") == expected
+    assert [expected[f"latency_{name}_s"] for name in ("p50", "p99", "max")] == [1, 1.98, 2]
+    assert (expected["server_cpu_ms_per_ballot"], expected["ballots_per_minute"]) == (10, 6000)
+
+
+def test_latency_counts_vote_again_as_300_s_and_omits_dropouts_and_malicious_devices(tmp_path):
+    records = [
+        create_record(0, outcome="vote_again"),
+        create_record(1, vanished=True, finish_s=900),
+        create_record(2, behavior="bad_shares", finish_s=900),
+    ]
+    summary = write_summary(tmp_path, build_device_report(records, [USAGE]), None, [])
+    assert (summary["latency_p50_s"], summary["latency_max_s"]) == (300, 300)
+
+
+def test_merge_detects_one_replaced_ballot(tmp_path):
+    reports = create_fleet_reports([create_record(0, commitments=["other"]), *RECORDS[1:]])
+    assert merge_fleet_reports(reports, tmp_path)["broken_promises"] == ["P1", "P7"]
+
+
+def test_merge_refuses_a_missing_shard(tmp_path):
+    with pytest.raises(InputError, match=r"missing: \['2/3'\]"):
+        merge_fleet_reports(create_fleet_reports()[:-1], tmp_path)
