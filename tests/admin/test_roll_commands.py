@@ -92,7 +92,10 @@ def test_latin_1_needs_the_encoding_option(run_command):
     assert read_codes()[0]["name"] == "Muñoz"
 
 
-def test_import_issues_one_valid_code_for_each_member(run_command):
+@pytest.mark.parametrize("process_count", [1, 2])
+def test_import_issues_one_valid_code_for_each_member(run_command, monkeypatch, process_count):
+    monkeypatch.setattr("ruvera.admin.codes.KEYS_PER_TASK", 5)
+    monkeypatch.setattr("ruvera.admin.codes.compute_process_count", lambda _: process_count)
     output = run_command(f"{IMPORT_COMMAND} --page-url https://vote.example.org/").stdout
     roll, rows = Roll.open(Path("election")), read_codes()
     assert f"Roll fingerprint: {roll.root.hex()}" in output

@@ -58,7 +58,7 @@ def test_change_of_any_key_or_tree_node_is_detected():
 
 
 def test_parallel_key_derivation_keeps_the_order(monkeypatch):
-    monkeypatch.setattr(roll_module, "_KEYS_PER_TASK", 2)
+    monkeypatch.setattr(roll_module, "KEYS_PER_TASK", 1)
     monkeypatch.setattr(roll_module, "_MAX_PROCESS_COUNT", 2)
     expected_keys = [ELECTION.roll.get_public_key(index) for index in range(21)]
     assert derive_public_keys(ELECTION.credentials) == expected_keys

@@ -1,17 +1,20 @@
 """Issues voting codes: writes the public roll, and the registrar's private mail-merge file."""
 
-import codecs
 import csv
+import io
+from array import array
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import BinaryIO, NamedTuple
 from urllib.parse import urlsplit
 
-from ruvera.admin.member_list import Member, MemberList, normalize_text
-from ruvera.election.credentials import Credential, format_code, format_link, generate_credential
+from ruvera.admin.member_list import MemberList, decode_member, normalize_text
+from ruvera.election.credentials import SECRET_SIZE, Credential, format_code, format_link
 from ruvera.election.files import create_file
-from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
+from ruvera.election.parallel import map_in_processes, split_into_batches
+from ruvera.election.roll import KEYS_PER_TASK, ROLL_FILE, Roll, compute_process_count
 from ruvera.errors import InputError
 
 # Spreadsheets need the byte order mark to recognize UTF-8.
@@ -63,14 +66,10 @@ def issue_codes(
     rng: Random,
 ) -> Roll:
     """Write the roll to `election_directory` and the codes to `codes_path`, or neither."""
-    credentials = [generate_credential(index, rng) for index in range(len(members))]
-    roll = Roll.from_public_keys(derive_public_keys(credentials))
-    # The ledger publishes who voted by voter index, so an index must not reveal the member's row.
-    rng.shuffle(credentials)
     election_directory.mkdir(parents=True, exist_ok=True)
     codes_path.parent.mkdir(parents=True, exist_ok=True)
     with create_file(codes_path, is_private=True) as stream:
-        _write_codes(stream, zip(members, credentials, strict=True), page_url)
+        roll = Roll.from_public_keys(_write_codes(stream, members, page_url, rng))
     # The roll is written last, so that a roll implies a complete and durable codes file.
     try:
         roll.write(election_directory / ROLL_FILE)
@@ -98,14 +97,45 @@ def find_codes(codes_path: Path, member_id: str) -> list[CodeRow]:
 
 
 def _write_codes(
-    stream: BinaryIO, assignments: Iterable[tuple[Member, Credential]], page_url: str | None
-) -> None:
-    writer = csv.writer(codecs.getwriter(_CODES_ENCODING)(stream))
-    writer.writerow(CodeRow._fields)
-    for member, credential in assignments:
+    stream: BinaryIO, members: MemberList, page_url: str | None, rng: Random
+) -> list[bytes]:
+    """Write each member's row in file order, and return the public keys in voter index order."""
+    # The ledger publishes who voted by voter index, so an index must not reveal the member's row.
+    voter_indexes = array("I", range(len(members)))
+    rng.shuffle(voter_indexes)
+    secrets = (rng.randbytes(SECRET_SIZE) for _ in voter_indexes)
+    assignments = zip(members.encoded_members, voter_indexes, secrets, strict=True)
+    public_keys = [b""] * len(members)
+    stream.write(_format_csv([CodeRow._fields]).encode(_CODES_ENCODING))
+    for rows, keys_by_index in map_in_processes(
+        partial(_issue_batch, page_url),
+        split_into_batches(assignments, KEYS_PER_TASK),
+        compute_process_count(len(members)),
+    ):
+        stream.write(rows)
+        for voter_index, public_key in keys_by_index.items():
+            public_keys[voter_index] = public_key
+    return public_keys
+
+
+def _issue_batch(
+    page_url: str | None, assignments: list[tuple[bytes, int, bytes]]
+) -> tuple[bytes, dict[int, bytes]]:
+    """Return the CSV rows and public keys of (encoded member, voter index, secret) triples."""
+    rows, keys_by_index = [], {}
+    for encoded_member, voter_index, secret in assignments:
+        member, credential = decode_member(encoded_member), Credential(voter_index, secret)
         code = format_code(credential)
         member_cells = map(_escape_formula, (member.member_id, member.name, member.email))
-        writer.writerow((*member_cells, code, format_link(page_url, code) if page_url else ""))
+        rows.append((*member_cells, code, format_link(page_url, code) if page_url else ""))
+        keys_by_index[voter_index] = credential.derive_signing_key().public_key
+    return _format_csv(rows).encode(), keys_by_index
+
+
+def _format_csv(rows: Iterable[Iterable[str]]) -> str:
+    text = io.StringIO()
+    csv.writer(text).writerows(rows)
+    return text.getvalue()
 
 
 def _escape_formula(cell: str) -> str:

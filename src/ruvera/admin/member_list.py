@@ -36,7 +36,7 @@ class Member(Record, frozen=True):
     email: str
 
 
-_decode_member = Decoder[Member](Member, "member").decode
+decode_member = Decoder[Member](Member, "member").decode
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,9 +48,6 @@ class MemberList:
 
     def __len__(self) -> int:
         return len(self.encoded_members)
-
-    def __iter__(self) -> Iterator[Member]:
-        return map(_decode_member, self.encoded_members)
 
     def compute_digest(self) -> bytes:
         """Return a digest of the members that does not depend on the file's formatting."""

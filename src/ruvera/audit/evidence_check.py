@@ -2,14 +2,13 @@
 
 from collections.abc import Iterator
 from functools import lru_cache, partial
-from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
 from ruvera.crypto.group import Point
 from ruvera.election.entries import Subtotal
 from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
-from ruvera.election.parallel import map_in_processes
+from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
 from ruvera.protocol.evidence import verify_evidence
@@ -31,7 +30,7 @@ def verify_all_evidence(
     manifest: Manifest, roll_path: Path, items: Iterator[SubtotalEvidence], max_process_count: int
 ) -> Iterator[int]:
     """Verify `items` in worker processes, and yield the ballot count of each verified batch."""
-    batches = iter(lambda: list(islice(items, _SUBTOTALS_PER_TASK)), [])
+    batches = split_into_batches(items, _SUBTOTALS_PER_TASK)
     verify_batch = partial(_verify_batch, encode_manifest(manifest), roll_path)
     return map_in_processes(verify_batch, batches, max_process_count)
 

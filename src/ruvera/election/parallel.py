@@ -3,8 +3,9 @@
 import multiprocessing
 import os
 from collections import deque
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
+from itertools import islice
 from typing import TypeVar
 
 TaskT = TypeVar("TaskT")
@@ -18,6 +19,13 @@ def get_core_count() -> int:
     if hasattr(os, "sched_getaffinity"):
         return len(os.sched_getaffinity(0))
     return os.cpu_count() or 1
+
+
+def split_into_batches(items: Iterable[TaskT], batch_size: int) -> Iterator[list[TaskT]]:
+    """Lazily yield lists of up to `batch_size` items."""
+    iterator = iter(items)
+    while batch := list(islice(iterator, batch_size)):
+        yield batch
 
 
 def map_in_processes(

@@ -15,14 +15,15 @@ from ruvera.crypto.signing import PUBLIC_KEY_SIZE
 from ruvera.election.credentials import Credential
 from ruvera.election.files import create_file
 from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
-from ruvera.election.parallel import map_in_processes
+from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.errors import InputError, VerificationError
 
 ROLL_VERSION = 1
 ROLL_FILE = "roll.bin"
 _MAGIC = b"RUVEROLL"
 _HEADER = struct.Struct(">8sII")
-_KEYS_PER_TASK = 20_000
+KEYS_PER_TASK = 5_000
+_MIN_TASKS_PER_PROCESS = 8
 # Further processes cost memory and save little, because the rest of an import is serial.
 _MAX_PROCESS_COUNT = 8
 
@@ -125,14 +126,18 @@ def verify_roll(manifest: Manifest, roll: Roll) -> None:
     )
 
 
+def compute_process_count(key_count: int) -> int:
+    """Return how many worker processes are worth starting to derive `key_count` keys."""
+    return min(key_count // (_MIN_TASKS_PER_PROCESS * KEYS_PER_TASK), _MAX_PROCESS_COUNT)
+
+
 def derive_public_keys(credentials: Sequence[Credential]) -> list[bytes]:
     """Return the public key of each credential, using several cores for a large roll."""
-    tasks = (
-        [(item.voter_index, item.secret) for item in credentials[start : start + _KEYS_PER_TASK]]
-        for start in range(0, len(credentials), _KEYS_PER_TASK)
+    fields = ((item.voter_index, item.secret) for item in credentials)
+    tasks = split_into_batches(fields, KEYS_PER_TASK)
+    key_batches = map_in_processes(
+        _derive_key_batch, tasks, compute_process_count(len(credentials))
     )
-    max_process_count = min(len(credentials) // (2 * _KEYS_PER_TASK), _MAX_PROCESS_COUNT)
-    key_batches = map_in_processes(_derive_key_batch, tasks, max_process_count)
     return [public_key for key_batch in key_batches for public_key in key_batch]
 
 
