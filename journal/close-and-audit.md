@@ -11,7 +11,8 @@ servers at different times of the day would add up to a majority and close the v
 leader can still keep old statements.
 
 The same result was on every server 4.35 to 4.38 s after the closing time with 5 real processes, and
-4.52 to 4.58 s with 40 (three runs each, no ballots). The minimum drain is 4 s of that. In the
+4.52 to 4.58 s with 40 (three runs each, no ballots). The minimum drain was 4 s of that. It is
+now 6 s, with 4 s of idle time, because a dissolved last cluster needs time to form again. In the
 simulation at 200 servers, the result follows `ElectionClosed` by 0.22 s of network time; the CPU
 time with 80,000 subtotals is in [state-machine.md](state-machine.md).
 

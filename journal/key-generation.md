@@ -38,7 +38,10 @@ models neither CPU nor bandwidth, so its times are lower bounds.
 
 I guessed that turns would halve the traffic, and that the leader would send 260 MB. Both were
 wrong: the total fell by 13% although the dealings halved, and with the ledger's relays the busiest
-server sent 30 MB. Turns stay because they cut the burst twelvefold, for 7 s of a 60 s budget. At 5
+server sent 30 MB. Turns cause many small commits, and each sends a 6.7 KB checkpoint to every
+server: 183 of the 484 MB.
+
+Turns stay because they cut the burst twelvefold, for 7 s of a 60 s budget. At 5
 servers the same simulation opens in 0.56 s.
 
 Real processes, pinned to 6 cores of a heavily loaded machine, from the first HTTP answer until all

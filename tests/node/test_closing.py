@@ -8,7 +8,7 @@ from ruvera.election.entries import DecryptionShared, ElectionClosed, compute_cl
 from ruvera.errors import VerificationError
 from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import Phase
-from ruvera.node.closing import MAX_DRAIN_S, MIN_DRAIN_S, CloseStatement
+from ruvera.node.closing import MAX_DRAIN_S, MIN_DRAIN_S, MIN_IDLE_S, CloseStatement
 from ruvera.runtime import Table
 from tests.node.ceremony import Ceremony
 from tests.support.ledgers import sign_as_servers
@@ -59,7 +59,7 @@ def test_close_waits_while_clusters_keep_committing(ceremony):
     for index in range(10):
         ceremony.run_until_time(CLOSE_S + index)
         ceremony.count_ballots(range(10 * index, 10 * index + 10), yes_count=1)
-    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=4)
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=MIN_IDLE_S + 2)
     assert ceremony.get_distinct_counts() == {(90, 10)}
 
 
