@@ -28,6 +28,11 @@ async def wait_until(condition: Callable[[], object]) -> None:
             await asyncio.sleep(0.01)
 
 
+async def wait_for_disconnect(reader, writer):
+    await asyncio.wait_for(asyncio.gather(reader.read(), return_exceptions=True), TIMEOUT_S)
+    writer.transport.abort()
+
+
 class Response(NamedTuple):
     status: int
     headers: dict

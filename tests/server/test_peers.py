@@ -18,7 +18,7 @@ from ruvera.server.peer_transport import MAX_SEND_BUFFER_BYTES, PeerTransport
 from ruvera.server.sockets import create_listening_socket
 from ruvera.server.tls import create_peer_contexts
 from ruvera.simulator.processes import reserve_port
-from tests.server.support import TIMEOUT_S, wait_until
+from tests.server.support import wait_for_disconnect, wait_until
 from tests.support.elections import HOST, create_test_election
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
@@ -82,11 +82,6 @@ async def mesh(tmp_path):
     yield mesh
     for resource in (*mesh.transports.values(), *reservations):
         resource.close()
-
-
-async def wait_for_disconnect(reader, writer):
-    await asyncio.wait_for(asyncio.gather(reader.read(), return_exceptions=True), TIMEOUT_S)
-    writer.transport.abort()
 
 
 def drop_incoming_packets(tcp_socket):

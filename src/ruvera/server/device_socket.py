@@ -1,62 +1,126 @@
 """The WebSocket endpoint that connects a device to its gateway session."""
 
 import asyncio
-from contextlib import suppress
+import logging
+from functools import partial
 
-from aiohttp import WSMsgType, web
+from picows import (
+    WSAutoPingStrategy,
+    WSCloseCode,
+    WSFrame,
+    WSListener,
+    WSMsgType,
+    WSTransport,
+    WSUpgradeRequest,
+)
+
+# picows offers its protocol only behind its own listening socket, which could not share a port
+# with the HTTP API or refuse connections before TLS. pyproject.toml pins the version for this.
+from picows.picows import WSProtocol  # type: ignore[attr-defined]
 
 from ruvera.node.gateway import Gateway
-from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
+from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
 from ruvera.server.fatal import call_or_abort
 
-MAX_QUEUED_FRAMES = 64
+MAX_SEND_BUFFER_BYTES = MAX_SERVER_FRAME_BYTES
+# The session limits whole messages. This limits the pings and fragments between two of them.
+MAX_FRAMES_PER_MESSAGE = 128
+# Closing at once would answer a slow device's late frame with a reset, which can discard the
+# receipt that it has not read yet.
+CLOSE_TIMEOUT_S = 10.0
+
+# picows reports a client's malformed frames as errors, which are no concern of the operator.
+_library_logger = logging.LoggerAdapter(logging.Logger("picows", logging.CRITICAL))
 
 
-class DeviceConnection:
-    """The synchronous `send` and `close` that a session calls."""
+def create_device_protocol(gateway: Gateway) -> asyncio.BufferedProtocol:
+    """Return the protocol for one connection that requests the WebSocket upgrade."""
+    protocol: asyncio.BufferedProtocol = WSProtocol(
+        host_port=None,
+        ws_path=None,
+        is_client_side=False,
+        ws_listener_factory=partial(_accept_request, gateway),
+        logger=_library_logger,
+        disconnect_on_exception=True,
+        websocket_handshake_timeout=None,
+        enable_auto_ping=False,
+        auto_ping_idle_timeout=0,
+        auto_ping_reply_timeout=0,
+        auto_ping_strategy=WSAutoPingStrategy.PING_WHEN_IDLE,
+        enable_auto_pong=False,
+        max_frame_size=MAX_DEVICE_FRAME_BYTES,
+        extra_headers=None,
+        read_buffer_init_size=8192,
+    )
+    return protocol
 
-    def __init__(self, websocket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
-        self._websocket = websocket
-        self._transport = transport
-        self._frames: asyncio.Queue[bytes | None] = asyncio.Queue(MAX_QUEUED_FRAMES)
+
+def _accept_request(gateway: Gateway, request: WSUpgradeRequest) -> WSListener:
+    # Firefox sends "keep-alive, Upgrade", and picows accepts only the single token.
+    if "upgrade" in request.headers.get("Connection", "").lower():
+        request.headers["Connection"] = "Upgrade"
+    return DeviceConnection(gateway)
+
+
+class DeviceConnection(WSListener):
+    """Passes each binary message to a session, which calls `send` and `close`."""
+
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        self._fragments: bytes | None = None
+        self._frame_count = 0
+        self._close_timer: asyncio.TimerHandle | None = None
 
     def send(self, frame: bytes) -> None:
-        """Queue `frame`, or drop a device that has stopped reading."""
-        self._enqueue(frame)
+        """Send `frame`, or drop a device that has stopped reading."""
+        transport = self._websocket.underlying_transport
+        if transport.get_write_buffer_size() > MAX_SEND_BUFFER_BYTES:
+            transport.abort()
+        elif not transport.is_closing():
+            self._websocket.send(WSMsgType.BINARY, frame)
 
-    def close(self) -> None:
-        """Close the connection after the queued frames."""
-        self._enqueue(None)
+    def close(self, code: WSCloseCode = WSCloseCode.OK) -> None:
+        """Start the closing handshake, and ignore later messages."""
+        transport = self._websocket.underlying_transport
+        if self._close_timer is None and not transport.is_closing():
+            loop = asyncio.get_running_loop()
+            self._close_timer = loop.call_later(CLOSE_TIMEOUT_S, transport.abort)
+            self._websocket.send_close(code)
 
-    async def write_frames(self) -> None:
-        """Send queued frames until `close`."""
-        with suppress(OSError):
-            while (frame := await self._frames.get()) is not None:
-                await self._websocket.send_bytes(frame)
-            await self._websocket.close()
+    def on_ws_connected(self, transport: WSTransport) -> None:
+        self._websocket = transport
+        self._session = call_or_abort(self._gateway.open_session, self)
 
-    def _enqueue(self, frame: bytes | None) -> None:
-        try:
-            self._frames.put_nowait(frame)
-        except asyncio.QueueFull:
-            self._transport.abort()
+    def on_ws_disconnected(self, transport: WSTransport) -> None:
+        if self._close_timer is not None:
+            self._close_timer.cancel()
+        call_or_abort(self._session.handle_disconnect)
 
+    def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
+        self._frame_count += 1
+        if self._frame_count > MAX_FRAMES_PER_MESSAGE:
+            transport.underlying_transport.abort()
+        elif frame.msg_type == WSMsgType.CLOSE:
+            self.close()
+            transport.disconnect()
+        elif frame.msg_type == WSMsgType.PING:
+            transport.send_pong(frame.get_payload_as_bytes())
+        elif frame.msg_type != WSMsgType.PONG and self._close_timer is None:
+            self._handle_data_frame(frame)
 
-async def serve_device(gateway: Gateway, request: web.Request) -> web.WebSocketResponse:
-    """Run one device's session until either side closes."""
-    websocket = web.WebSocketResponse(compress=False, max_msg_size=MAX_DEVICE_FRAME_BYTES + 1)
-    await websocket.prepare(request)
-    if request.transport is None:
-        return websocket
-    connection = DeviceConnection(websocket, request.transport)
-    session = call_or_abort(gateway.open_session, connection)
-    writer = asyncio.create_task(connection.write_frames())
-    try:
-        async for message in websocket:
-            if message.type is not WSMsgType.BINARY:
-                break
-            call_or_abort(session.handle_frame, message.data)
-    finally:
-        writer.cancel()
-        call_or_abort(session.handle_disconnect)
-    return websocket
+    def _handle_data_frame(self, frame: WSFrame) -> None:
+        expected_type = WSMsgType.BINARY if self._fragments is None else WSMsgType.CONTINUATION
+        message = (self._fragments or b"") + frame.get_payload_as_bytes()
+        if frame.msg_type != expected_type or frame.rsv1 or frame.rsv2 or frame.rsv3:
+            self._refuse_message(WSCloseCode.UNSUPPORTED_DATA)
+        elif len(message) > MAX_DEVICE_FRAME_BYTES:
+            self._refuse_message(WSCloseCode.MESSAGE_TOO_BIG)
+        elif frame.fin:
+            self._fragments, self._frame_count = None, 0
+            call_or_abort(self._session.handle_frame, message)
+        else:
+            self._fragments = message
+
+    def _refuse_message(self, code: WSCloseCode) -> None:
+        self.close(code)
+        call_or_abort(self._session.handle_disconnect)

@@ -1,22 +1,79 @@
 """Serves device WebSockets and the HTTP API on one TLS port."""
 
+import asyncio
 import socket
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from functools import partial
+from typing import cast
 
 from aiohttp import web
 
 from ruvera.errors import InvariantError
 from ruvera.node.gateway import Gateway
 from ruvera.server.admission import MAX_FILE_DESCRIPTORS, AdmissionControl
-from ruvera.server.device_socket import serve_device
+from ruvera.server.device_socket import create_device_protocol
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
 
 IDLE_TIMEOUT_S = 30.0
 UNACKNOWLEDGED_TIMEOUT_MS = 60_000
 SHUTDOWN_TIMEOUT_S = 0.2
+REQUEST_TIMEOUT_S = 10.0
+MAX_REQUEST_BYTES = 16 * 2**10
+
+_VOTE_REQUEST_PREFIX = b"GET /v1/vote "
+
+
+class RequestRouter(asyncio.Protocol):
+    """Reads a connection's first request, then hands the connection to picows or to aiohttp.
+
+    aiohttp's own WebSockets cost half as much again per device; see journal/server-transport.md.
+    """
+
+    def __init__(
+        self, gateway: Gateway, create_http_protocol: Callable[[], asyncio.Protocol]
+    ) -> None:
+        self._gateway = gateway
+        self._create_http_protocol = create_http_protocol
+        self._request = b""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        loop = asyncio.get_running_loop()
+        self._request_timer = loop.call_later(REQUEST_TIMEOUT_S, self._transport.abort)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._request_timer.cancel()
+
+    def data_received(self, data: bytes) -> None:
+        self._request += data
+        if len(self._request) > MAX_REQUEST_BYTES:
+            self._transport.abort()
+        elif b"\r\n\r\n" not in self._request:
+            return
+        elif self._request.startswith(_VOTE_REQUEST_PREFIX):
+            device_protocol = create_device_protocol(self._gateway)
+            self._attach_protocol(device_protocol)
+            _feed_buffered_protocol(device_protocol, self._request)
+        else:
+            http_protocol = self._create_http_protocol()
+            self._attach_protocol(http_protocol)
+            http_protocol.data_received(self._request)
+
+    def _attach_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        self._request_timer.cancel()
+        self._transport.set_protocol(protocol)
+        protocol.connection_made(self._transport)
+
+
+def _feed_buffered_protocol(protocol: asyncio.BufferedProtocol, data: bytes) -> None:
+    while data:
+        buffer = memoryview(protocol.get_buffer(len(data)))
+        size = min(len(buffer), len(data))
+        buffer[:size] = data[:size]
+        protocol.buffer_updated(size)
+        data = data[size:]
 
 
 @asynccontextmanager
@@ -28,7 +85,6 @@ async def serve_public_port(
     admission: AdmissionControl,
 ) -> AsyncIterator[None]:
     """Accept connections on `listening_socket` for the duration of the context."""
-    application.router.add_get("/v1/vote", partial(serve_device, gateway))
     runner = web.AppRunner(
         application,
         access_log=None,  # It would link a voter's address to the index in a receipt look-up.
@@ -41,8 +97,9 @@ async def serve_public_port(
     if runner.server is None:
         raise InvariantError("the HTTP runner has no server after setup")
     set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
+    create_router = partial(RequestRouter, gateway, runner.server)
     listener = TlsListener(
-        listening_socket, context, runner.server, admission.should_admit, MAX_FILE_DESCRIPTORS
+        listening_socket, context, create_router, admission.should_admit, MAX_FILE_DESCRIPTORS
     )
     try:
         yield

@@ -7,6 +7,10 @@ import socket
 import ssl
 import sys
 from collections.abc import Callable
+from typing import Any
+from weakref import WeakSet
+
+import aiofastnet
 
 from ruvera.errors import InputError
 
@@ -19,6 +23,15 @@ LISTEN_BACKLOG = 4096
 MAX_HANDSHAKES_PER_ITERATION = 16
 MAX_ACCEPTS_PER_ITERATION = 256
 ACCEPT_RETRY_DELAY_S = 0.1
+# One TLS record. The default of 256 KiB each way is too much for thousands of connections.
+TLS_BUFFER_BYTES = 17 * 2**10
+
+_TLS_OPTIONS: dict[str, Any] = {
+    "ssl_handshake_timeout": HANDSHAKE_TIMEOUT_S,
+    "ssl_shutdown_timeout": HANDSHAKE_TIMEOUT_S,
+    "ssl_incoming_bio_size": TLS_BUFFER_BYTES,
+    "ssl_outgoing_bio_size": TLS_BUFFER_BYTES,
+}
 
 
 def create_listening_socket(host: str | None, port: int) -> socket.socket:
@@ -67,12 +80,13 @@ async def start_client_tls(
     tcp_socket: socket.socket, context: ssl.SSLContext, protocol: asyncio.Protocol
 ) -> None:
     """Run the client's TLS handshake on `tcp_socket` and attach `protocol`, or raise OSError."""
-    await asyncio.get_running_loop().create_connection(
+    await aiofastnet.create_connection(
+        asyncio.get_running_loop(),
         lambda: protocol,
         sock=tcp_socket,
         ssl=context,
-        server_hostname="",
-        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+        server_hostname="peer",  # Required by aiofastnet; peers are identified by certificate.
+        **_TLS_OPTIONS,
     )
 
 
@@ -96,18 +110,22 @@ class TlsListener:
         self._should_admit = should_admit
         self._max_pending_handshakes = max_pending_handshakes
         self._handshakes: set[asyncio.Task[None]] = set()
+        self._transports: WeakSet[asyncio.Transport] = WeakSet()
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
         listening_socket.setblocking(False)
+        listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._start_accepting()
 
     def close(self) -> None:
-        """Stop accepting and cancel pending handshakes. Established connections stay open."""
+        """Stop accepting, and close every accepted connection."""
         self._is_closed = True
         self._loop.remove_reader(self._socket)
         self._socket.close()
         for handshake in self._handshakes:
             handshake.cancel()
+        for transport in list(self._transports):
+            transport.abort()
 
     def _start_accepting(self) -> None:
         if not self._is_closed:
@@ -140,11 +158,14 @@ class TlsListener:
 
     async def _run_handshake(self, tcp_socket: socket.socket) -> None:
         try:
-            await self._loop.connect_accepted_socket(
+            transport, _ = await aiofastnet.connect_accepted_socket(
+                self._loop,
                 self._create_protocol,
                 tcp_socket,
                 ssl=self._context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+                **_TLS_OPTIONS,
             )
         except OSError as error:
             logger.debug("TLS handshake failed: %r", error)
+        else:
+            self._transports.add(transport)

@@ -37,6 +37,8 @@ def create_peer_contexts(manifest: Manifest, key_directory: Path) -> PeerContext
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(cadata=certificates)
+    # Some systems prefer P-384, which makes a handshake several times as expensive.
+    contexts.client.set_ecdh_curve("X25519")
     return contexts
 
 
@@ -66,6 +68,8 @@ def create_public_context(
             connection.context = browser_context
 
     context.sni_callback = select_context
+    # CPython's SNI callback crashes the process unless the ssl module created the connection.
+    context._aiofastnet_force_fallback_ssl = True  # type: ignore[attr-defined]
     return context
 
 
