@@ -48,6 +48,14 @@ def test_ambiguous_or_truncated_archive_is_refused(record_writer, tmp_path):
         verify_record(archive_path)
 
 
+def test_archive_with_removed_bytes_is_refused(record_writer, tmp_path):
+    archive_path = tmp_path / "record.zip"
+    record_writer.write_archive(archive_path)
+    archive_path.write_bytes(archive_path.read_bytes()[10:])
+    with pytest.raises(VerificationError, match="not an intact ZIP archive"):
+        verify_record(archive_path)
+
+
 def test_oversized_line_is_refused(record_path):
     (record_path / "ledger.jsonl").write_bytes(b" " * (5 << 20))
     with pytest.raises(VerificationError, match="line 1 exceeds"):

@@ -112,6 +112,11 @@ def _check_archive_members(archive: zipfile.ZipFile) -> None:
             raise VerificationError(
                 f"archive member {member.filename!r} is unexpected, duplicated or encrypted"
             )
+        if member.header_offset < 0:
+            raise zipfile.BadZipFile(f"{member.filename} has a negative offset")
+        # The other methods decompress without a bound on memory.
+        if member.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
+            raise zipfile.BadZipFile(f"{member.filename} is neither stored nor deflated")
         remaining_names.remove(member.filename)
 
 
