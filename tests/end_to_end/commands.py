@@ -11,12 +11,14 @@ COMMAND_TIMEOUT_S = 400
 
 
 @contextmanager
-def start_ruvera(directory: Path, arguments: str) -> Iterator[subprocess.Popen[str]]:
+def start_ruvera(
+    directory: Path, arguments: str, output=subprocess.PIPE
+) -> Iterator[subprocess.Popen[str]]:
     """Start a command in `directory`, and kill it on exit."""
     with subprocess.Popen(
         [sys.executable, "-m", "ruvera", *arguments.split()],
         cwd=directory,
-        stdout=subprocess.PIPE,
+        stdout=output,
         stderr=subprocess.STDOUT,
         text=True,
     ) as process:

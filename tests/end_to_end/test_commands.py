@@ -8,6 +8,8 @@ from contextlib import ExitStack
 
 import pytest
 
+from ruvera.election.manifest import load_manifest
+from ruvera.server.storage import initialize_data_directory
 from ruvera.simulator.processes import reserve_port
 from tests.end_to_end.commands import (
     list_process_ids,
@@ -91,8 +93,10 @@ def test_fleet_of_two_shards_merges_to_an_exact_count(tmp_path):
         run_ruvera(tmp_path, f"fleet stamp --prepared prepared {times} --output election")
         for index in range(3):
             options = f"--election election --keys prepared/keys/{index} --data data-{index}"
-            run_ruvera(tmp_path, f"init {options}")
-            stack.enter_context(start_ruvera(tmp_path, f"server {options} --listen 127.0.0.1"))
+            manifest = load_manifest(tmp_path / "election")
+            initialize_data_directory(tmp_path / f"data-{index}", manifest)
+            log = stack.enter_context((tmp_path / f"server-{index}.log").open("w"))
+            stack.enter_context(start_ruvera(tmp_path, f"server {options} --listen 127.0.0.1", log))
         roles = ["fleet observe", *(f"simulate --trace trace.csv --shard {i}/2" for i in range(2))]
         processes = [
             stack.enter_context(

@@ -11,6 +11,7 @@ from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY
 from ruvera.election.credentials import format_code, format_link
 from ruvera.election.manifest import Manifest
+from ruvera.page.local_server import serve_local_site
 from ruvera.simulator.history import ServerResult
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.monitor import Monitor
@@ -76,8 +77,6 @@ def _run_simulated_demo(output_directory: Path, server_count: int, voter_count: 
 
 
 async def _run_interactive_demo(directory: Path, server_count: int, close_s: float) -> None:
-    from ruvera.page.local_server import serve_local_site
-
     click.echo(f"Starting {server_count} servers.")
     roll_size = _PERSONAL_LINK_COUNT + count_neighbors(close_s)
     async with LocalCluster(directory, server_count, roll_size) as cluster:

@@ -24,7 +24,7 @@ from ruvera.simulator.fleet_report import (
     compute_ballot_checksum,
     write_fleet_report,
 )
-from ruvera.simulator.monitor import Monitor, retry_request
+from ruvera.simulator.monitor import Monitor, poll_random_servers, retry_request
 from ruvera.simulator.observation import RESULT_TIMEOUT_S, observe_election
 from ruvera.simulator.output import ProgressLog, create_output_directory
 from ruvera.simulator.report import DeviceRecord, build_device_report
@@ -142,13 +142,8 @@ async def _wait_for_result(manifest: Manifest, shard_count: int) -> None:
     """Wait until the stored ballots are final. The observer reports a missing result."""
     interval_s = max(1.0, shard_count / _SHARD_POLLS_PER_SECOND)
     await asyncio.sleep(manifest.closes_at_s - time.time() + SystemRandom().uniform(0, interval_s))
-
-    async def fetch_result_from_random_server() -> None:
-        async with ApiClient(manifest) as client:
-            await client.get_result()
-
     with suppress(RuveraError):
-        await retry_request(fetch_result_from_random_server, RESULT_TIMEOUT_S, interval_s)
+        await poll_random_servers(manifest, ApiClient.get_result, RESULT_TIMEOUT_S, interval_s)
 
 
 async def _look_up_ballots(

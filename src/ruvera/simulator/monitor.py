@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
+from random import SystemRandom
 from typing import Self, TypeVar
 
 import msgspec
@@ -48,6 +49,25 @@ async def retry_request(
             return await send_request()
         await asyncio.sleep(interval_s)
     return await send_request()
+
+
+async def poll_random_servers(
+    manifest: Manifest,
+    send_request: Callable[[ApiClient], Awaitable[T]],
+    timeout_s: float,
+    interval_s: float,
+) -> T:
+    """Like `retry_request`, with one random server for each attempt.
+
+    With failover, every poll of every shard would reach all servers while none is ready.
+    """
+
+    async def query_random_server() -> T:
+        server_index = SystemRandom().randrange(manifest.server_count)
+        async with ApiClient(manifest, server_index, _REQUEST_TIMEOUT_S) as client:
+            return await send_request(client)
+
+    return await retry_request(query_random_server, timeout_s, interval_s)
 
 
 class Monitor:

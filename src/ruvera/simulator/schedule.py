@@ -1,6 +1,7 @@
 """Planning of the opening and closing times, which the manifest fixes before any server starts."""
 
 import math
+import os
 from collections import Counter
 from collections.abc import Iterable
 
@@ -22,7 +23,7 @@ def estimate_startup_s(server_count: int, worker_count: int, core_count: int) ->
     """Return the time that starting all processes and generating the key should take."""
     cpu_s = (server_count + worker_count) * _PROCESS_START_CPU_S
     cpu_s += server_count**2 * _SERVER_PAIR_CPU_S
-    return _MIN_STARTUP_S + server_count / 20 + cpu_s / core_count
+    return (_MIN_STARTUP_S + cpu_s / core_count) * _estimate_slowdown() + server_count / 20
 
 
 def choose_worker_count(rows: Iterable[TraceRow], slot_count: int, core_count: int) -> int:
@@ -46,8 +47,13 @@ def compute_default_close_s(rows: Iterable[TraceRow], worker_count: int, slot_co
         if row.vanish_at is not None and row.return_after_s is not None:
             join_s += row.return_after_s + 2 * join_duration_s
         last_join_s = max(last_join_s, join_s)
-    return round(last_join_s + _CLOSE_MARGIN_S, 1)
+    return round(last_join_s + _CLOSE_MARGIN_S * _estimate_slowdown(), 1)
 
 
 def _estimate_ballot_cpu_s(slot_count: int) -> float:
     return _BALLOT_CPU_S + slot_count * _SLOT_CPU_S
+
+
+def _estimate_slowdown() -> float:
+    """Return the factor by which other load on this machine slows a process."""
+    return 1 + os.getloadavg()[0] / (os.cpu_count() or 1)

@@ -6,6 +6,7 @@ import sys
 import time
 from pathlib import Path
 from queue import SimpleQueue
+from typing import Any
 
 import msgspec
 import uvloop
@@ -23,6 +24,7 @@ _USAGE_INTERVAL_S = 2.0
 
 async def _run_job(job: WorkerJob, commands: SimpleQueue[str]) -> None:
     manifest = load_manifest(Path(job.election_directory))
+    asyncio.get_running_loop().set_exception_handler(_log_loop_exception)
     # Long collection pauses would count as the servers' latency.
     gc.freeze()
     gc.set_threshold(20_000, 20, 20)
@@ -54,6 +56,12 @@ async def _track_peak_usage(usage: WorkerUsage) -> None:
         await asyncio.sleep(_USAGE_INTERVAL_S)
         share = (time.process_time() - start_cpu_s) / (time.monotonic() - start_s)
         usage.peak_cpu_share = max(usage.peak_cpu_share, share)
+
+
+def _log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # uvloop reports an error when TLS data arrives for a connection that the client has aborted.
+    if "the handler is closed" not in str(context.get("exception")):
+        loop.default_exception_handler(context)
 
 
 def _send_message(message: WorkerMessage) -> None:

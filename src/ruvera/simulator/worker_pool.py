@@ -16,7 +16,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import RuveraError
 from ruvera.server.admission import raise_descriptor_limit
 from ruvera.simulator.history import write_json_lines
-from ruvera.simulator.monitor import retry_request
+from ruvera.simulator.monitor import poll_random_servers
 from ruvera.simulator.processes import kill_child, send_command, start_child
 from ruvera.simulator.report import DeviceRecord, WorkerUsage
 from ruvera.simulator.workload import TraceRow
@@ -85,9 +85,10 @@ class WorkerPool:
 
     async def start_devices(self, manifest: Manifest) -> None:
         """Fetch and verify the election key, and pass it to the workers, which then start."""
-        async with ApiClient(manifest) as client:
-            timeout_s = manifest.closes_at_s - time.time()
-            key = await retry_request(client.get_election_key, timeout_s, _KEY_RETRY_INTERVAL_S)
+        timeout_s = manifest.closes_at_s - time.time()
+        key = await poll_random_servers(
+            manifest, ApiClient.get_election_key, timeout_s, _KEY_RETRY_INTERVAL_S
+        )
         for process in self._processes:
             send_command(process, key.encode().hex())
 
