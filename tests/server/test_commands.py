@@ -4,6 +4,7 @@ import os
 import resource
 import shutil
 import signal
+import socket
 import sys
 from dataclasses import replace
 
@@ -13,7 +14,7 @@ from click.testing import CliRunner
 from ruvera.cli.main import main
 from ruvera.election.roll import ROLL_FILE
 from ruvera.server.database import DATABASE_FILE_NAME
-from tests.server.support import TIMEOUT_S
+from tests.server.support import TIMEOUT_S, wait_for_disconnect
 from tests.support.elections import HOST, create_test_election
 
 
@@ -61,6 +62,13 @@ async def test_server_locks_its_directory_stops_on_a_signal_and_restarts(deploym
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         process = await start_process()
         key_payloads.add((await deployment.wait_for_status("/v1/election-key")).document["payload"])
+        for port in (deployment.manifest.servers[0].port, deployment.manifest.servers[0].peer_port):
+            for data in (b"", b"\x16\x03", b"GET / HTTP/1.1\r\n\r\n"):
+                with socket.create_connection((HOST, port)) as failed_handshake:
+                    failed_handshake.sendall(data)
+        reader, writer = await deployment.open_stream()
+        writer.write(b"\0\r\n\r\n")
+        await wait_for_disconnect(reader, writer)
         assert "in use by another process" in (await wait_for_exit(await start_process()))[1]
         async with deployment.session.ws_connect(deployment.build_url("/v1/vote")):
             process.send_signal(signal_number)

@@ -1,9 +1,11 @@
 """Structured logs: one JSON object per line on stderr."""
 
+import asyncio
 import json
 import logging
 from collections import Counter
 from datetime import UTC, datetime
+from typing import Any
 
 MAX_RECORDS_PER_WINDOW = 50
 WINDOW_S = 10
@@ -52,6 +54,15 @@ class RateLimitFilter(logging.Filter):
         self._emitted_counts[call_site] += 1
         record.suppressed_count = self._suppressed_counts.pop(call_site, 0)
         return True
+
+
+def log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Log an exception that reached the event loop, unless a client only broke its connection."""
+    error = context.get("exception")
+    # For a disconnect during the TLS handshake, aiofastnet passes the class instead of an instance.
+    is_connection_error = error is ConnectionResetError or isinstance(error, OSError)
+    if not (is_connection_error and "transport" in context):
+        loop.default_exception_handler(context)
 
 
 def configure_logging(server_name: str, level: str) -> None:

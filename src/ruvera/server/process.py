@@ -1,6 +1,7 @@
 """Assembles one tally server and runs it until SIGTERM or SIGINT."""
 
 import asyncio
+import gc
 import logging
 import signal
 from contextlib import AsyncExitStack, closing
@@ -18,7 +19,7 @@ from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
 from ruvera.server.database import Database
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.http_api import create_application
-from ruvera.server.logs import configure_logging
+from ruvera.server.logs import configure_logging, log_loop_exception
 from ruvera.server.loop_runtime import LoopRuntime
 from ruvera.server.metrics import ServerCollector
 from ruvera.server.peer_transport import PeerTransport
@@ -122,9 +123,12 @@ async def start_components(
 async def _serve_until_signal(
     options: ServerOptions, configuration: ServerConfiguration, transport_class: type[PeerTransport]
 ) -> None:
+    loop = asyncio.get_running_loop()
+    loop.set_exception_handler(log_loop_exception)
     stop_requested = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+        loop.add_signal_handler(signal_number, stop_requested.set)
     async with AsyncExitStack() as resources:
         await start_components(resources, options, configuration, transport_class)
+        gc.freeze()  # Full collections then skip the objects of every imported module.
         await stop_requested.wait()

@@ -1,6 +1,7 @@
 """Serves device WebSockets and the HTTP API on one TLS port."""
 
 import asyncio
+import logging
 import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
@@ -9,6 +10,7 @@ from functools import partial
 from typing import cast
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from ruvera.errors import InvariantError
 from ruvera.node.gateway import Gateway
@@ -76,6 +78,11 @@ def _feed_buffered_protocol(protocol: asyncio.BufferedProtocol, data: bytes) -> 
         data = data[size:]
 
 
+def _is_server_fault(record: logging.LogRecord) -> bool:
+    """Return False for aiohttp's record of a malformed request, which names the client."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
 @asynccontextmanager
 async def serve_public_port(
     listening_socket: socket.socket,
@@ -85,6 +92,7 @@ async def serve_public_port(
     admission: AdmissionControl,
 ) -> AsyncIterator[None]:
     """Accept connections on `listening_socket` for the duration of the context."""
+    logging.getLogger("aiohttp.server").addFilter(_is_server_fault)
     runner = web.AppRunner(
         application,
         access_log=None,  # It would link a voter's address to the index in a receipt look-up.
