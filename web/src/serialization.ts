@@ -21,7 +21,8 @@ export function defineRecord<Shape extends Record<string, z.ZodMiniType>>(shape:
   type Value = { [Name in keyof Shape]: z.output<Shape[Name]> };
   const names = Object.keys(shape);
   const fields = z.tuple(Object.values(shape) as [z.ZodMiniType]);
-  return z.codec(fields, z.custom<Value>(), {
+  const record = z.custom<Value>((value) => names.every((name) => name in Object(value)));
+  return z.codec(fields, record, {
     decode: (values) =>
       Object.fromEntries(names.map((name, index) => [name, values[index]])) as Value,
     encode: (value) => names.map((name) => value[name]) as [unknown],

@@ -5,8 +5,8 @@ import type { Server } from "../election/manifest.ts";
 import { sleep } from "./timers.ts";
 
 const HEDGE_DELAY_MS = 1000;
-const HEDGE_DELAY_FACTOR = 1.5;
-const MAX_HEDGE_DELAY_MS = 4000;
+const HEDGE_DELAY_FACTOR = 2.5;
+const MAX_HEDGE_DELAY_MS = 5000;
 const MAX_HEDGED_REQUESTS = 8;
 const IMMEDIATE_RETRY_COUNT = 3;
 const INITIAL_BACKOFF_MS = 250;
@@ -43,8 +43,8 @@ export class ServerRotation {
   /**
    * Returns the first result of `request`, starting at the server that answered last.
    *
-   * The next request starts when one fails, or after a growing hedge delay. A hedge does not
-   * cancel a slow request, since the slow link may be the client's own. The signal of every
+   * The next request starts after a failure and its backoff, or after a hedge delay. A hedge does
+   * not cancel a slow request, since the slow link may be the client's own. The signal of every
    * request but the returned one is aborted. Throws UnreachableError once `signal` aborts.
    */
   async runHedged<T>(
@@ -53,6 +53,7 @@ export class ServerRotation {
   ): Promise<T> {
     const controllers = new Set<AbortController>();
     const requests: Promise<{ value: T; index: number; controller: AbortController }>[] = [];
+    const backoff = new Backoff();
     const finished = new AbortController();
     const abortRequests = () => {
       for (const controller of controllers) controller.abort();
@@ -71,7 +72,9 @@ export class ServerRotation {
         });
         requests.push(pending);
         const hedgeDelay = sleep(Math.min(delayMs, MAX_HEDGE_DELAY_MS), stopSignal);
-        await Promise.race([Promise.allSettled([pending]), hedgeDelay]);
+        // A browser cannot tell an overloaded server's reset from any other failure.
+        const retryDelay = pending.catch(() => sleep(backoff.recordFailure(0), stopSignal));
+        if (requests.length < MAX_HEDGED_REQUESTS) await Promise.race([retryDelay, hedgeDelay]);
       }
       const { value, index, controller } = await Promise.any(requests);
       this.#index = index;

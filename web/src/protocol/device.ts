@@ -83,6 +83,11 @@ export class Device {
     return this.#state.attempt !== null && this.#state.cast_digests.length > 0;
   }
 
+  /** The digest of each ballot commitment of the current cast. */
+  get castDigests(): readonly Uint8Array[] {
+    return this.#state.cast_digests;
+  }
+
   get storedReceipt(): Receipt | null {
     return this.#state.receipt;
   }

@@ -55,7 +55,7 @@ export function formatDateTime(timeS: number, style: "full" | "short" = "full"):
   return new Date(timeS * 1000).toLocaleString(locale, {
     month: "short",
     day: "numeric",
-    hour: "numeric",
+    hour: "2-digit",
     minute: "2-digit",
     ...(style === "full" && { year: "numeric", timeZoneName: "short" }),
   });

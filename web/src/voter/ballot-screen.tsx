@@ -78,6 +78,10 @@ function ReviewScreen({
   onCast: () => void;
   onChange: () => void;
 }) {
+  const castOnSingleClick = (event: MouseEvent) => {
+    // The second click of a double click on the previous screen's button can hit this one.
+    if (event.detail < 2) onCast();
+  };
   return (
     <Screen step={3} title={translate("review.title")}>
       <dl class="panel">
@@ -90,7 +94,7 @@ function ReviewScreen({
         {translate("review.warning")}
       </Notice>
       <div class="actions">
-        <button class="primary" onClick={onCast}>
+        <button class="primary" onClick={castOnSingleClick}>
           {translate("review.submit")}
         </button>
         <button onClick={onChange}>{translate("review.change")}</button>

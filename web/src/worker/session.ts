@@ -54,12 +54,10 @@ export class VoterSession {
       const credential = await parseCode(code);
       this.showView({ kind: "loading" });
       if (!(await this.#lookup.isOnRoll(credential))) return { kind: "code", defect: "unknown" };
-      const [electionKey, receipt] = await Promise.all([
-        this.#lookup.fetchElectionKey(),
-        // Without a majority no server can deny that a receipt exists. A cast finds it later.
-        this.#lookup.fetchReceipt(credential.voterIndex).catch(() => null),
-      ]);
+      const electionKey = await this.#lookup.fetchElectionKey();
       if (!electionKey) return { kind: "failure", reason: "not_open" };
+      // Without a majority no server can deny that a receipt exists. A cast finds it later.
+      const receipt = await this.#lookup.fetchReceipt(credential.voterIndex).catch(() => null);
       const election = new ElectionContext(this.manifest, electionKey);
       const storageKey = [this.manifest.digest, credential.signingKey.publicKey]
         .map((part) => bytesToHex(part))
@@ -100,10 +98,11 @@ export class VoterSession {
   async #runDevice(task: Task): Promise<SessionView> {
     if (!this.#voter) throw new Error("no voting code has been opened");
     const { election, credential, storageKey, lock } = this.#voter;
+    let device: Device | undefined;
     const runTask = async (signal: AbortSignal) => {
       const store = new StateStore(storageKey);
       const state = await store.claim();
-      const device = new Device(election, credential, state?.data ?? null);
+      device = new Device(election, credential, state?.data ?? null);
       const client = new VoterClient(device, store, this.#lookup, signal, (progress) => {
         if (!signal.aborted) this.showView({ kind: "casting", ...progress });
       });
@@ -115,8 +114,20 @@ export class VoterSession {
       });
     } catch (error) {
       if (!(error instanceof SupersededError)) throw error;
-      return this.#runDevice(createResumeTask(null, { kind: "failure", reason: "no_receipt" }));
+      return this.#followSuccessor(device?.castDigests ?? []);
     }
+  }
+
+  /** Waits for the tab that took over, which may have cast another choice than this one. */
+  async #followSuccessor(ownDigests: readonly Uint8Array[]): Promise<SessionView> {
+    const view = await this.#runDevice(
+      createResumeTask(null, { kind: "failure", reason: "no_receipt" }),
+    );
+    if (view.kind !== "saved") return view;
+    const isOwnBallot = ownDigests.some(
+      (digest) => bytesToHex(digest) === view.receipt.fingerprint,
+    );
+    return isOwnBallot ? view : { ...view, kind: "already_voted" };
   }
 
   async #showOutcome(runOperation: () => Promise<SessionView>): Promise<void> {

@@ -1,0 +1,250 @@
+"""Vectors of the form (stored state, server frames) -> the reaction of voter 0's device."""
+
+from collections.abc import Callable, Sequence
+from random import Random
+
+import msgspec
+from msgspec.structs import replace
+
+from ruvera.election.credentials import format_code
+from ruvera.election.entries import ClusterAborted
+from ruvera.errors import VerificationError
+from ruvera.protocol import frames
+from ruvera.protocol.device import Device
+from ruvera.serialization import encode
+from tests.support.clusters import LocalVoter, ScriptedCluster, create_receipt, start_voters
+from tests.support.ledgers import LedgerBuilder
+
+MEMBER_COUNT = 11
+RANDOMIZED_REPLIES = ("hello", "deal", "release")
+
+
+def observe_device(
+    device: Device, state: bytes, choice: int | None, server_frames: Sequence[bytes]
+) -> dict | None:
+    """Return the reaction to the last of `server_frames`, or None if the device refuses it."""
+    if choice is not None:
+        device.cast(choice)
+    for frame in server_frames[:-1]:
+        device.handle_frame(frame)
+    try:
+        step = device.handle_frame(server_frames[-1])
+    except VerificationError:
+        return None
+    reply = step.frames[0] if step.frames else None
+    reply_tag = reply and msgspec.msgpack.decode(reply)[0]
+    return msgspec.to_builtins(
+        {
+            "replyTag": reply_tag,
+            "reply": None if reply_tag in RANDOMIZED_REPLIES else reply,
+            "reason": step.result and step.result.reason,
+            "retryAfterMs": step.retry_after_s and step.retry_after_s * 1000,
+            "nextFrameMs": step.next_frame_s * 1000,
+            "stage": device.stage.value,
+            "isPersisted": step.state is not None,
+            "isExposed": msgspec.msgpack.decode(step.state or state)["is_exposed"],
+        }
+    )
+
+
+class InconsistentDealer(Device):
+    """Sends position 1 the share of position 2."""
+
+    def _split_ballot(self, exchange, remainders):
+        commitments, shares = super()._split_ballot(exchange, remainders)
+        return commitments, [shares[1], *shares[1:]]
+
+
+class ExposedDevice(Device):
+    def cast(self, choice):
+        self._state.is_exposed = True
+        return super().cast(choice)
+
+
+class Recorder:
+    def __init__(self, create_ledger: Callable[[], LedgerBuilder]) -> None:
+        self._create_ledger = create_ledger
+        self.states: list[bytes] = []
+        self.cases: list[dict] = []
+
+    def start_cluster(self, device_classes: dict[int, type] | None = None) -> ScriptedCluster:
+        """Start a new ledger. `device_classes` replaces the Device of some voter indexes."""
+        self.ledger = self._create_ledger()
+        self.voters = start_voters(
+            self.ledger,
+            range(MEMBER_COUNT),
+            lambda ledger, index: LocalVoter(
+                ledger, index, (device_classes or {}).get(index, Device)
+            ),
+        )
+        return ScriptedCluster(self.voters)
+
+    def add_valid(self, name: str, *server_frames, choice: int | None = None) -> None:
+        assert self._add_case(name, server_frames, choice) is not None, name
+
+    def add_invalid(self, name: str, *server_frames) -> None:
+        assert self._add_case(name, server_frames, None) is None, name
+
+    def _add_case(self, name: str, server_frames: Sequence, choice: int | None) -> dict | None:
+        # The page never stores the choice, so a vector that needs one casts it again.
+        state = encode(msgspec.msgpack.decode(self.voters[0].state) | {"choice": None})
+        if state not in self.states:
+            self.states.append(state)
+        ledger, data = self.ledger, [encode(frame) for frame in server_frames]
+        credential = ledger.election.credentials[0]
+        device = Device(ledger.manifest, ledger.state.election_key, credential, state, Random(0))
+        expected = observe_device(device, state, choice, data)
+        self.cases.append(
+            {
+                "name": name,
+                "stateIndex": self.states.index(state),
+                "choice": choice,
+                "frames": data,
+                "expected": expected,
+            }
+        )
+        return expected
+
+
+def record_lobby(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster()
+    recorder.add_valid("heartbeat", frames.Waiting(5000, False))
+    recorder.add_valid("heartbeat that requires a reply", frames.Waiting(1500, True))
+    recorder.add_valid("overload", frames.RetryAfter(750))
+    for reason in frames.RefusalReason:
+        recorder.add_valid(f"refusal {reason.value}", frames.Refused(reason))
+    recorder.add_valid("repeated clock refusal", *[frames.Refused(frames.RefusalReason.CLOSED)] * 2)
+    recorder.add_invalid("unknown tag", ["unknown"])
+    recorder.add_invalid("missing field", ["waiting", 1])
+    recorder.add_invalid("extra field", ["waiting", 1, True, 1])
+    recorder.add_invalid("delay out of range", ["retry_after", 30_001])
+    recorder.add_invalid("truncated array", msgspec.Raw(b"\xdd\xff\xff\xff\xff"))
+    recorder.add_invalid("request before the roster", frames.Poll(cluster.cluster_id))
+
+
+def record_rosters(recorder: Recorder) -> None:
+    roster = recorder.start_cluster().roster
+    *others, last = roster.members
+    recorder.add_valid("roster", roster)
+    swapped_header = replace(last.header, exchange_key=others[1].header.exchange_key)
+    for name, members in {
+        "of nine": others[:9],
+        "without this device": roster.members[1:],
+        "with a duplicate voter": [*others, others[1]],
+        "with a swapped key": [*others, replace(last, header=swapped_header)],
+        "with a wrong roll proof": [*others, replace(last, roll_proof=others[1].roll_proof)],
+    }.items():
+        recorder.add_invalid(f"roster {name}", replace(roster, members=members))
+
+
+def record_complete_round(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster()
+    positions = tuple(cluster.members)
+    poll, dissolve = frames.Poll(cluster.cluster_id), frames.DissolveRequest(cluster.cluster_id)
+    cluster.collect_deals()
+    proposal = cluster.build_proposal(positions, 1)
+    recorder.add_valid("repeated roster", cluster.roster)
+    recorder.add_invalid("second roster", replace(cluster.roster, nonce=bytes(32)))
+    recorder.add_invalid("refusal after the deal", frames.Refused(frames.RefusalReason.CLOSED))
+    recorder.add_invalid("request for another cluster", frames.Poll(bytes(32)))
+    recorder.add_valid("poll after the deal", poll)
+    recorder.add_valid("proposal", proposal)
+    recorder.add_valid("proposal after a dissolve", dissolve, proposal)
+    recorder.add_invalid("set of nine", cluster.build_proposal(positions[:9], 1))
+    recorder.add_invalid("unsorted set", replace(proposal, positions=positions[::-1]))
+    recorder.add_invalid("set beyond the roster", replace(proposal, positions=(*positions[1:], 12)))
+    recorder.add_invalid("truncated shares", replace(proposal, shares=proposal.shares[:-1]))
+    recorder.add_valid(
+        "unauthentic share", replace(proposal, shares=proposal.shares[:-16] + bytes(16))
+    )
+
+    cluster.certify_set(positions)
+    certificate, signatures = cluster.certificate, cluster.certificate.signatures
+    recorder.add_valid("repeated proposal", proposal)
+    recorder.add_invalid("second set", cluster.build_proposal(positions[:-1], 1))
+    recorder.add_valid("poll after the confirmation", poll)
+    recorder.add_valid("certificate", certificate)
+    recorder.add_valid("certificate after a dissolve", dissolve, certificate)
+    for name, changes in {
+        "too few signatures": {"signatures": signatures[1:]},
+        "a duplicate signature": {"signatures": (*signatures[1:], signatures[1])},
+        "signatures on another set": {"positions": positions[:-1]},
+    }.items():
+        recorder.add_invalid(f"certificate with {name}", replace(certificate, **changes))
+
+    cluster.collect_releases()
+    cluster.commit_subtotal()
+    recorder.add_valid("dissolve request after the release", dissolve)
+    recorder.add_invalid("exclusion of a counted voter", cluster.build_exclusion(certificate))
+    counted = frames.Counted(create_receipt(recorder.ledger, 0))
+    recorder.add_valid("receipt", counted)
+    recorder.add_valid("receipt of an earlier cast", counted, choice=1)
+    recorder.add_invalid(
+        "another voter's receipt", frames.Counted(create_receipt(recorder.ledger, 1))
+    )
+
+
+def record_invalid_dealer(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster({3: InconsistentDealer})
+    cluster.collect_deals()
+    proposal = cluster.build_proposal(cluster.members, 1)
+    dealers = [
+        frames.SignedCommitments(position, deal.commitments, deal.signature)
+        for position, deal in cluster.deals.deals.items()
+    ]
+    recorder.add_valid("inconsistent share", proposal)
+    frame = frames.DealerCommitments(cluster.cluster_id, proposal, tuple(dealers))
+    recorder.add_valid("dealer commitments", frame)
+    dealers[1] = replace(dealers[1], commitments=dealers[2].commitments)
+    recorder.add_invalid("unsigned dealer commitments", replace(frame, dealers=dealers))
+
+
+def record_exposed_members(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster({3: ExposedDevice, 4: ExposedDevice})
+    cluster.collect_deals()
+    recorder.add_invalid("nine unexposed members", cluster.build_proposal(cluster.members, 1))
+
+
+def record_late_deal(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster()
+    others = range(2, MEMBER_COUNT + 1)
+    cluster.collect_deals()
+    cluster.certify_set(others, others)
+    recorder.add_valid("certificate without a proposal", cluster.certificate)
+    cluster.collect_releases(others)
+    cluster.commit_subtotal()
+    exclusion = cluster.build_exclusion(cluster.certificate)
+    recorder.add_valid("exclusion with a certificate", exclusion, choice=2)
+    recorder.add_valid("exclusion without a certificate", cluster.build_exclusion(), choice=2)
+    recorder.add_valid("exclusion after the choice was erased", exclusion)
+    recorder.ledger.close_election()
+    recorder.add_valid("exclusion by the close", cluster.build_exclusion(), choice=2)
+
+
+def record_aborts(recorder: Recorder) -> None:
+    for signature_count in (0, 6, 7):
+        cluster = recorder.start_cluster()
+        cluster.collect_deals()
+        proof = cluster.collect_dissolves(range(2, 2 + signature_count))
+        recorder.ledger.open_cluster(range(MEMBER_COUNT), cluster.cluster_id)
+        entry = ClusterAborted(cluster.cluster_id, proof if signature_count else None, (), ())
+        recorder.ledger.append_entry(entry)
+        name = f"abort with {signature_count} dissolve signatures"
+        recorder.add_valid(name, cluster.build_exclusion(), choice=0)
+    recorder.ledger.append_entry(entry)
+    recorder.add_invalid("rejected abort", cluster.build_exclusion())
+    recorder.ledger.append_entry(replace(entry, cluster_id=recorder.ledger.open_cluster([])))
+    recorder.add_invalid("abort of another cluster", cluster.build_exclusion())
+
+
+def generate_device_vectors(create_ledger: Callable[[], LedgerBuilder]) -> dict:
+    recorder = Recorder(create_ledger)
+    record_lobby(recorder)
+    record_rosters(recorder)
+    record_complete_round(recorder)
+    record_invalid_dealer(recorder)
+    record_exposed_members(recorder)
+    record_late_deal(recorder)
+    record_aborts(recorder)
+    code = format_code(recorder.ledger.election.credentials[0])
+    return {"code": code, "states": recorder.states, "cases": recorder.cases}

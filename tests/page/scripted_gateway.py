@@ -1,0 +1,85 @@
+"""The servers and clustermates of one browser device, for web/benchmarks.
+
+Prints one JSON line with the election, then runs one cluster for each hello on stdin. Every
+further line is one frame in base64.
+"""
+
+import gzip
+import sys
+from dataclasses import replace
+from random import Random
+
+import msgspec
+
+from ruvera.election.credentials import format_code
+from ruvera.election.manifest import Manifest
+from ruvera.election.roll import Roll
+from ruvera.page.site import build_site, expand_server_urls, pin_manifest
+from ruvera.protocol import frames
+from ruvera.serialization import encode
+from tests.support.clusters import LocalVoter, ScriptedCluster, create_receipt, start_voters
+from tests.support.elections import create_test_election
+from tests.support.ledgers import LedgerBuilder
+
+SERVER_COUNT = 200
+ROLL_SIZE = 2_000_000
+VOTER_PAGE_FILES = ("index.html", "voter.js", "style.css", "icon.svg")
+
+
+def print_json(value: object) -> None:
+    print(msgspec.json.encode(value).decode(), flush=True)
+
+
+def read_frame() -> frames.DeviceFrame:
+    return frames.decode_device_frame(msgspec.json.decode(sys.stdin.readline(), type=bytes))
+
+
+class RemoteVoter(LocalVoter):
+    def deliver_frame(self, frame):
+        print_json(encode(frame))
+        return read_frame()
+
+
+def create_full_size_ledger(option_count: int, voter_count: int) -> LedgerBuilder:
+    """Pad the roll with random keys, so that Merkle proofs have their production depth."""
+    election = create_test_election(SERVER_COUNT, voter_count, option_count)
+    keys = [election.roll.get_public_key(index) for index in range(voter_count)]
+    rng = Random(0)
+    roll = Roll.from_public_keys(keys + [rng.randbytes(32) for _ in range(ROLL_SIZE - voter_count)])
+    fields = msgspec.structs.asdict(election.manifest) | {
+        "roll_size": roll.size,
+        "roll_root": roll.root,
+    }
+    ledger = LedgerBuilder(replace(election, manifest=Manifest(**fields), roll=roll))
+    ledger.open_election()
+    return ledger
+
+
+def run_clusters(option_count: int, cluster_size: int, cluster_count: int) -> None:
+    ledger = create_full_size_ledger(option_count, cluster_size * cluster_count)
+    urls = expand_server_urls(ledger.manifest, "https://{name}.tally.example.org")
+    site = build_site(ledger.manifest, urls)
+    credentials = ledger.election.credentials[::cluster_size]
+    print_json(
+        {
+            "manifest": pin_manifest(ledger.manifest, urls),
+            "opening": ledger.prove_entry(ledger.state.opened_index),
+            "codes": [format_code(credential) for credential in credentials],
+            "gzipBytes": sum(len(gzip.compress(site[name], 6)) for name in VOTER_PAGE_FILES),
+        }
+    )
+    for credential in credentials:
+        index = credential.voter_index
+        browser = RemoteVoter(ledger, index)
+        browser.traffic.append(read_frame())
+        # The last position has the most expensive commitment check.
+        cluster = ScriptedCluster(
+            [*start_voters(ledger, range(index + 1, index + cluster_size)), browser]
+        )
+        cluster.assemble_subtotal()
+        cluster.commit_subtotal()
+        print_json(encode(frames.Counted(create_receipt(ledger, index))))
+
+
+if __name__ == "__main__":
+    run_clusters(*map(int, sys.argv[1:]))

@@ -1,0 +1,126 @@
+import json
+import re
+from base64 import b64decode, b64encode
+from hashlib import sha256
+
+import aiohttp
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from ruvera.cli.main import main
+from ruvera.page.local_server import serve_local_site
+from ruvera.page.site import build_site
+from ruvera.simulator.processes import reserve_port
+from tests.support.elections import create_test_election
+
+ELECTION = create_test_election(3, 10)
+URL_TEMPLATE = "https://{name}.tally.example.org"
+
+
+def run_build(directory, *options, url_template=URL_TEMPLATE):
+    ELECTION.write(directory / "election")
+    paths = ["--election", directory / "election", "--output", directory / "site"]
+    arguments = ["page", "build", *paths, "--server-url", url_template, *options]
+    return CliRunner().invoke(main, list(map(str, arguments)))
+
+
+def extract_site_data(page: str) -> dict:
+    return json.loads(re.search(r'type="application/json">(.*?)</script>', page)[1])
+
+
+def write_translation(directory, messages=(), **changes):
+    translation = json.loads(CliRunner().invoke(main, ["page", "translation"]).stdout) | changes
+    translation["messages"].update(messages)
+    translation["messages"] = {key: text for key, text in translation["messages"].items() if text}
+    path = directory / "translation.json"
+    path.write_text(json.dumps(translation))
+    return path
+
+
+def test_page_pins_the_manifest_the_servers_and_its_assets(tmp_path):
+    assert run_build(tmp_path).exit_code == 0
+    page = (tmp_path / "site/index.html").read_text()
+    assert b64decode(extract_site_data(page)["manifest"]["digest"]) == ELECTION.manifest.digest
+    sources = re.search(r'connect-src ([^"]*)"', page)[1].split()
+    assert sorted(sources) == [
+        pattern.format(f"server-{index}.tally.example.org")
+        for pattern in ("https://{}/v1/", "wss://{}/v1/vote")
+        for index in range(3)
+    ]
+    for name in ("voter.js", "style.css"):
+        digest = sha256((tmp_path / "site" / name).read_bytes()).digest()
+        assert f'integrity="sha256-{b64encode(digest).decode()}"' in page
+
+
+def test_markup_in_the_question_stays_text():
+    question = '</script><!--<script>alert("$title")</script> \u00f1'
+    site = build_site(replace(ELECTION.manifest, question=question), ["a", "b", "c"])
+    assert extract_site_data(site["index.html"].decode())["manifest"]["question"] == question
+    assert b"<script>alert" not in site["index.html"]
+
+
+def test_existing_output_is_not_overwritten(tmp_path):
+    (tmp_path / "site").mkdir()
+    (tmp_path / "site/index.html").write_text("earlier")
+    assert "is not empty" in run_build(tmp_path).stderr
+    assert (tmp_path / "site/index.html").read_text() == "earlier"
+
+
+@pytest.mark.parametrize(
+    ("url_template", "expected_error"),
+    [
+        ("http://{name}.example.org", "expected https://"),
+        ("https://{region}.example.org", "the placeholders are"),
+        ("https://{name}.example.org; script-src *", "expected https://"),
+        ("https://tally.example.org", "the same for two servers"),
+    ],
+)
+def test_invalid_server_url_is_refused(tmp_path, url_template, expected_error):
+    assert expected_error in run_build(tmp_path, url_template=url_template).stderr
+    assert not (tmp_path / "site").exists()
+
+
+def test_first_translation_is_the_default(tmp_path):
+    path = write_translation(tmp_path, {"site.name": "<b>"}, language="ar", direction="rtl")
+    assert run_build(tmp_path, "--translation", path).exit_code == 0
+    page = (tmp_path / "site/status.html").read_text()
+    assert '<html lang="ar" dir="rtl">' in page
+    assert "<title>&lt;b&gt;</title>" in page
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_error"),
+    [
+        ({"version": 2}, "has version 2"),
+        ({"language": "en_US"}, "$.language"),
+        ({"messages": {"code.title": None}}, "lacks the messages ['code.title']"),
+        ({"messages": {"code.titel": "x"}}, "unknown messages ['code.titel']"),
+        ({"messages": {"site.step": "{paso}"}}, "site.step has the placeholders ['{paso}']"),
+    ],
+)
+def test_invalid_translation_is_refused(tmp_path, changes, expected_error):
+    path = write_translation(tmp_path, **changes)
+    assert expected_error in run_build(tmp_path, "--translation", path).stderr
+
+
+@pytest.mark.parametrize(
+    ("path", "expected_status"),
+    [
+        ("", 200),
+        ("status.html", 200),
+        ("site.py", 404),
+        ("servers/0/v1/status", 502),
+        ("servers/0/metrics", 404),
+        ("servers/1/v1/status", 404),
+    ],
+)
+async def test_local_site_serves_only_its_files_and_the_public_api(path, expected_status):
+    with reserve_port("127.0.0.1") as unused_socket:
+        port = unused_socket.getsockname()[1]
+        manifest = create_test_election(1, 10, ports=[(port, port)]).manifest
+        async with (
+            serve_local_site(manifest) as site_url,
+            aiohttp.request("GET", site_url + path) as response,
+        ):
+            assert response.status == expected_status

@@ -1,0 +1,87 @@
+"""The Python side of the shared vectors. web/tests/unit/vectors.test.ts is the other side."""
+
+import json
+from base64 import b64decode
+from contextlib import nullcontext
+from operator import itemgetter
+from random import Random
+
+import pytest
+
+from ruvera.crypto.elgamal import decode_ciphertexts
+from ruvera.crypto.group import VALUE_GENERATOR, Point, decode_points
+from ruvera.crypto.merkle import hash_leaf, verify_inclusion
+from ruvera.crypto.proofs import verify_ballot, verify_sealed
+from ruvera.election.credentials import parse_code
+from ruvera.election.manifest import decode_manifest
+from ruvera.election.receipt import decode_receipt, verify_receipt
+from ruvera.errors import InputError, RuveraError
+from ruvera.protocol.device import Device
+from tests.page.device_vectors import observe_device
+from tests.page.vectors import VECTORS_PATH
+
+VECTORS = json.loads(VECTORS_PATH.read_bytes())
+MANIFEST = decode_manifest(VECTORS["manifestFile"].encode())
+ELECTION_KEY = Point.decode(b64decode(VECTORS["electionKey"]))
+
+
+def expect_validity(is_valid: bool):
+    return nullcontext() if is_valid else pytest.raises(RuveraError)
+
+
+def test_value_generator():
+    assert VALUE_GENERATOR.encode() == b64decode(VECTORS["valueGenerator"])
+
+
+@pytest.mark.parametrize("vector", VECTORS["codes"])
+def test_code(vector):
+    if "defect" in vector:
+        with pytest.raises(InputError):
+            parse_code(vector["text"])
+    else:
+        credential = parse_code(vector["text"])
+        assert credential.voter_index == vector["voterIndex"]
+        assert credential.derive_signing_key().public_key == b64decode(vector["publicKey"])
+
+
+@pytest.mark.parametrize("vector", VECTORS["points"], ids=itemgetter("name"))
+def test_point(vector):
+    with expect_validity(vector["isValid"]):
+        assert Point.decode(b64decode(vector["data"])).encode() == b64decode(vector["data"])
+
+
+@pytest.mark.parametrize("vector", VECTORS["merkleTrees"])
+def test_merkle_proof_holds_only_for_its_leaf(vector):
+    size, root = len(vector["proofs"]), b64decode(vector["root"])
+    for index, proof in enumerate(vector["proofs"]):
+        for claimed_index in range(size + 1):
+            with expect_validity(claimed_index == index):
+                verify_inclusion(
+                    hash_leaf(bytes([index])), claimed_index, size, b64decode(proof), root
+                )
+
+
+@pytest.mark.parametrize("vector", VECTORS["proofs"])
+def test_proofs(vector):
+    context, slot_count = b64decode(vector["context"]), vector["slotCount"]
+    ciphertexts = decode_ciphertexts(b64decode(vector["ciphertexts"]), slot_count)
+    verify_sealed(ELECTION_KEY, context, ciphertexts, b64decode(vector["sealedProof"]))
+    commitments = decode_points(b64decode(vector["commitments"]), slot_count)
+    with expect_validity(vector["isValidBallot"]):
+        verify_ballot(ELECTION_KEY, context, commitments, b64decode(vector["ballotProof"]))
+
+
+@pytest.mark.parametrize("vector", VECTORS["receipts"], ids=itemgetter("name"))
+def test_receipt(vector):
+    with expect_validity(vector["isValid"]):
+        assert verify_receipt(MANIFEST, decode_receipt(vector["file"].encode())).ballot_count == 10
+
+
+@pytest.mark.parametrize("vector", VECTORS["device"]["cases"], ids=itemgetter("name"))
+def test_device(vector):
+    state = b64decode(VECTORS["device"]["states"][vector["stateIndex"]])
+    device = Device(MANIFEST, ELECTION_KEY, parse_code(VECTORS["device"]["code"]), state, Random(1))
+    server_frames = [b64decode(frame) for frame in vector["frames"]]
+    assert observe_device(device, state, vector["choice"], server_frames) == vector["expected"], (
+        "the device changed: port the change to web/src/protocol and regenerate the vectors"
+    )

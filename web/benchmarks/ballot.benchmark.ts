@@ -1,0 +1,126 @@
+/**
+ * Download size and computation of one ballot, with 200 servers and a roll of 2,000,000.
+ *
+ * Runs alternate between no throttling and 4x, each in a new profile with a cold compiler. The
+ * throttle misses other threads, so the CPU time of the whole renderer process is reported too.
+ */
+
+import { join } from "node:path";
+import { build } from "esbuild";
+import type { Browser } from "playwright-core";
+import { expect, onTestFinished, test } from "vitest";
+import { getItem } from "../src/arrays.ts";
+import { launchBrowser } from "../tests/support/browser.ts";
+import { startPythonModule } from "../tests/support/python.ts";
+
+const REPEAT_COUNT = 5;
+const THROTTLING_RATES = [1, 4];
+
+interface Setup {
+  manifest: unknown;
+  opening: unknown;
+  codes: string[];
+  gzipBytes: number;
+}
+type Gateway = ReturnType<typeof startPythonModule>;
+type Timings = Record<string, number>;
+
+const { outputFiles } = await build({
+  entryPoints: [join(import.meta.dirname, "harness.ts")],
+  bundle: true,
+  minify: true,
+  write: false,
+  target: "es2020",
+  globalName: "harness",
+});
+
+async function readRendererCpuMs(browser: Browser): Promise<Map<number, number>> {
+  const session = await browser.newBrowserCDPSession();
+  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+  const renderers = processInfo.filter(({ type }) => type === "renderer");
+  return new Map(renderers.map(({ id, cpuTime }) => [id, 1000 * cpuTime]));
+}
+
+async function measureBallot(
+  browser: Browser,
+  gateway: Gateway,
+  setup: Setup,
+  code: string,
+  rate: number,
+): Promise<Timings> {
+  const page = await browser.newPage();
+  // WebCrypto needs a secure context. This request never leaves the browser.
+  await page.route("**", (route) => route.fulfill({ body: "", contentType: "text/html" }));
+  await page.goto("https://benchmark.invalid/");
+  const session = await page.context().newCDPSession(page);
+  await session.send("Emulation.setCPUThrottlingRate", { rate });
+  const timings: Timings = {};
+  const measureScript = async (step: string, source: string) => {
+    const { value, elapsedMs } = await page.evaluate(async (script) => {
+      const startMs = performance.now();
+      const result: unknown = await globalThis.eval(script);
+      return { value: result, elapsedMs: performance.now() - startMs };
+    }, source);
+    timings[step] = elapsedMs;
+    return value;
+  };
+  const measureCall = (step: string, name: string, ...values: unknown[]) =>
+    measureScript(step, `harness.${name}(...${JSON.stringify(values)})`);
+
+  const cpuBeforeMs = await readRendererCpuMs(browser);
+  await measureScript(
+    "load",
+    `${getItem(outputFiles, 0).text}; globalThis.harness = harness; null`,
+  );
+  await measureCall("open", "openBallot", setup.manifest, setup.opening, code);
+  await measureCall("precompute", "precomputeCoefficients");
+  let reply = await measureCall("join", "castBallot");
+  for (const step of ["deal", "confirm", "release", "receipt"]) {
+    gateway.sendValue(reply);
+    reply = await measureCall(step, "handleFrame", await gateway.receiveValue());
+  }
+  expect(reply).toBe("saved");
+  timings.total = Object.values(timings).reduce((sum, elapsedMs) => sum + elapsedMs);
+  if (rate === 1) {
+    const cpuAfterMs = [...(await readRendererCpuMs(browser))];
+    timings["process CPU"] = Math.max(
+      ...cpuAfterMs.map(([id, cpuMs]) => cpuMs - (cpuBeforeMs.get(id) ?? cpuMs)),
+    );
+  }
+  await page.close();
+  return timings;
+}
+
+/** Returns "median (maximum)" of each step, in milliseconds. */
+function summarizeRuns(runs: Timings[]): string {
+  const steps = Object.keys(getItem(runs, 0)).map((step) => {
+    const values = runs
+      .map((run) => Math.round(run[step] ?? NaN))
+      .sort((left, right) => left - right);
+    return `${step} ${getItem(values, values.length >> 1)} (${Math.max(...values)})`;
+  });
+  return steps.join(", ");
+}
+
+test.for([
+  [2, 25],
+  [2, 50],
+  [8, 25],
+  [8, 50],
+])("%i options, cluster of %i", async (parameters) => {
+  const browser = await launchBrowser();
+  onTestFinished(() => browser.close());
+  const runCount = REPEAT_COUNT * THROTTLING_RATES.length;
+  const gateway = startPythonModule("tests.page.scripted_gateway", [...parameters, runCount]);
+  onTestFinished(() => gateway.stop());
+  const setup = await gateway.receiveValue<Setup>();
+  const series = THROTTLING_RATES.map((rate) => ({ rate, runs: [] as Timings[] }));
+  for (const [index, code] of setup.codes.entries()) {
+    const { rate, runs } = getItem(series, index % series.length);
+    runs.push(await measureBallot(browser, gateway, setup, code, rate));
+  }
+  const heading = `${parameters.join(" options, ")} members: ${setup.gzipBytes} bytes with gzip; ms, median (maximum)`;
+  console.log(
+    [heading, ...series.map(({ rate, runs }) => `${rate}x: ${summarizeRuns(runs)}`)].join("\n"),
+  );
+});

@@ -1,0 +1,41 @@
+/** Runs the worker's computation on the main thread, the only one that DevTools can throttle. */
+
+import { base64 } from "@scure/base";
+import { JsonProvenEntry } from "../src/election/checkpoint.ts";
+import { parseCode } from "../src/election/credentials.ts";
+import { Manifest } from "../src/election/manifest.ts";
+import { verifyElectionKey } from "../src/election/receipt.ts";
+import { ElectionContext } from "../src/protocol/context.ts";
+import { Device } from "../src/protocol/device.ts";
+import { encodeDeviceFrame } from "../src/protocol/frames.ts";
+
+let election: ElectionContext;
+let device: Device;
+
+export async function openBallot(
+  pinnedManifest: unknown,
+  opening: unknown,
+  code: string,
+): Promise<void> {
+  const manifest = Manifest.parse(pinnedManifest);
+  election = new ElectionContext(
+    manifest,
+    await verifyElectionKey(manifest, JsonProvenEntry.parse(opening)),
+  );
+  device = new Device(election, await parseCode(code), null);
+}
+
+export function precomputeCoefficients(): void {
+  while (election.precomputeCoefficient());
+}
+
+export async function castBallot(): Promise<string> {
+  await device.cast(1);
+  return base64.encode(encodeDeviceFrame(device.buildHello(0)));
+}
+
+/** Returns the reply in base64, or the reason of the result. */
+export async function handleFrame(frame: string): Promise<string | undefined> {
+  const step = await device.handleFrame(base64.decode(frame));
+  return step.frame ? base64.encode(encodeDeviceFrame(step.frame)) : step.result?.reason;
+}

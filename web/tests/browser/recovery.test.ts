@@ -1,0 +1,126 @@
+/** A cast survives a reload, a second tab, a suspended page and an unresponsive server. */
+
+import type { Browser, Page } from "playwright-core";
+import { afterAll, afterEach, beforeAll, expect, test } from "vitest";
+import {
+  checkScreen,
+  clickButton,
+  joinLobby,
+  launchBrowser,
+  openDevice,
+  reviewChoice,
+  waitForGateway,
+  waitForHeading,
+  waitForPhase,
+} from "../support/browser.ts";
+import { startElection, type TestElection } from "../support/election.ts";
+
+let browser: Browser;
+let election: TestElection;
+
+beforeAll(async () => {
+  [browser, election] = await Promise.all([launchBrowser(), startElection(5, 3, 3600)]);
+});
+afterEach(() => election.callController("replace_frames", {}));
+afterAll(() => Promise.all([browser.close(), election.stop()]));
+
+async function startCast() {
+  const page = await openDevice(browser);
+  const voter = election.allocateVoter();
+  return { page, voter, gatewayUrl: await joinLobby(page, voter.link) };
+}
+
+async function expectCountedOnce(page: Page, voterIndex: number): Promise<void> {
+  await waitForHeading(page, "Your ballot is saved");
+  const subtotals = await election.callController<number[][]>("list_subtotals");
+  expect(subtotals.flat().filter((index) => index === voterIndex)).toHaveLength(1);
+}
+
+test("a reload in the lobby resumes the cast", async () => {
+  const { page, voter } = await startCast();
+  await Promise.all([waitForGateway(page), page.reload()]);
+  await election.castPythonBallots();
+  await expectCountedOnce(page, voter.index);
+  await page.reload();
+  await waitForHeading(page, "Your ballot is saved");
+});
+
+test.for([
+  { phase: "Combining encrypted ballots", lostFrames: { proposal: null, counted: null } },
+  { phase: "Waiting for your receipt", lostFrames: { counted: null } },
+])("a reload at $phase ends with the receipt of the same ballot", async ({ phase, lostFrames }) => {
+  await election.callController("replace_frames", lostFrames);
+  const { page, voter } = await startCast();
+  await Promise.all([election.castPythonBallots(), waitForPhase(page, phase)]);
+  await waitForHeading(page, "Your ballot is not saved yet");
+  await page.reload();
+  await expectCountedOnce(page, voter.index);
+});
+
+test("a second tab opens no connection, and shows the first tab's receipt", async () => {
+  const { page, voter } = await startCast();
+  const secondTab = await page.context().newPage();
+  const sockets: unknown[] = [];
+  secondTab.on("websocket", (socket) => sockets.push(socket));
+  await secondTab.goto(voter.link);
+  await secondTab.getByText("Waiting for the other tab").waitFor();
+  await checkScreen(secondTab, "other-tab");
+  await election.castPythonBallots();
+  await expectCountedOnce(page, voter.index);
+  await waitForHeading(secondTab, "Your ballot is saved");
+  expect(sockets).toEqual([]);
+});
+
+test("a second tab takes over on request, and the first continues when the second closes", async () => {
+  const { page, voter } = await startCast();
+  const secondTab = await page.context().newPage();
+  await secondTab.goto(voter.link);
+  await Promise.all([waitForGateway(secondTab), clickButton(secondTab, "Continue in this tab")]);
+  await page.getByText("Waiting for the other tab").waitFor();
+  await Promise.all([waitForGateway(page), secondTab.close()]);
+  await election.castPythonBallots();
+  await expectCountedOnce(page, voter.index);
+});
+
+test("a tab whose choice another tab replaced does not call the ballot its own", async () => {
+  const page = await openDevice(browser);
+  const secondTab = await page.context().newPage();
+  const voter = election.allocateVoter();
+  await reviewChoice(secondTab, voter.link, 2);
+  await joinLobby(page, voter.link);
+  await clickButton(secondTab, "Cast my ballot");
+  await Promise.all([waitForGateway(secondTab), clickButton(secondTab, "Continue in this tab")]);
+  await election.castPythonBallots();
+  await expectCountedOnce(secondTab, voter.index);
+  await page.getByRole("link", { name: "Save receipt" }).waitFor();
+  expect(await page.getByRole("heading").textContent()).toBe("You have already voted");
+});
+
+test("a page that is suspended while its cluster runs votes in the next one", async () => {
+  const { page, voter } = await startCast();
+  const session = await browser.newBrowserCDPSession();
+  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+  const renderers = processInfo.filter(({ type }) => type === "renderer");
+  for (const { id } of renderers) process.kill(id, "SIGSTOP");
+  try {
+    await election.castPythonBallots();
+  } finally {
+    for (const { id } of renderers) process.kill(id, "SIGCONT");
+  }
+  await waitForHeading(page, "Your ballot is not saved yet");
+  await page.getByText("Few members are voting right now").waitFor();
+  await checkScreen(page, "casting-slow");
+  await election.castPythonBallots();
+  await expectCountedOnce(page, voter.index);
+});
+
+test("the page leaves a gateway that stops responding", async () => {
+  const { page, voter, gatewayUrl } = await startCast();
+  const gatewayIndex = Number(/servers\/(\d+)/.exec(gatewayUrl)?.[1]);
+  const reconnection = waitForGateway(page);
+  await election.callController("set_paused", gatewayIndex, true);
+  expect(await reconnection).not.toBe(gatewayUrl);
+  await election.castPythonBallots();
+  await expectCountedOnce(page, voter.index);
+  await election.callController("set_paused", gatewayIndex, false);
+});
