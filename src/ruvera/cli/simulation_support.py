@@ -46,7 +46,8 @@ seed_option = click.option(
 def print_figures(summary: Summary) -> None:
     """Print the main figures of `summary`."""
     templates = [
-        "{receipt_count} receipts for {device_count} devices, {ballots_per_minute:.0f} a minute",
+        "{receipt_count} receipts for {device_count} devices, {ballots_per_minute:.0f} a minute "
+        "({sustained_ballots_per_minute:.0f} sustained)",
         "{honest_connected_without_receipt_count} connected honest devices have no receipt",
         "Latency: p50 {latency_p50_s} s, p99 {latency_p99_s} s, max {latency_max_s} s",
         "Device, per ballot: {device_cpu_ms_per_ballot:.1f} ms CPU, "

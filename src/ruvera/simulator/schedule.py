@@ -56,4 +56,4 @@ def _estimate_ballot_cpu_s(slot_count: int) -> float:
 
 def _estimate_slowdown() -> float:
     """Return the factor by which other load on this machine slows a process."""
-    return 1 + os.getloadavg()[0] / (os.cpu_count() or 1)
+    return max(1.0, 2 * os.getloadavg()[0] / (os.cpu_count() or 1))

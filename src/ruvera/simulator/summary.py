@@ -28,11 +28,7 @@ class _CpuInterval(NamedTuple):
 
 def compute_percentile_s(histogram_ms: Mapping[int, int], percent: int) -> float:
     """Return the nearest-rank percentile in seconds, or 0 for an empty histogram."""
-    if not histogram_ms:
-        return 0.0
-    values_ms = sorted(histogram_ms)
-    ranks = list(accumulate(histogram_ms[value] for value in values_ms))
-    return values_ms[bisect_left(ranks, math.ceil(ranks[-1] * percent / 100))] / 1000
+    return _compute_percentile(histogram_ms, percent) / 1000
 
 
 def limit_violations(violations: Sequence[Violation]) -> list[Violation]:
@@ -77,6 +73,7 @@ def _summarize_devices(devices: DeviceReport, receipt_count: int) -> Summary:
     return {
         "receipt_count": receipt_count,
         "ballots_per_minute": _divide(60 * receipt_count, duration_s),
+        "sustained_ballots_per_minute": _compute_sustained_rate(devices.receipt_counts),
         "latency_p50_s": compute_percentile_s(latencies, 50),
         "latency_p99_s": compute_percentile_s(latencies, 99),
         "latency_max_s": compute_percentile_s(latencies, 100),
@@ -126,6 +123,21 @@ def _summarize_servers(servers: ServerReport, devices: DeviceReport, receipt_cou
         "close_to_result_s": round(servers.close_to_result_s, 2),
         "probe_count": servers.probe_count,
     }
+
+
+def _compute_percentile(histogram: Mapping[int, int], percent: int) -> int:
+    if not histogram:
+        return 0
+    values = sorted(histogram)
+    ranks = list(accumulate(histogram[value] for value in values))
+    return values[bisect_left(ranks, math.ceil(ranks[-1] * percent / 100))]
+
+
+def _compute_sustained_rate(receipt_counts: Mapping[int, int]) -> float:
+    """Return receipts a minute without the idle tail, in which the last lobby waits for close."""
+    first_second, last_second = (_compute_percentile(receipt_counts, rank) for rank in (1, 99))
+    seconds = range(first_second, last_second + 1)
+    return _divide(60 * sum(receipt_counts.get(second, 0) for second in seconds), len(seconds))
 
 
 def _compute_intervals(samples: Sequence[ResourceSample]) -> list[_CpuInterval]:
