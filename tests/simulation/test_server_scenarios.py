@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
+from ruvera.ledger.messages import Submit
 from ruvera.node.messages import EvidenceStored, ForwardReply, ForwardRequest, StartCluster
 from ruvera.protocol.frames import decode_device_frame, decode_server_frame
 from ruvera.protocol.outcome import Outcome
@@ -79,6 +80,44 @@ def test_thirty_voters_get_receipts_unexposed_when_their_coordinator_fails(
     assert election.list_exposed_voters() == []
     coordinator.resume()
     coordinator.start()
+    finish_election(election)
+
+
+@pytest.mark.parametrize("is_opened", [True, False])
+def test_thirty_voters_get_receipts_when_only_one_gateway_got_their_roster(
+    election: SimulatedElection, is_opened: bool
+) -> None:
+    world, leader = election.world, election.find_leader()
+    gateway = next(index for index in (1, 2) if index != leader)
+    coordinators: list[int] = []
+
+    def filter_message(sender: int, receiver: int, message: Record) -> bool:
+        if isinstance(message, StartCluster) and not coordinators:
+            coordinators.append(receiver)
+            world.schedule(0.05, election.crash_server, receiver)
+        if sender not in coordinators:
+            return True
+        if isinstance(message, ForwardRequest):
+            return receiver == gateway
+        return is_opened or not isinstance(message, Submit)
+
+    world.message_filters.append(filter_message)
+    devices = election.add_devices(6, region=gateway) + election.add_devices(24, region=3)
+    wait_for_receipts(election, devices, timeout_s=30)
+    assert election.list_exposed_voters() == []
+    world.message_filters.remove(filter_message)
+    world.hosts[coordinators[0]].start()
+    finish_election(election)
+
+
+def test_stalled_cluster_is_aborted_early_while_other_voters_arrive(
+    election: SimulatedElection,
+) -> None:
+    election.add_devices(12, vanish_at=5 / 8, rtt_ms=70)  # They confirm but never release.
+    survivors = election.add_devices(12, rtt_ms=70)
+    election.wait_until(lambda: election.get_state().open_clusters, 30, "open cluster")
+    election.add_devices(200, spread_s=25, rtt_ms=70)
+    wait_for_receipts(election, survivors, timeout_s=35)
     finish_election(election)
 
 

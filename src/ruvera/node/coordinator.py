@@ -9,6 +9,7 @@ from ruvera.node.finishing import Dissolving
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.messages import AttachMember, EvidenceStored, ForwardReply, StartCluster
 from ruvera.node.placement import Placement
+from ruvera.node.roster_cache import RosterCache
 from ruvera.node.round import Round, Route, Stage
 from ruvera.node.takeover import Polling
 from ruvera.protocol.collectors import DealCollector
@@ -26,12 +27,17 @@ class Coordinator:
     """Starts a round for each roster from a lobby and each cluster that the ledger assigns here."""
 
     def __init__(
-        self, context: NodeContext, placement: Placement, fetcher: EvidenceFetcher
+        self,
+        context: NodeContext,
+        placement: Placement,
+        fetcher: EvidenceFetcher,
+        rosters: RosterCache,
     ) -> None:
         self.rounds: dict[bytes, Round] = {}
         self._context = context
         self._placement = placement
         self._fetcher = fetcher
+        self._rosters = rosters
         self._clock = LiveClock(context)
         context.runtime.subscribe(StartCluster, self._handle_start)
         context.runtime.subscribe(ForwardReply, self._handle_reply)
@@ -121,7 +127,7 @@ class Coordinator:
 
     def _poll_members(self, cluster_round: Round) -> None:
         holders = self._context.state.open_clusters[cluster_round.cluster_id].holders
-        cluster_round.enter_stage(Polling(cluster_round, self._fetcher, holders))
+        cluster_round.enter_stage(Polling(cluster_round, self._fetcher, self._rosters, holders))
 
     def _create_round(self, cluster_id: bytes, routes: dict[int, Route]) -> Round:
         cluster_round = Round(self._context, self._placement, self._clock, cluster_id, routes)

@@ -28,6 +28,8 @@ class Certifying(Stage):
 class Releasing(Stage):
     """Sends the certificate and waits for a threshold of correct releases."""
 
+    stall_timeout_s = 15.0
+
     def __init__(
         self, cluster_round: Round, replication: EvidenceReplication, certificate: Certificate
     ) -> None:
@@ -67,6 +69,8 @@ class Attesting(Stage):
 
 class Dissolving(Stage):
     """Asks every member for its Dissolve statement."""
+
+    stall_timeout_s = 8.0
 
     def __init__(self, cluster_round: Round) -> None:
         super().__init__(cluster_round)

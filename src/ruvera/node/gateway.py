@@ -19,6 +19,7 @@ from ruvera.node.member_relay import MemberRelay
 from ruvera.node.messages import ForwardRequest
 from ruvera.node.placement import Placement
 from ruvera.node.receipts import build_receipt
+from ruvera.node.roster_cache import RosterCache
 from ruvera.node.session import Connection, Session
 from ruvera.node.ticket_sender import TicketSender
 from ruvera.protocol import frames
@@ -53,12 +54,17 @@ class Gateway:
     """The devices that are connected to this server."""
 
     def __init__(
-        self, context: NodeContext, placement: Placement, evidence: EvidenceFetcher
+        self,
+        context: NodeContext,
+        placement: Placement,
+        evidence: EvidenceFetcher,
+        rosters: RosterCache,
     ) -> None:
         self.event_loop_lag_s = 0.0
         self._context = context
         self._placement = placement
         self._evidence = evidence
+        self._rosters = rosters
         self._clock = LiveClock(context)
         self._majority_clock = MajorityClock(context)
         self._outbox = DissolveOutbox(context)
@@ -193,8 +199,10 @@ class Gateway:
             send_exclusion(None)
 
     def _handle_request(self, sender: int, message: ForwardRequest) -> None:
-        if message.is_roster and self._context.state.get_cluster_end_index(message.cluster_id):
-            return  # A deal in a cluster that has ended could only expose the device.
+        if message.is_roster:
+            if self._context.state.get_cluster_end_index(message.cluster_id):
+                return  # A deal in a cluster that has ended could only expose the device.
+            self._rosters.add_roster(message.cluster_id, message.frame)
         for join_id in message.join_ids:
             join = self._joins_by_id.get(join_id)
             if join is not None and join.relay.accept_request(sender, message):

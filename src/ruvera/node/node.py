@@ -18,6 +18,7 @@ from ruvera.node.key_generation import KeyGeneration
 from ruvera.node.lobby import Lobby
 from ruvera.node.placement import Placement
 from ruvera.node.receipts import build_receipt
+from ruvera.node.roster_cache import RosterCache
 from ruvera.node.sampled_audit import SampledAudit
 from ruvera.node.supervisor import Supervisor
 from ruvera.runtime import Runtime, Storage
@@ -38,13 +39,14 @@ class TallyNode:
         replica = Replica(runtime, storage, manifest, identity.signing_key, machine)
         context = NodeContext(runtime, storage, manifest, roll, identity, replica, machine)
         placement = Placement(context)
+        rosters = RosterCache(context)
         self.context = context
         self.evidence = EvidenceFetcher(context)
         self.evidence_store = EvidenceStore(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
-        self.gateway = Gateway(context, placement, self.evidence)
+        self.gateway = Gateway(context, placement, self.evidence, rosters)
         self.lobby = Lobby(context, placement)
-        self.coordinator = Coordinator(context, placement, self.evidence)
+        self.coordinator = Coordinator(context, placement, self.evidence, rosters)
         self.supervisor = Supervisor(context)
         self.key_generation = KeyGeneration(context)
         self.closing = Closing(context)

@@ -1,6 +1,7 @@
 """One cluster on its coordinator: the routes to its members, its stage and its deadline."""
 
 from collections.abc import Iterable
+from math import inf
 from typing import NamedTuple
 
 from ruvera.election.cluster import (
@@ -22,6 +23,9 @@ from ruvera.node.submission import RetryingSubmitter
 from ruvera.protocol.frames import ClusterReply, Dissolve
 
 ROUND_TIMEOUT_S = 60.0
+# Once other clusters have counted this many ballots during a stage, fresh voters are plentiful. An
+# abort with exposure then delays the members less than waiting for dropouts to return.
+BUSY_BALLOT_COUNT = 50
 # A successor does not know the roster, so it bounds the devices that claim a seat.
 MAX_ROUTE_COUNT = 200
 
@@ -37,14 +41,29 @@ class Stage:
     """One step of a round. The base class requests nothing and ignores replies."""
 
     is_roster = False
+    stall_timeout_s = inf
 
     def __init__(self, cluster_round: "Round") -> None:
         self.round = cluster_round
         self._started_s = cluster_round.clock.get_time_s()
+        self._initial_ballot_count = cluster_round.context.state.ballot_count
 
     def get_age_s(self) -> float:
         """Return the live time since this stage began."""
         return self.round.clock.get_time_s() - self._started_s
+
+    def is_stalled(self) -> bool:
+        """Return whether to abort the cluster before the round's deadline."""
+        if self.get_age_s() < self.stall_timeout_s:
+            return False
+        state = self.round.context.state
+        cluster = state.open_clusters.get(self.round.cluster_id)
+        # Members without a reservation who missed the roster have joined other clusters.
+        is_unreserved = cluster is not None and not cluster.reserved_voters
+        return is_unreserved or state.ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
+
+    def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
+        """Serve a reserved voter whose device has no roster."""
 
     def build_request(self, voter: int) -> bytes | None:
         """Return the frame that `voter` still has to answer in this stage, if any."""
@@ -105,8 +124,11 @@ class Round:
         route = self._routes.get(message.voter_index)
         if self._has_roster:
             is_member = route is not None and route.join_id == message.join_id
+        elif message.has_roster:
+            is_member = len(self._routes) < MAX_ROUTE_COUNT
         else:
-            is_member = message.has_roster and len(self._routes) < MAX_ROUTE_COUNT
+            self.stage.handle_unseated_voter(gateway, message)
+            return
         if is_member:
             self._routes[message.voter_index] = Route(gateway, message.join_id)
             self.send_request(message.voter_index)
@@ -120,9 +142,10 @@ class Round:
         self.stage.advance()
 
     def check_timers(self) -> None:
-        """Advance the stage, or abort the cluster if it is past its deadline."""
+        """Advance the stage, or abort the cluster if it is stalled or past its deadline."""
         is_aborting = isinstance(self.stage, Ending) and self.stage.is_abort
-        if self.clock.get_time_s() >= self._deadline_s and not is_aborting:
+        is_overdue = self.clock.get_time_s() >= self._deadline_s or self.stage.is_stalled()
+        if is_overdue and not is_aborting:
             self._abort_cluster(None)
         else:
             self.stage.advance()

@@ -9,7 +9,8 @@ from ruvera.node.confirming import SPARE_MEMBER_COUNT
 from ruvera.node.evidence_fetcher import EvidenceFetcher, Search
 from ruvera.node.evidence_replication import EvidenceReplication
 from ruvera.node.finishing import Certifying, Dissolving
-from ruvera.node.messages import EvidenceResponse
+from ruvera.node.messages import AttachMember, EvidenceResponse, ForwardRequest
+from ruvera.node.roster_cache import RosterCache
 from ruvera.node.round import Round, Stage
 from ruvera.protocol.collectors import ConfirmationCollector
 from ruvera.protocol.frames import ClusterReply, Poll, Progress
@@ -20,6 +21,7 @@ from ruvera.serialization import encode
 POLL_IDLE_S = 0.7
 DRAFT_WAIT_S = 3.0
 SEARCH_INTERVAL_S = 2.0
+FIRST_ROSTER_BROADCAST_S = 2.0
 
 
 class Polling(Stage):
@@ -29,11 +31,18 @@ class Polling(Stage):
     members so that neither succeeds, and expose them all.
     """
 
+    stall_timeout_s = 8.0
+
     def __init__(
-        self, cluster_round: Round, fetcher: EvidenceFetcher, holders: tuple[int, ...]
+        self,
+        cluster_round: Round,
+        fetcher: EvidenceFetcher,
+        rosters: RosterCache,
+        holders: tuple[int, ...],
     ) -> None:
         super().__init__(cluster_round)
         self._fetcher = fetcher
+        self._rosters = rosters
         self._holders = holders
         self._request = encode(Poll(cluster_round.cluster_id))
         self._answers: dict[int, Progress] = {}
@@ -41,6 +50,7 @@ class Polling(Stage):
         self._recovered: tuple[EvidenceReplication, ConfirmationCollector] | None = None
         self._is_searching = False
         self._next_search_age_s = 0.0
+        self._next_broadcast_age_s = FIRST_ROSTER_BROADCAST_S
 
     def build_request(self, voter: int) -> bytes | None:
         return None if voter in self._answers else self._request
@@ -50,6 +60,10 @@ class Polling(Stage):
             self._answers[voter] = reply
             self._last_answer_age_s = self.get_age_s()
             self._add_confirmation(voter)
+
+    def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
+        # After the deal, the gateway attaches the voter again, as a member.
+        self._rosters.send_roster(message.cluster_id, message.join_id, gateway)
 
     def advance(self) -> None:
         idle_s = self.get_age_s() - self._last_answer_age_s
@@ -67,6 +81,10 @@ class Polling(Stage):
                 return
         if idle_s >= (DRAFT_WAIT_S if self._is_searching else POLL_IDLE_S) and self._can_dissolve():
             self.round.enter_stage(Dissolving(self.round))
+        elif idle_s >= POLL_IDLE_S and self.get_age_s() >= self._next_broadcast_age_s:
+            self._next_broadcast_age_s = 2 * self.get_age_s()
+            if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
+                self._rosters.broadcast_roster(self.round.cluster_id)
 
     def _can_dissolve(self) -> bool:
         answers = self._answers.values()
