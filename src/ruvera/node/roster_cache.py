@@ -33,7 +33,7 @@ class RosterCopy(Record, frozen=True, tag="roster_copy"):
 
 
 class RosterCache:
-    """Keeps the rosters that this server's gateway forwarded, and sends them again for a successor."""
+    """Keeps the rosters that this server's gateway forwarded, and resends them for a successor."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context

@@ -9,7 +9,7 @@ from ruvera.node.confirming import SPARE_MEMBER_COUNT
 from ruvera.node.evidence_fetcher import EvidenceFetcher, Search
 from ruvera.node.evidence_replication import EvidenceReplication
 from ruvera.node.finishing import Certifying, Dissolving
-from ruvera.node.messages import AttachMember, EvidenceResponse, ForwardRequest
+from ruvera.node.messages import AttachMember, EvidenceResponse
 from ruvera.node.roster_cache import RosterCache
 from ruvera.node.round import Round, Stage
 from ruvera.protocol.collectors import ConfirmationCollector
