@@ -17,6 +17,7 @@ _PROCESS_START_CPU_S = 0.8
 # The TLS connection and the key generation messages between two servers.
 _SERVER_PAIR_CPU_S = 0.015
 _MIN_STARTUP_S = 4.0
+_MAX_SLOWDOWN = 3.0
 
 
 def estimate_startup_s(server_count: int, worker_count: int, core_count: int) -> float:
@@ -56,4 +57,5 @@ def _estimate_ballot_cpu_s(slot_count: int) -> float:
 
 def _estimate_slowdown() -> float:
     """Return the factor by which other load on this machine slows a process."""
-    return max(1.0, 2 * os.getloadavg()[0] / (os.cpu_count() or 1))
+    load_per_core = os.getloadavg()[0] / (os.cpu_count() or 1)
+    return min(max(1.0, 2 * load_per_core), _MAX_SLOWDOWN)
