@@ -10,10 +10,10 @@ from ruvera.election.manifest import MAX_SERVER_COUNT, ServerInfo
 T = TypeVar("T")
 
 
-def build_url(server: ServerInfo, path: str, scheme: str = "https") -> str:
-    """Return the URL of `path` on `server`."""
+def build_url(server: ServerInfo, path: str) -> str:
+    """Return the HTTPS URL of `path` on `server`."""
     host = f"[{server.host}]" if ":" in server.host else server.host
-    return f"{scheme}://{host}:{server.port}{path}"
+    return f"https://{host}:{server.port}{path}"
 
 
 async def connect_authenticated(
