@@ -91,6 +91,11 @@ def test_invalid_scalar_is_rejected(data):
         decode_scalars(data, 1)
 
 
+def test_identity_is_no_generator():
+    with pytest.raises(VerificationError, match="identity"):
+        combine_generators([(IDENTITY, 1)])
+
+
 def test_value_generator_is_a_hash_output():
     digests = [hash_fields("value-generator", counter) for counter in range(8)]
     assert VALUE_GENERATOR.encode()[1:33] in digests

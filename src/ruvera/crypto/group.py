@@ -6,8 +6,9 @@ each operation. Only `Point.multiply_secret` and `multiply_base` use constant-ti
 
 from collections.abc import Iterable
 from functools import lru_cache
+from itertools import compress
 from itertools import count as count_from
-from operator import getitem
+from operator import add
 from random import Random
 from typing import Any
 
@@ -153,15 +154,21 @@ def multiply_base(scalar: int) -> Point:
 
 
 @lru_cache(maxsize=8)
-def _build_window_table(generator: Point) -> list[list[_Handle]]:
-    """Return rows such that `rows[i][digit]` is `generator * digit * 256**i`."""
+def _build_window_table(generator: Point) -> list[Any]:
+    """Return C arrays such that `rows[i] + digit` points to `generator * digit * 256**i`.
+
+    A list of handles would cost three cache misses for each look-up instead of one.
+    """
+    if generator == IDENTITY:
+        raise VerificationError("the identity cannot be a generator or an election key")
     rows = []
     for _ in range(SCALAR_SIZE):
-        multiples = [IDENTITY]
-        for _ in range(256):
-            multiples.append(multiples[-1] + generator)
-        generator = multiples.pop()
-        rows.append([multiple._handle for multiple in multiples])
+        row, multiple = ffi.new("secp256k1_pubkey[256]"), generator
+        for digit in range(1, 256):
+            row[digit] = multiple._handle[0]
+            multiple += generator
+        rows.append(row)
+        generator = multiple
     return rows
 
 
@@ -173,7 +180,8 @@ def combine_generators(terms: Iterable[tuple[Point, int]], addend: Point | None 
     handles = [] if addend is None else [addend._handle]
     for generator, scalar in terms:
         digits = (scalar % ORDER).to_bytes(SCALAR_SIZE, "little")
-        handles.extend(map(getitem, _build_window_table(generator), digits))
+        # A zero digit stands for the identity, which has no table entry.
+        handles.extend(compress(map(add, _build_window_table(generator), digits), digits))
     return _sum_handles(handles)
 
 
