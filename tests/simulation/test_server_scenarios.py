@@ -161,16 +161,18 @@ def test_voters_are_told_to_vote_again_during_six_minutes_without_a_majority(
     assert election.get_state().ballot_count == 60
 
 
+@pytest.mark.parametrize("step", [("deal", 15), ("deal", 25), ("certificate", 1)], ids=str)
 @pytest.mark.parametrize("server_count", [9])
 def test_voters_fail_over_when_the_region_of_the_leader_is_partitioned(
-    election: SimulatedElection,
+    election: SimulatedElection, step: tuple[str, int]
 ) -> None:
     world = election.world
     region = world.hosts[election.find_leader()].region
     servers = [host.index for host in world.hosts if host.region == region]
     devices = election.add_devices(60, spread_s=1, region=region)
-    inject_fault_at_step(election, ("deal", 15), lambda _: world.isolate_servers(servers))
+    inject_fault_at_step(election, step, lambda _: world.isolate_servers(servers))
     wait_for_receipts(election, devices, timeout_s=30)
+    assert election.list_exposed_voters() == []
     world.heal_partitions()
     finish_election(election)
 

@@ -53,8 +53,8 @@ class EvidenceReplication:
 
     @property
     def is_draft_replicated(self) -> bool:
-        """Whether a successor could find the draft if this server were lost."""
-        return len(self._draft_holders) >= min(2, self._holder_count)
+        """Whether a successor could find the draft if this server's region were lost."""
+        return self._has_enough_copies(self._draft_holders, min(2, self._holder_count))
 
     def send_draft(self) -> None:
         """Send the draft, which attesters verify while the members confirm and release."""
@@ -82,14 +82,15 @@ class EvidenceReplication:
         """Return the ledger entry, or None while copies or attestations are missing."""
         if (
             self._subtotal is None
-            or len(self._complete_holders) < self._holder_count
+            or not self._has_enough_copies(self._complete_holders, self._holder_count)
             or len(self._attestations) < self._attester_count
         ):
             return None
         attestations = sorted(self._attestations.items())[: self._attester_count]
+        holders = sorted(self._complete_holders, key=lambda item: (self._is_local(item), item))
         return SubtotalCommitted(
             self._subtotal,
-            tuple(sorted(self._complete_holders))[: self._holder_count],
+            tuple(sorted(holders[: self._holder_count])),
             tuple(ServerSignature(*item) for item in attestations),
             int(self._context.runtime.get_wall_time_s()),
         )
@@ -100,14 +101,29 @@ class EvidenceReplication:
             return
         self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
         holders = self._draft_holders if self._completion is None else self._complete_holders
+        live_servers = self._context.replica.live_servers
+        self._targets = [item for item in self._targets if item in live_servers or item in holders]
         if len(self._targets) < 3 * self._holder_count:
-            self._add_targets(self._holder_count - len(holders))
+            self._add_targets(max(1, self._holder_count - len(holders)))
         pending = [
             server
             for server in self._targets
             if server not in holders or server not in self._attestations
         ]
         self._send_parts(pending, self._draft, self._completion, len(pending))
+
+    def _has_enough_copies(self, holders: set[int], required_count: int) -> bool:
+        """Also require a copy in another region, unless this one is a majority by itself."""
+        if len(holders) < required_count:
+            return False
+        replica = self._context.replica
+        return not all(map(self._is_local, holders)) or (
+            replica.is_live and all(map(self._is_local, replica.live_servers))
+        )
+
+    def _is_local(self, server: int) -> bool:
+        servers = self._context.manifest.servers
+        return servers[server].region == servers[self._own_index].region
 
     def _add_targets(self, count: int) -> None:
         if count > 0:

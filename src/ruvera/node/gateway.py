@@ -59,6 +59,7 @@ class Gateway:
         placement: Placement,
         evidence: EvidenceFetcher,
         rosters: RosterCache,
+        majority_clock: MajorityClock,
     ) -> None:
         self.event_loop_lag_s = 0.0
         self._context = context
@@ -66,7 +67,7 @@ class Gateway:
         self._evidence = evidence
         self._rosters = rosters
         self._clock = LiveClock(context)
-        self._majority_clock = MajorityClock(context)
+        self._majority_clock = majority_clock
         self._outbox = DissolveOutbox(context)
         self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
         self._sessions: dict[Session, AdmittedJoin | None] = {}
@@ -90,7 +91,6 @@ class Gateway:
 
     def start(self) -> None:
         """Start the timers."""
-        self._majority_clock.start()
         self._outbox.start()
         call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
 

@@ -16,6 +16,7 @@ from ruvera.node.evidence_store import EvidenceStore
 from ruvera.node.gateway import Gateway
 from ruvera.node.key_generation import KeyGeneration
 from ruvera.node.lobby import Lobby
+from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.placement import Placement
 from ruvera.node.receipts import build_receipt
 from ruvera.node.roster_cache import RosterCache
@@ -44,7 +45,8 @@ class TallyNode:
         self.evidence = EvidenceFetcher(context)
         self.evidence_store = EvidenceStore(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
-        self.gateway = Gateway(context, placement, self.evidence, rosters)
+        self.majority_clock = MajorityClock(context)
+        self.gateway = Gateway(context, placement, self.evidence, rosters, self.majority_clock)
         self.lobby = Lobby(context, placement)
         self.coordinator = Coordinator(context, placement, self.evidence, rosters)
         self.supervisor = Supervisor(context)
@@ -57,6 +59,7 @@ class TallyNode:
         """Replay the ledger, rejoin, and start the timers of every service."""
         self.context.replica.start()
         self.evidence_repair.start()
+        self.majority_clock.start()
         self.gateway.start()
         self.lobby.start()
         self.coordinator.start()
