@@ -38,6 +38,9 @@ PROBE_INTERVAL_S = 0.25
 # A round costs every server an fsync, and the leader a majority of signature checks. An entry
 # that finds the leader idle is sent at once. See journal/ledger-fan-out.md.
 ROUND_INTERVAL_S = 0.05
+# Under heavy load the entries themselves need the leader's CPU, so rounds become less frequent.
+ROUND_INTERVAL_PER_ENTRY_S = 0.0005
+MAX_ROUND_INTERVAL_S = 0.1
 MAX_BATCH_BYTES = 256 * 1024
 MAX_UNCOMMITTED_ENTRIES = 8192
 MAX_UNCOMMITTED_BYTES = 32 * 1024 * 1024
@@ -77,7 +80,7 @@ class Leader:
         self._uncommitted_payloads: set[bytes] = set()
         self._uncommitted_bytes = 0
         self._rounds: dict[int, _Round] = {}
-        self._last_batch_s = self._last_probe_s = -inf
+        self._next_batch_s = self._last_probe_s = -inf
         self._is_batch_scheduled = False
         self._is_stopped = False
 
@@ -188,21 +191,22 @@ class Leader:
     def _schedule_batch(self) -> None:
         if not self._is_batch_scheduled:
             self._is_batch_scheduled = True
-            elapsed_s = self._context.clock.get_time_s() - self._last_batch_s
-            delay_s = max(ROUND_INTERVAL_S - elapsed_s, 0.0)
+            delay_s = max(self._next_batch_s - self._context.clock.get_time_s(), 0.0)
             self._context.runtime.call_later(delay_s, self._send_batch)
 
     def _send_batch(self) -> None:
         self._is_batch_scheduled = False
         if self._is_stopped:
             return
-        self._last_batch_s = self._context.clock.get_time_s()
         payloads = list(self._rejoin_queue.values())
         self._rejoin_queue.clear()
         byte_count = 0
         while self._queue and byte_count < MAX_BATCH_BYTES:
             payloads.append(self._queue.popleft())
             byte_count += len(payloads[-1])
+        interval_s = ROUND_INTERVAL_S + ROUND_INTERVAL_PER_ENTRY_S * len(payloads)
+        now_s = self._context.clock.get_time_s()
+        self._next_batch_s = now_s + min(interval_s, MAX_ROUND_INTERVAL_S)
         self._send_round(tuple(payloads))
         if self._queue:
             self._schedule_batch()
