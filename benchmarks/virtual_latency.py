@@ -297,7 +297,7 @@ def replay_trace(scenario: Scenario, trace_path: Path, seed: int) -> dict[str, o
 @click.command()
 @click.argument("traces", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
 @click.option("--servers", "server_count", default=20, show_default=True)
-@click.option("--window-s", default=(1.0, 9.5), help="Measure arrivals between these times.")
+@click.option("--window-s", type=(float, float), default=(1, 9.5), help="Arrivals to measure.")
 @click.option("--pareto-shape", type=float, help="Draw Pareto round trips with a median of 70 ms.")
 @click.option("--slow-share", default=0.0, help="Share of devices with a round trip of 3 s.")
 @click.option("--browser-share", default=0.0, help="Share that computes a deal in 0.3 to 2 s.")
