@@ -2,7 +2,7 @@
  * Download size and computation of one ballot, with 200 servers and a roll of 2,000,000.
  *
  * Runs alternate between no throttling and 4x, each in a new profile with a cold compiler. The
- * throttle misses other threads, so the CPU time of the whole renderer process is reported too.
+ * ratio of the two shows, for each step, whether the throttle applies to it.
  */
 
 import { join } from "node:path";
@@ -34,13 +34,6 @@ const { outputFiles } = await build({
   globalName: "harness",
 });
 
-async function readRendererCpuMs(browser: Browser): Promise<Map<number, number>> {
-  const session = await browser.newBrowserCDPSession();
-  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
-  const renderers = processInfo.filter(({ type }) => type === "renderer");
-  return new Map(renderers.map(({ id, cpuTime }) => [id, 1000 * cpuTime]));
-}
-
 async function measureBallot(
   browser: Browser,
   gateway: Gateway,
@@ -67,7 +60,6 @@ async function measureBallot(
   const measureCall = (step: string, name: string, ...values: unknown[]) =>
     measureScript(step, `harness.${name}(...${JSON.stringify(values)})`);
 
-  const cpuBeforeMs = await readRendererCpuMs(browser);
   await measureScript(
     "load",
     `${getItem(outputFiles, 0).text}; globalThis.harness = harness; null`,
@@ -81,12 +73,6 @@ async function measureBallot(
   }
   expect(reply).toBe("saved");
   timings.total = Object.values(timings).reduce((sum, elapsedMs) => sum + elapsedMs);
-  if (rate === 1) {
-    const cpuAfterMs = [...(await readRendererCpuMs(browser))];
-    timings["process CPU"] = Math.max(
-      ...cpuAfterMs.map(([id, cpuMs]) => cpuMs - (cpuBeforeMs.get(id) ?? cpuMs)),
-    );
-  }
   await page.close();
   return timings;
 }

@@ -21,7 +21,9 @@ export function defineRecord<Shape extends Record<string, z.ZodMiniType>>(shape:
   type Value = { [Name in keyof Shape]: z.output<Shape[Name]> };
   const names = Object.keys(shape);
   const fields = z.tuple(Object.values(shape) as [z.ZodMiniType]);
-  const record = z.custom<Value>((value) => names.every((name) => name in Object(value)));
+  const record = z.custom<Value>(
+    (value) => value instanceof Object && names.every((name) => name in value),
+  );
   return z.codec(fields, record, {
     decode: (values) =>
       Object.fromEntries(names.map((name, index) => [name, values[index]])) as Value,

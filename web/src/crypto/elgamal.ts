@@ -14,7 +14,8 @@ export type Opening = readonly [value: bigint, blinding: bigint];
 export type Ciphertext = readonly [ephemeral: Point, commitment: Point];
 
 // A larger table takes longer to build than it saves on one ballot.
-const WINDOW_BITS = 6;
+const BASE_WINDOW_BITS = 3;
+const COMMITMENT_WINDOW_BITS = 6;
 
 /**
  * Builds the multiplication tables of all three generators.
@@ -23,10 +24,11 @@ const WINDOW_BITS = 6;
  * without its scalar blinding. See journal/browser-computation.md.
  */
 export function precomputeGenerators(electionKey: Point): void {
-  for (const generator of [BASE, VALUE_GENERATOR, electionKey]) {
-    // The table is built lazily, by the first multiplication.
-    generator.precompute(WINDOW_BITS).multiplyUnsafe(2n);
-  }
+  BASE.precompute(BASE_WINDOW_BITS);
+  VALUE_GENERATOR.precompute(COMMITMENT_WINDOW_BITS);
+  electionKey.precompute(COMMITMENT_WINDOW_BITS);
+  // A table is built lazily, by the first multiplication.
+  for (const generator of [BASE, VALUE_GENERATOR, electionKey]) generator.multiplyUnsafe(2n);
 }
 
 export function commit(key: Point, [value, blinding]: Opening): Point {

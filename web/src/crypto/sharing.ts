@@ -1,7 +1,7 @@
 /** Shamir sharing of openings, and its counterpart on commitments. */
 
 import type { Opening } from "./elgamal.ts";
-import { IDENTITY, type Point, Scalar } from "./group.ts";
+import { type Point, Scalar } from "./group.ts";
 
 /** Returns the unreduced value at `position` of the polynomial with `coefficients`. */
 export function evaluatePolynomial(coefficients: readonly Opening[], position: number): Opening {
@@ -11,8 +11,14 @@ export function evaluatePolynomial(coefficients: readonly Opening[], position: n
 
 /** Returns the commitment to f(`position`), given commitments to the coefficients of f. */
 export function evaluateCommitments(points: readonly Point[], position: number): Point {
-  const x = BigInt(position);
-  return points.reduceRight((sum, point) => sum.multiplyUnsafe(x).add(point), IDENTITY);
+  return points.reduceRight((sum, point) => multiplyByPosition(sum, position).add(point));
+}
+
+/** For a 6-bit factor, double-and-add needs fewer operations than the set-up of noble's method. */
+function multiplyByPosition(point: Point, position: number): Point {
+  if (position === 1) return point;
+  const doubled = multiplyByPosition(point, position >> 1).double();
+  return position % 2 === 1 ? doubled.add(point) : doubled;
 }
 
 /** Returns the weight of `position` in the interpolation at 0 over the positions 1 to `size`. */

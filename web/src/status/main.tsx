@@ -54,7 +54,7 @@ function StatusApp() {
   }, []);
   const state = snapshot && !isUnreachable ? getElectionState(manifest, snapshot.status) : null;
   const period = {
-    start: formatDateTime(manifest.opensAtS),
+    start: formatDateTime(manifest.opensAtS, "short"),
     end: formatDateTime(manifest.closesAtS),
   };
   return (

@@ -203,7 +203,7 @@ describe("voter page", () => {
       };
     });
     await clickButton(page, "Cast my ballot");
-    await waitForHeading(page, "This browser blocks site data");
+    await waitForHeading(page, "This browser cannot store data");
     await checkScreen(page, "storage");
   });
 
