@@ -3,14 +3,11 @@
 from ruvera.crypto.channel import verify_exchange_key
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
-from ruvera.node.majority_clock import ClockBounds
+from ruvera.node.majority_clock import MAX_BOUNDS_LAG_S, ClockBounds
 from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.frames import PROTOCOL_VERSION, Hello, RefusalReason
 from ruvera.protocol.join import verify_header, verify_sealed_ballot
 from ruvera.protocol.roster import get_voter_key
-
-# ClockBounds trail the clocks by the network delay of two messages.
-MAX_BOUNDS_LAG_S = 2.0
 
 
 class UndecidedError(Exception):

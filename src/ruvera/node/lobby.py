@@ -9,8 +9,9 @@ from math import inf
 
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterOpened, Entry, Verdict
+from ruvera.election.entries import ClusterAborted, ClusterOpened, Entry, Verdict
 from ruvera.node.context import NodeContext
+from ruvera.node.majority_clock import MAX_BOUNDS_LAG_S, MajorityClock
 from ruvera.node.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.placement import Placement
 from ruvera.node.seating import (
@@ -22,11 +23,16 @@ from ruvera.node.seating import (
     select_full_clusters,
     select_remainder,
 )
+from ruvera.node.session import MAX_HEARTBEAT_INTERVAL_S
 from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = 0.1
 LINGER_S = 0.7
 IDLE_S = 1.0
+# A device with a 500 ms round trip needs 2 s for each connection, and may be redirected once.
+ARRIVAL_IDLE_S = 5.0
+# The members of an aborted cluster return within one round trip and LINGER_S.
+ABORT_HOLD_S = 3.0
 # An open cluster may still return voters, so the remainder waits this long for it to end.
 OPEN_CLUSTER_WAIT_S = 15.0
 HOLD_BEFORE_CLOSE_S = 20.0
@@ -41,16 +47,18 @@ MAX_TICKET_COUNT = 10_000
 class Lobby:
     """The tickets that wait on this server, at most one for each voter."""
 
-    def __init__(self, context: NodeContext, placement: Placement) -> None:
+    def __init__(self, context: NodeContext, placement: Placement, clock: MajorityClock) -> None:
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
+        self._clock = clock
         self._waiting: dict[int, WaitingVoter] = {}
         # Voters whose roster is sealed and whose reservation is not committed yet, with expiry.
         self._sealed: dict[int, float] = {}
         # These voters' returns are no arrivals, or one voter could hold the remainder forever.
         self._withdrawn: deque[int] = deque(maxlen=64)
         self._last_arrival_s = self._last_open_cluster_s = self._last_fault_s = -inf
+        self._last_abort_s = -inf
         self._live_servers: tuple[int, ...] = ()
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
@@ -104,6 +112,8 @@ class Lobby:
         if self._sealed and isinstance(entry, ClusterOpened):
             for voter in entry.voter_indexes:
                 self._sealed.pop(voter, None)
+        elif isinstance(entry, ClusterAborted):
+            self._last_abort_s = self._runtime.get_monotonic_s()
 
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
@@ -148,20 +158,27 @@ class Lobby:
         }
 
     def _get_time_after_close_s(self) -> float:
-        return self._runtime.get_wall_time_s() - self._context.manifest.closes_at_s
+        latest_s = self._clock.get_bounds().latest_s + MAX_BOUNDS_LAG_S
+        return min(self._runtime.get_wall_time_s(), latest_s) - self._context.manifest.closes_at_s
 
     def _have_arrivals_stopped(self, now_s: float) -> bool:
         after_close_s = self._get_time_after_close_s()
         if -HOLD_BEFORE_CLOSE_S <= after_close_s < IDLE_S:
             return False
-        if now_s - self._last_fault_s < FAULT_HOLD_S and after_close_s < DRAIN_WAIT_S:
+        if now_s < self._get_hold_end_s() and after_close_s < DRAIN_WAIT_S:
             return False
         idle_s = now_s - self._last_arrival_s
-        return idle_s >= IDLE_S and (
+        return idle_s >= (ARRIVAL_IDLE_S if after_close_s < 0 else IDLE_S) and (
             now_s - self._last_open_cluster_s >= IDLE_S
             or idle_s >= OPEN_CLUSTER_WAIT_S
             or after_close_s >= DRAIN_WAIT_S
         )
+
+    def _get_hold_end_s(self) -> float:
+        # A device notices a silent gateway after a heartbeat interval, which grows with its wait.
+        waited_s = self._last_fault_s - min(item.joined_s for item in self._waiting.values())
+        fault_hold_s = FAULT_HOLD_S + min(max(waited_s, 0.0), MAX_HEARTBEAT_INTERVAL_S)
+        return max(self._last_fault_s + fault_hold_s, self._last_abort_s + ABORT_HOLD_S)
 
     def _seal_remainder(self, now_s: float) -> None:
         waited_s = now_s - min(item.joined_s for item in self._waiting.values())

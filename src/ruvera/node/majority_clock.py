@@ -8,6 +8,8 @@ from ruvera.serialization import Record
 
 REPORT_INTERVAL_S = 2.0
 REPORT_LIFETIME_S = 30.0
+# ClockBounds trail the clocks by the network delay of two messages.
+MAX_BOUNDS_LAG_S = 2.0
 
 
 class ClockReport(Record, frozen=True, tag="clock_report"):

@@ -47,7 +47,7 @@ class TallyNode:
         self.evidence_repair = EvidenceRepair(context, self.evidence)
         self.majority_clock = MajorityClock(context)
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.majority_clock)
-        self.lobby = Lobby(context, placement)
+        self.lobby = Lobby(context, placement, self.majority_clock)
         self.coordinator = Coordinator(context, placement, self.evidence, rosters)
         self.supervisor = Supervisor(context)
         self.key_generation = KeyGeneration(context)
