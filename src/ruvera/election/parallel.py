@@ -2,9 +2,12 @@
 
 import multiprocessing
 import os
+import signal
+import threading
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
+from contextlib import contextmanager
 from itertools import islice
 from typing import TypeVar
 
@@ -40,14 +43,40 @@ def map_in_processes(
         yield from map(function, tasks)
         return
     # Callers may run threads or an event loop, which makes fork unsafe.
-    executor = ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"))
+    executor = ProcessPoolExecutor(
+        process_count, multiprocessing.get_context("spawn"), _start_parent_monitor
+    )
     pending: deque[Future[ResultT]] = deque()
     try:
         for task in tasks:
-            pending.append(executor.submit(function, task))
+            # Workers inherit the mask. One that Ctrl-C interrupts inside a queue read corrupts
+            # the queue and deadlocks the shutdown.
+            with _block_interrupts():
+                pending.append(executor.submit(function, task))
             if len(pending) >= process_count * _PENDING_TASKS_PER_PROCESS:
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()
     finally:
-        executor.shutdown(cancel_futures=True)
+        with _block_interrupts():
+            executor.shutdown(cancel_futures=True)
+
+
+@contextmanager
+def _block_interrupts() -> Iterator[None]:
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+def _start_parent_monitor() -> None:
+    """Make this worker exit if its parent is killed, instead of waiting for tasks forever."""
+
+    def exit_after_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=exit_after_parent, daemon=True).start()
