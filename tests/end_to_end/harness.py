@@ -93,9 +93,9 @@ def create_breakpoint_injector(step: str) -> type[FaultInjector]:
             async with asyncio.timeout(BREAKPOINT_TIMEOUT_S):
                 while not (hit_path := next(directory.glob(f"{HIT_PREFIX}*"), None)):
                     await asyncio.sleep(0.02)
-            hit_path.unlink()
             target = f"server:{hit_path.name.removeprefix(HIT_PREFIX)}"
             await super()._inject_fault(fault_index, msgspec.structs.replace(fault, target=target))
+            hit_path.unlink()
 
     return BreakpointInjector
 
