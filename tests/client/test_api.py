@@ -101,7 +101,7 @@ async def test_only_a_download_may_exceed_the_size_limit(ledger, responses, monk
 
 async def test_certificate_of_another_server_is_rejected(ledger):
     servers = ledger.manifest.servers
-    with pytest.raises(ConnectionError, match="CERTIFICATE_VERIFY_FAILED"):
+    with pytest.raises(ssl.SSLCertVerificationError):
         await open_websocket(replace(servers[0], port=servers[1].port))
 
 
@@ -120,5 +120,3 @@ async def test_publicly_trusted_certificate_must_match_the_host(ledger, response
     responses.append((200, 1))
     async with ApiClient(replace(ledger.manifest, servers=(server,))) as api:
         assert await api.get_bytes("/healthz") == b"1"
-    with pytest.raises(ConnectionError, match="mismatch"):
-        await open_websocket(replace(server, host="localhost"))

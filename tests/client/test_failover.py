@@ -78,7 +78,7 @@ class MockNetwork:
             self.connections.append(connection)
             if connection.connect_error:
                 raise connection.connect_error
-            await asyncio.sleep(3 * connection.round_trip_s)
+            await asyncio.sleep(2 * connection.round_trip_s)
             connection.is_open = True
             return connection
 
@@ -122,11 +122,11 @@ def test_healthy_server_needs_one_connection(network):
     ("faulty_connection", "expected_cost_s"),
     [
         pytest.param(MockConnection([], connect_error=ConnectionRefusedError()), 0, id="refused"),
-        pytest.param(MockConnection([frames.RetryAfter(0)]), 0.28, id="not_live"),
-        pytest.param(MockConnection([ConnectionResetError()]), 0.28, id="reset"),
-        pytest.param(MockConnection(["not a frame"]), 0.28, id="malformed_frame"),
+        pytest.param(MockConnection([frames.RetryAfter(0)]), 0.21, id="not_live"),
+        pytest.param(MockConnection([ConnectionResetError()]), 0.21, id="reset"),
+        pytest.param(MockConnection(["not a frame"]), 0.21, id="malformed_frame"),
         pytest.param(MockConnection([], NEVER_S), 1.0, id="silent_before_handshake"),
-        pytest.param(MockConnection([]), 3.15, id="silent_after_handshake"),
+        pytest.param(MockConnection([]), 3.08, id="silent_after_handshake"),
     ],
 )
 def test_failed_region_costs_a_bounded_time(network, faulty_connection, expected_cost_s):
@@ -135,12 +135,12 @@ def test_failed_region_costs_a_bounded_time(network, faulty_connection, expected
     )
     assert result.receipt
     assert len(network.connections) == 2
-    assert network.clock.now_s == pytest.approx(4 * 0.07 + expected_cost_s)
+    assert network.clock.now_s == pytest.approx(3 * 0.07 + expected_cost_s)
 
 
 def test_slow_device_keeps_its_first_connection(network):
     assert network.cast_ballot(lambda _: MockConnection([network.counted], 3.0)).receipt
-    assert network.clock.now_s == pytest.approx(12.0)
+    assert network.clock.now_s == pytest.approx(9.0)
     assert network.connections[0].sent[0].response_time_ms == pytest.approx(3000, abs=100)
     assert not any(connection.sent for connection in network.connections[1:])
 
@@ -160,7 +160,7 @@ def test_hedged_results_that_finish_together_are_discarded(network, ledger):
     assert sorted([name, *discarded_names]) == ["server-0", "server-1"]
 
 
-@pytest.mark.parametrize("timeout_s", [0.5, 5.0, 9.0, 10.0])
+@pytest.mark.parametrize("timeout_s", [0.5, 5.0, 6.0, 7.0])
 def test_cancellation_releases_every_connection(network, timeout_s):
     client = network.create_client(lambda _: MockConnection([], 3.0))
     with pytest.raises(TimeoutError):
@@ -207,7 +207,7 @@ def test_lagging_event_loop_delays_the_hedge(network):
 
     async def cast_with_lag():
         asyncio.get_running_loop().call_later(0.1, stall_event_loop)
-        return await network.create_client(lambda _: MockConnection([network.counted], 0.6)).cast(0)
+        return await network.create_client(lambda _: MockConnection([network.counted], 0.9)).cast(0)
 
     assert network.run_coroutine(cast_with_lag()).receipt
     assert len(network.connections) == 1

@@ -2,10 +2,11 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
-from aiohttp import WSCloseCode, WSMsgType
+from aiohttp import WSCloseCode, WSMsgType, WSServerHandshakeError
 
 from ruvera.node.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
+from ruvera.protocol.upgrade import HELLO_HEADER, MAX_HELLO_BYTES, encode_hello_header
 from ruvera.server import admission, device_socket, public_port, sockets
 from tests.server.support import wait_for_disconnect, wait_until
 from tests.support.elections import HOST
@@ -58,6 +59,26 @@ async def open_raw_websocket(deployment):
     assert b"s3pPLMBiTxaQ9kYGzzhZRbK+xOo=" in response
     assert b"deflate" not in response
     return reader, writer
+
+
+async def test_hello_header_up_to_the_limit_is_the_first_message(deployment, sessions):
+    hello = bytes(MAX_HELLO_BYTES)
+    url, headers = deployment.build_url("/v1/vote"), {HELLO_HEADER: encode_hello_header(hello)}
+    async with deployment.session.ws_connect(url, headers=headers) as websocket:
+        await websocket.send_bytes(b"deal")
+        await wait_until(lambda: sessions[0].frames == [hello, b"deal"])
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["not base64", "é", encode_hello_header(bytes(MAX_HELLO_BYTES + 1))],
+    ids=["malformed", "not_ascii", "oversized"],
+)
+async def test_invalid_hello_header_is_refused_without_a_session(deployment, sessions, value):
+    url = deployment.build_url("/v1/vote")
+    with pytest.raises(WSServerHandshakeError) as error:
+        await deployment.session.ws_connect(url, headers={HELLO_HEADER: value})
+    assert (error.value.status, sessions) == (400, [])
 
 
 async def test_messages_up_to_the_limit_pass_and_the_last_precedes_the_close(deployment, sessions):

@@ -14,7 +14,7 @@ T = TypeVar("T")
 HEDGE_DELAY_S = 1.0
 HEDGE_DELAY_FACTOR = 2.5
 MAX_HEDGE_DELAY_S = 5.0
-# A TLS WebSocket handshake spans about this many iterations of the event loop.
+# A request with its TLS handshake spans about this many iterations of the event loop.
 REQUEST_ITERATION_COUNT = 10
 IMMEDIATE_RETRY_COUNT = 3
 INITIAL_BACKOFF_S = 0.25

@@ -10,10 +10,15 @@ from ruvera.election.manifest import MAX_SERVER_COUNT, ServerInfo
 T = TypeVar("T")
 
 
+def format_authority(server: ServerInfo) -> str:
+    """Return the host and port of `server` as they appear in a URL."""
+    host = f"[{server.host}]" if ":" in server.host else server.host
+    return f"{host}:{server.port}"
+
+
 def build_url(server: ServerInfo, path: str) -> str:
     """Return the HTTPS URL of `path` on `server`."""
-    host = f"[{server.host}]" if ":" in server.host else server.host
-    return f"https://{host}:{server.port}{path}"
+    return f"https://{format_authority(server)}{path}"
 
 
 async def connect_authenticated(
@@ -24,13 +29,14 @@ async def connect_authenticated(
     A reverse proxy presents a publicly trusted certificate instead of the pinned one.
     """
     try:
-        return await connect(_get_pinned_context(server.certificate))
+        return await connect(get_pinned_context(server.certificate))
     except ssl.SSLCertVerificationError:
         return await connect(_get_public_context())
 
 
 @lru_cache(maxsize=MAX_SERVER_COUNT)
-def _get_pinned_context(certificate: str) -> ssl.SSLContext:
+def get_pinned_context(certificate: str) -> ssl.SSLContext:
+    """Return a TLS context that trusts only the PEM `certificate`."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     # The default key share follows the system's OpenSSL configuration; P-384 costs 3 ms a side.

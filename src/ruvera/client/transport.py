@@ -1,22 +1,39 @@
 """The connection between a device and its gateway."""
 
+import asyncio
+import logging
+from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
-import aiohttp
+import aiofastnet
+from picows import WSAutoPingStrategy, WSFrame, WSListener, WSMsgType, WSTransport
 
-from ruvera.client.tls import build_url, connect_authenticated
+# picows's ws_connect cannot pause between TLS and the upgrade. pyproject.toml pins the version.
+from picows.picows import WSProtocol  # type: ignore[attr-defined]
+
+from ruvera.client.tls import format_authority, get_pinned_context
 from ruvera.election.manifest import ServerInfo
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
+from ruvera.protocol.upgrade import HELLO_HEADER, encode_hello_header
 
 VOTE_PATH = "/v1/vote"
+# TCP and TLS 1.3 take one round trip each. The upgrade shares the round trip of the Hello.
+CONNECT_ROUND_TRIP_COUNT = 2
+MAX_QUEUED_FRAME_COUNT = 32
+MAX_SEND_BUFFER_BYTES = 2**20
+# One TLS record. aiofastnet's default is 256 KiB in each direction.
+_TLS_BUFFER_BYTES = 17 * 2**10
+
+# The caller reports a lost connection.
+_library_logger = logging.LoggerAdapter(logging.Logger("picows", logging.CRITICAL))
 
 
 class Connection(Protocol):
     """An ordered, reliable stream of frames. `send` and `receive` raise OSError once it is lost."""
 
     async def send(self, frame: bytes) -> None:
-        """Send one frame."""
+        """Send one frame. The first one is a Hello."""
 
     async def receive(self) -> bytes:
         """Return the next frame."""
@@ -29,49 +46,112 @@ Connector = Callable[[ServerInfo], Awaitable[Connection]]
 """Opens a connection or raises OSError. Calls may overlap, and the caller may cancel them."""
 
 
+class _Receiver(WSListener, asyncio.Protocol):
+    """Queues the server's frames. Before the upgrade it is also the TLS transport's protocol."""
+
+    def __init__(self) -> None:
+        self.frames: deque[bytes] = deque()
+        self.close_reason: str | None = None
+        self.readable = asyncio.Event()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close_reason = self.close_reason or str(exc or "the connection was closed")
+        self.readable.set()
+
+    def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
+        if self.close_reason is not None:
+            return
+        if frame.msg_type != WSMsgType.BINARY or not frame.fin:
+            self.close_reason = f"expected one binary WebSocket frame, got {frame.msg_type.name}"
+        elif len(self.frames) >= MAX_QUEUED_FRAME_COUNT:
+            self.close_reason = f"the server sent over {MAX_QUEUED_FRAME_COUNT} frames at once"
+        else:
+            self.frames.append(frame.get_payload_as_bytes())
+        self.readable.set()
+
+
+class _ClientProtocol(WSProtocol):  # type: ignore[misc]
+    """Also reports a failed upgrade, for which picows never calls its listener."""
+
+    def __init__(self, server: ServerInfo, hello: bytes, receiver: _Receiver) -> None:
+        super().__init__(
+            host_port=format_authority(server),
+            ws_path=VOTE_PATH,
+            is_client_side=True,
+            ws_listener_factory=lambda _request, _response: receiver,
+            logger=_library_logger,
+            disconnect_on_exception=True,
+            websocket_handshake_timeout=None,
+            enable_auto_ping=False,
+            auto_ping_idle_timeout=0,
+            auto_ping_reply_timeout=0,
+            auto_ping_strategy=WSAutoPingStrategy.PING_WHEN_IDLE,
+            enable_auto_pong=False,
+            max_frame_size=MAX_SERVER_FRAME_BYTES,
+            extra_headers={HELLO_HEADER: encode_hello_header(hello)},
+            read_buffer_init_size=2 * _TLS_BUFFER_BYTES,
+        )
+        self._receiver = receiver
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._receiver.connection_lost(exc)
+
+
 class WebSocketConnection:
-    """A Connection with one binary WebSocket message for each frame."""
+    """A Connection whose first frame travels in the WebSocket upgrade request.
+
+    Each later frame is one binary message.
+    """
 
     def __init__(
-        self, session: aiohttp.ClientSession, websocket: aiohttp.ClientWebSocketResponse
+        self, server: ServerInfo, transport: asyncio.Transport, receiver: _Receiver
     ) -> None:
-        self._session = session
-        self._websocket = websocket
+        self._server = server
+        self._transport = transport
+        self._receiver = receiver
+        self._protocol: _ClientProtocol | None = None
 
     async def send(self, frame: bytes) -> None:
-        """Send one frame."""
-        await self._websocket.send_bytes(frame)
+        """Send one frame. After a disconnect, `receive` raises once it has returned every frame."""
+        if self._transport.is_closing():
+            return
+        if self._transport.get_write_buffer_size() > MAX_SEND_BUFFER_BYTES:
+            raise ConnectionError("the server does not read the device's frames")
+        if self._protocol is None:
+            self._protocol = _ClientProtocol(self._server, frame, self._receiver)
+            self._transport.set_protocol(self._protocol)
+            self._protocol.connection_made(self._transport)
+        else:
+            self._protocol.transport.send(WSMsgType.BINARY, frame)
 
     async def receive(self) -> bytes:
         """Return the next frame."""
-        message = await self._websocket.receive()
-        if message.type is not aiohttp.WSMsgType.BINARY:
-            raise ConnectionError(f"expected a binary WebSocket message, got {message.type.name}")
-        return bytes(message.data)
+        receiver = self._receiver
+        while not receiver.frames:
+            if receiver.close_reason is not None:
+                raise ConnectionError(receiver.close_reason)
+            receiver.readable.clear()
+            await receiver.readable.wait()
+        return receiver.frames.popleft()
 
     async def close(self) -> None:
         """Close the socket. A closing handshake would block on a server that is unresponsive."""
-        await self._session.close()
-        # With the socket gone, this only releases the response object.
-        await self._websocket.close()
+        self._transport.abort()
 
 
 async def open_websocket(server: ServerInfo) -> Connection:
-    """Open a new TLS WebSocket to `server`. The caller sets the timeout."""
-    session = aiohttp.ClientSession(
-        cookie_jar=aiohttp.DummyCookieJar(), timeout=aiohttp.ClientTimeout()
+    """Complete the TCP and TLS handshakes with `server`. The caller sets the timeout.
+
+    The server learns nothing about the voter until the first `send` requests the upgrade.
+    """
+    transport, receiver = await aiofastnet.create_connection(
+        asyncio.get_running_loop(),
+        _Receiver,
+        server.host,
+        server.port,
+        ssl=get_pinned_context(server.certificate),
+        ssl_incoming_bio_size=_TLS_BUFFER_BYTES,
+        ssl_outgoing_bio_size=_TLS_BUFFER_BYTES,
     )
-    url = build_url(server, VOTE_PATH)
-    try:
-        websocket = await connect_authenticated(
-            server,
-            lambda tls: session.ws_connect(url, ssl=tls, max_msg_size=MAX_SERVER_FRAME_BYTES),
-        )
-    except BaseException as error:
-        await session.close()
-        if isinstance(error.__cause__, ConnectionResetError):
-            raise ConnectionResetError(f"server {server.name} reset the connection") from error
-        if isinstance(error, aiohttp.ClientError):
-            raise ConnectionError(f"server {server.name}: {error}") from error
-        raise
-    return WebSocketConnection(session, websocket)
+    return WebSocketConnection(server, transport, receiver)

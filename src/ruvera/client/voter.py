@@ -15,7 +15,7 @@ from ruvera.client.failover import (
     run_hedged,
 )
 from ruvera.client.state_store import StateStore
-from ruvera.client.transport import Connection, Connector, open_websocket
+from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connection, Connector, open_websocket
 from ruvera.crypto.group import Point
 from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
@@ -28,8 +28,6 @@ logger = logging.getLogger(__name__)
 CAST_TIMEOUT_S = 285.0
 CONNECT_TIMEOUT_S = 20.0
 MAX_CONCURRENT_CONNECTS = 8
-# TCP, TLS 1.3 and the WebSocket upgrade take one round trip each.
-CONNECT_ROUND_TRIP_COUNT = 3
 DEAL_COMPUTE_TIME_S = 0.02
 FRAME_SLACK_S = 0.75
 MAX_FRAME_SLACK_S = 12.0

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from functools import partial
+from http import HTTPStatus
 
 from picows import (
     WSAutoPingStrategy,
@@ -12,14 +13,18 @@ from picows import (
     WSMsgType,
     WSTransport,
     WSUpgradeRequest,
+    WSUpgradeResponse,
+    WSUpgradeResponseWithListener,
 )
 
 # picows offers its protocol only behind its own listening socket, which could not share a port
 # with the HTTP API or refuse connections before TLS. pyproject.toml pins the version for this.
 from picows.picows import WSProtocol  # type: ignore[attr-defined]
 
+from ruvera.errors import VerificationError
 from ruvera.node.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
+from ruvera.protocol.upgrade import HELLO_HEADER, decode_hello_header
 from ruvera.server.fatal import call_or_abort
 
 MAX_SEND_BUFFER_BYTES = MAX_SERVER_FRAME_BYTES
@@ -55,18 +60,30 @@ def create_device_protocol(gateway: Gateway) -> asyncio.BufferedProtocol:
     return protocol
 
 
-def _accept_request(gateway: Gateway, request: WSUpgradeRequest) -> WSListener:
+def _accept_request(
+    gateway: Gateway, request: WSUpgradeRequest
+) -> WSListener | WSUpgradeResponseWithListener:
     # Firefox sends "keep-alive, Upgrade", and picows accepts only the single token.
     if "upgrade" in request.headers.get("Connection", "").lower():
         request.headers["Connection"] = "Upgrade"
-    return DeviceConnection(gateway)
+    header = request.headers.get(HELLO_HEADER)
+    try:
+        return DeviceConnection(gateway, None if header is None else decode_hello_header(header))
+    except VerificationError as error:
+        body = str(error).encode()
+        response = WSUpgradeResponse.create_error_response(HTTPStatus.BAD_REQUEST, body)
+        return WSUpgradeResponseWithListener(response, None)
 
 
 class DeviceConnection(WSListener):
-    """Passes each binary message to a session, which calls `send` and `close`."""
+    """Passes each binary message to a session, which calls `send` and `close`.
 
-    def __init__(self, gateway: Gateway) -> None:
+    `hello` is the first message, if the upgrade request carried it.
+    """
+
+    def __init__(self, gateway: Gateway, hello: bytes | None) -> None:
         self._gateway = gateway
+        self._hello = hello
         self._fragments: bytes | None = None
         self._frame_count = 0
         self._close_timer: asyncio.TimerHandle | None = None
@@ -90,6 +107,8 @@ class DeviceConnection(WSListener):
     def on_ws_connected(self, transport: WSTransport) -> None:
         self._websocket = transport
         self._session = call_or_abort(self._gateway.open_session, self)
+        if self._hello is not None:
+            call_or_abort(self._session.handle_frame, self._hello)
 
     def on_ws_disconnected(self, transport: WSTransport) -> None:
         if self._close_timer is not None:

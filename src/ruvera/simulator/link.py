@@ -8,11 +8,9 @@ from typing import Any
 
 import msgspec
 
-from ruvera.client.transport import Connection, Connector, open_websocket
+from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connection, Connector, open_websocket
 from ruvera.election.manifest import ServerInfo
 
-# TCP, TLS 1.3 and the WebSocket upgrade.
-_SETUP_ROUND_TRIP_COUNT = 3
 # Hello, roster, deal, proposal, confirm, certificate, release and receipt.
 _PROTOCOL_FRAME_COUNT = 8
 _HEARTBEAT_TAGS = frozenset({"waiting", "present", "retry_after"})
@@ -54,12 +52,12 @@ class DeviceLink:
         )
 
     async def connect(self, server: ServerInfo) -> Connection:
-        """Open a real connection. A refused one costs one round trip, an accepted one three."""
+        """Open a real connection. A refused one costs one round trip, an accepted one two."""
         await asyncio.sleep(self.round_trip_s)
         connection = await self._connector(server)
         self.connection_count += 1
         try:
-            await asyncio.sleep((_SETUP_ROUND_TRIP_COUNT - 1) * self.round_trip_s)
+            await asyncio.sleep((CONNECT_ROUND_TRIP_COUNT - 1) * self.round_trip_s)
         except asyncio.CancelledError:
             await connection.close()
             raise
