@@ -15,7 +15,7 @@ const CONNECT_TIMEOUT_MS = 20_000;
 const FRAME_SLACK_MS = 750;
 const MAX_FRAME_SLACK_MS = 12_000;
 const DEFAULT_DEAL_TIME_MS = 300;
-// A deal takes up to this many times as long as a join. See journal/browser-computation.md.
+// A large deal takes about this many times as long as a join. See journal/browser-computation.md.
 const DEAL_TO_JOIN_TIME_RATIO = 4;
 
 export interface CastProgress {

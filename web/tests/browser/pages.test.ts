@@ -87,6 +87,7 @@ describe("voter page", () => {
     ).toMatch(/valid/);
     await page.emulateMedia({ media: "print" });
     expect(await page.getByRole("button").count()).toBe(0);
+    await checkScreen(page, "print");
     expect(await page.locator(".receipt").isVisible()).toBe(true);
 
     const otherDevice = await openDevice(browser);
