@@ -6,7 +6,6 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
-import aiofastnet
 from picows import WSAutoPingStrategy, WSFrame, WSListener, WSMsgType, WSTransport
 
 # picows's ws_connect cannot pause between TLS and the upgrade. pyproject.toml pins the version.
@@ -22,8 +21,8 @@ VOTE_PATH = "/v1/vote"
 CONNECT_ROUND_TRIP_COUNT = 2
 MAX_QUEUED_FRAME_COUNT = 32
 MAX_SEND_BUFFER_BYTES = 2**20
-# One TLS record. aiofastnet's default is 256 KiB in each direction.
-_TLS_BUFFER_BYTES = 17 * 2**10
+# Holds a typical roster, and grows on demand.
+_READ_BUFFER_BYTES = 32 * 2**10
 
 # The caller reports a lost connection.
 _library_logger = logging.LoggerAdapter(logging.Logger("picows", logging.CRITICAL))
@@ -61,7 +60,9 @@ class _Receiver(WSListener, asyncio.Protocol):
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
         if self.close_reason is not None:
             return
-        if frame.msg_type != WSMsgType.BINARY or not frame.fin:
+        if transport.is_close_frame_sent:  # picows keeps parsing after a protocol error.
+            self.close_reason = "the server sent a malformed or oversized WebSocket frame"
+        elif frame.msg_type != WSMsgType.BINARY or not frame.fin:
             self.close_reason = f"expected one binary WebSocket frame, got {frame.msg_type.name}"
         elif len(self.frames) >= MAX_QUEUED_FRAME_COUNT:
             self.close_reason = f"the server sent over {MAX_QUEUED_FRAME_COUNT} frames at once"
@@ -89,7 +90,7 @@ class _ClientProtocol(WSProtocol):  # type: ignore[misc]
             enable_auto_pong=False,
             max_frame_size=MAX_SERVER_FRAME_BYTES,
             extra_headers={HELLO_HEADER: encode_hello_header(hello)},
-            read_buffer_init_size=2 * _TLS_BUFFER_BYTES,
+            read_buffer_init_size=_READ_BUFFER_BYTES,
         )
         self._receiver = receiver
 
@@ -145,13 +146,8 @@ async def open_websocket(server: ServerInfo) -> Connection:
 
     The server learns nothing about the voter until the first `send` requests the upgrade.
     """
-    transport, receiver = await aiofastnet.create_connection(
-        asyncio.get_running_loop(),
-        _Receiver,
-        server.host,
-        server.port,
-        ssl=get_pinned_context(server.certificate),
-        ssl_incoming_bio_size=_TLS_BUFFER_BYTES,
-        ssl_outgoing_bio_size=_TLS_BUFFER_BYTES,
+    # Not aiofastnet: it writes each verified certificate to a temporary file in order to decode it.
+    transport, receiver = await asyncio.get_running_loop().create_connection(
+        _Receiver, server.host, server.port, ssl=get_pinned_context(server.certificate)
     )
     return WebSocketConnection(server, transport, receiver)
