@@ -135,7 +135,7 @@ def _compute_percentile(histogram: Mapping[int, int], percent: int) -> int:
 
 def _compute_sustained_rate(receipt_counts: Mapping[int, int]) -> float:
     """Return receipts a minute without the idle tail, in which the last lobby waits for close."""
-    first_second, last_second = (_compute_percentile(receipt_counts, rank) for rank in (1, 99))
+    first_second, last_second = (_compute_percentile(receipt_counts, rank) for rank in (5, 95))
     seconds = range(first_second, last_second + 1)
     return _divide(60 * sum(receipt_counts.get(second, 0) for second in seconds), len(seconds))
 
