@@ -33,7 +33,7 @@ def run_election(election: SimulatedElection) -> None:
         misbehaviors.abort_released_cluster(election)
 
     injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
-    for _ in range(rng.randint(1, 3)):
+    for _ in range(rng.choice([1, 1, 2, 2, 3, 6])):
         _add_mixed_devices(election, rng.randint(12, 42), spread_s=rng.choice([0.2, 2, 6]))
         world.run_for(rng.uniform(3, 12))
     injector.heal_faults()

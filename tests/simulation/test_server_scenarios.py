@@ -177,6 +177,43 @@ def test_voters_fail_over_when_the_region_of_the_leader_is_partitioned(
     finish_election(election)
 
 
+@pytest.mark.parametrize("before_close_s", [0.1, 2])
+@pytest.mark.parametrize("action", ["kill", "pause", "partition"])
+def test_voters_admitted_before_close_get_receipts_when_their_gateway_fails_across_close(
+    election: SimulatedElection, action: str, before_close_s: float
+) -> None:
+    world, leader = election.world, election.world.hosts[election.find_leader()]
+    actions = {
+        "kill": lambda: election.crash_server(leader.index),
+        "pause": leader.pause,
+        "partition": lambda: world.isolate_servers([leader.index]),
+    }
+    election.schedule_close(delay_s=30)
+    world.run_for(14)
+    devices = election.add_devices(5, region=leader.region) + election.add_devices(12)
+    world.schedule_at(election.close_s - before_close_s, actions[action])
+    wait_for_receipts(election, devices)
+    leader.start()
+    leader.resume()
+    world.heal_partitions()
+    finish_election(election)
+
+
+def test_many_waiting_devices_reconnect_slowly_during_an_outage(
+    election: SimulatedElection,
+) -> None:
+    world = election.world
+    world.isolate_servers([0, 1])
+    world.isolate_servers([2, 3])
+    devices = election.add_devices(400, spread_s=10)
+    world.run_for(70)
+    connection_count = len(election.sockets)
+    world.run_for(20)
+    assert len(election.sockets) - connection_count < 2 * len(devices)
+    world.heal_partitions()
+    election.wait_until(lambda: any(item.has_receipt for item in devices), 10, "receipt")
+
+
 @pytest.mark.parametrize("offset_s", [-2 * VOTING_PERIOD_S, 2 * VOTING_PERIOD_S])
 def test_minority_of_wrong_clocks_refuses_no_voter(
     election: SimulatedElection, offset_s: float

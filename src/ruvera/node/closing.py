@@ -13,6 +13,7 @@ from ruvera.election.entries import (
 )
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
+from ruvera.node.failover_window import FailoverWindow
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.serialization import Record, Signature
@@ -40,6 +41,7 @@ class Closing:
         self._context = context
         self._digest = compute_close_digest(context.manifest.digest)
         self._submitter = RetryingSubmitter(context)
+        self._failover = FailoverWindow(context)
         self._live_clock = LiveClock(context)
         self._polled_at_s = 0.0
         self._sent_at_s = -math.inf
@@ -82,7 +84,8 @@ class Closing:
         elapsed_s = now_s - self._polled_at_s
         self._polled_at_s = now_s
         is_active = context.state.phase is Phase.OPEN and context.replica.is_live
-        if not is_active or context.state.open_clusters:
+        self._failover.detect_fault()
+        if not is_active or context.state.open_clusters or self._failover.is_open:
             self._idle_duration_s = 0.0
         if is_active:
             self._send_statement(now_s)

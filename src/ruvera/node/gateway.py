@@ -1,5 +1,6 @@
 """The gateway: it admits devices, relays their frames, and reads their outcome from its ledger."""
 
+from collections import deque
 from dataclasses import dataclass
 
 from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
@@ -13,6 +14,7 @@ from ruvera.node.admission import (
 from ruvera.node.context import NodeContext
 from ruvera.node.dissolve_outbox import DissolveOutbox
 from ruvera.node.evidence_fetcher import EvidenceFetcher
+from ruvera.node.failover_window import FailoverWindow
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.member_relay import MemberRelay
@@ -32,6 +34,15 @@ TICK_INTERVAL_S = 0.2
 OUTAGE_TOLERANCE_S = 1.5
 OUTAGE_DISSOLVE_S = 120.0
 LOBBY_TIMEOUT_S = 240.0
+# Clients double any nonzero retry delay each time. An unavailable gateway sends this one above
+# MAX_REDIRECT_COUNT connections in REDIRECT_WINDOW_S: it barely delays a failover, and slows down
+# many devices that find no live server. A few devices keep retrying quickly, to return together.
+OUTAGE_RETRY_MS = 100
+MAX_REDIRECT_COUNT = 20
+REDIRECT_WINDOW_S = 5.0
+OUTAGE_BACKOFF_AFTER_S = 20.0
+# One voter in this many never backs off, so that clusters form as soon as the ledger is live.
+EXEMPT_VOTER_STRIDE = 10
 
 MAX_SESSION_COUNT = 4000
 MAX_SESSIONS_PER_VOTER = 3
@@ -68,6 +79,8 @@ class Gateway:
         self._rosters = rosters
         self._clock = LiveClock(context)
         self._majority_clock = majority_clock
+        self._failover = FailoverWindow(context)
+        self._redirect_times_s: deque[float] = deque(maxlen=MAX_REDIRECT_COUNT)
         self._outbox = DissolveOutbox(context)
         self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
         self._sessions: dict[Session, AdmittedJoin | None] = {}
@@ -125,7 +138,7 @@ class Gateway:
         elif session in self._dissolving_voters:
             if isinstance(frame, frames.Dissolve):
                 self._outbox.add_statement(self._dissolving_voters[session], frame.cluster_id, data)
-            session.finish(frames.RetryAfter(0))
+            self._redirect_session(session, self._dissolving_voters[session])
 
     def _handle_hello(self, session: Session, hello: frames.Hello) -> None:
         context, voter = self._context, hello.join.header.voter_index
@@ -135,7 +148,7 @@ class Gateway:
                 self._dissolving_voters[session] = voter
                 session.send_frame(encode(frames.DissolveRequest(hello.cluster_id)))
             else:
-                session.finish(frames.RetryAfter(0))
+                self._redirect_session(session, voter)
             return
         if receipt := build_receipt(context, voter):
             session.finish(frames.Counted(receipt))
@@ -148,9 +161,18 @@ class Gateway:
             session.finish(frames.RetryAfter(OVERLOAD_RETRY_MS))
             return
         if hello.cluster_id is None:
-            verify_voting_period(context, self._majority_clock.get_bounds(), voter)
+            bounds = self._majority_clock.get_bounds()
+            verify_voting_period(context, bounds, voter, self._failover.is_open)
             verify_new_join(context, hello)
         self._admit_join(session, hello, join_id)
+
+    def _redirect_session(self, session: Session, voter: int) -> None:
+        now_s, times_s = self._context.runtime.get_monotonic_s(), self._redirect_times_s
+        times_s.append(now_s)
+        is_busy = len(times_s) == MAX_REDIRECT_COUNT and now_s - times_s[0] < REDIRECT_WINDOW_S
+        is_long_outage = self._get_outage_s() >= OUTAGE_BACKOFF_AFTER_S
+        should_back_off = is_busy and is_long_outage and voter % EXEMPT_VOTER_STRIDE != 0
+        session.finish(frames.RetryAfter(OUTAGE_RETRY_MS if should_back_off else 0))
 
     def _admit_join(self, session: Session, hello: frames.Hello, join_id: bytes) -> None:
         context, voter = self._context, hello.join.header.voter_index
@@ -218,13 +240,16 @@ class Gateway:
     def _handle_tick(self) -> None:
         live_time_s, now_s = self._clock.get_time_s(), self._context.runtime.get_monotonic_s()
         is_live, is_unavailable = self._context.replica.is_live, self._is_unavailable()
+        self._failover.detect_fault()
+        # Near close, a device must notice a silent gateway in time to join the last cluster.
+        until_close_s = self._context.manifest.closes_at_s - self._context.runtime.get_wall_time_s()
         for session, join in list(self._sessions.items()):
             if join is not None and is_unavailable:
                 session.finish(frames.RetryAfter(0))
                 continue
             if join is not None and is_live:
                 self._advance_join(join, live_time_s)
-            session.check_timers(now_s)
+            session.check_timers(now_s, max_interval_s=abs(until_close_s))
 
     def _release_join(self, join: AdmittedJoin) -> None:
         relay = join.relay

@@ -98,7 +98,7 @@ class Session:
             self.handle_disconnect()
             connection.close()
 
-    def check_timers(self, now_s: float) -> None:
+    def check_timers(self, now_s: float, max_interval_s: float) -> None:
         """Send a heartbeat if one is due, or end the session of a device that did not answer."""
         if now_s < self._due_s:
             return
@@ -106,6 +106,7 @@ class Session:
             self.finish(frames.RetryAfter(0))
             return
         interval_s = min(now_s - self._last_progress_s, MAX_HEARTBEAT_INTERVAL_S)
+        interval_s = max(min(interval_s, max_interval_s), MIN_HEARTBEAT_INTERVAL_S)
         self._due_s = now_s + interval_s
         self._is_reply_required = interval_s >= MIN_REPLY_INTERVAL_S
         next_frame_ms = int((interval_s + HEARTBEAT_SLACK_S) * 1000)
