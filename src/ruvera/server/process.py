@@ -1,7 +1,6 @@
 """Assembles one tally server and runs it until SIGTERM or SIGINT."""
 
 import asyncio
-import gc
 import logging
 import signal
 from contextlib import AsyncExitStack, closing
@@ -130,5 +129,4 @@ async def _serve_until_signal(
         loop.add_signal_handler(signal_number, stop_requested.set)
     async with AsyncExitStack() as resources:
         await start_components(resources, options, configuration, transport_class)
-        gc.freeze()  # Full collections then skip the objects of every imported module.
         await stop_requested.wait()
