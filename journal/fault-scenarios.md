@@ -1,0 +1,52 @@
+# Fault scenarios on real processes
+
+`python -m benchmarks.fault_scenarios` has 55 scenarios, most with 8 servers at 2,400 ballots a minute
+(300 a minute in the 6-minute outages). All figures are single runs on a shared 32-core machine, at a
+load average of 20 to 90. The model that wrote the checker did not write the servers or the client.
+
+The promises allow "vote again" as an answer, so the checker alone passed runs in which honest voters
+lost their vote. The scenarios therefore also require a receipt for every connected honest voter who
+could get one, and at most 10 s without a receipt while a majority is up (30 s after a cold start).
+Every product defect below came from these two checks or from CPU use. No run lost a receipt or
+produced a wrong count.
+
+## Defects
+
+| Symptom | Cause | State |
+| --- | --- | --- |
+| With 1% malicious devices, 16 to 20 honest voters got "vote again". | Reported dealers accumulated in the last lobby, which dissolved after close. | Fixed in `242eb08`. |
+| In a region partition, 8 voters waited 50 s and were refused as closed. | The roster reached only the 8 members on partitioned gateways, fewer than the dissolve quorum. | Fixed in `aeca9c5`. |
+| A fault just before close refused voters who had already joined: 60 of 593 in a partition. | Their new gateway could not tell them from late voters. | Fixed in `ff0ceff`: 0 of 593. |
+| In a 6-minute outage, waiting devices kept servers at 60% of a core, and the driver ran 89 s late. | Every retry is a new TLS connection. | Resumption fell from 13.4 s to 5.1 s by `381e489`. The further backoff in `ff0ceff` is not measured here. |
+| 30 voters whose coordinator fails before the proposal all get receipts, but 9.5 to 35 s after the fault. | Since `5e1ecca` the lobby holds a remainder longer after a fault, and can run into the 20 s hold before close. It was 9.3 to 9.5 s. | Open at `d797d3b`: 4 of these 6 scenarios exceed 10 s. |
+
+## Defects of the tests
+
+- The breakpoint server first sent itself SIGSTOP 5 ms after announcing the step. Three pause scenarios
+  never got that server back, most likely because the driver's SIGSTOP and SIGCONT came first. The
+  server now blocks until the driver releases it. All three pass with unchanged limits and traces. No
+  second model has checked this change.
+- The fleet test hung once. It left server output in an unread pipe, which probably filled. Output now
+  goes to files.
+
+## Full run at `381e489`
+
+51 of 55 passed. The other four were the three breakpoint races and the partition across close.
+
+| Scenario | Longest time without a receipt (s) | Honest voters without a receipt |
+| --- | --- | --- |
+| Leader killed, paused or partitioned | 1.3 to 1.5 | 0 |
+| Region killed or partitioned | 2.4 to 2.8 | 0 |
+| Majority paused for 12 s | 1.4 after its return | 0 |
+| Every server killed; also with 3 of 8 disks lost or old | 2.6; 2.8 after the restart | 0 |
+| 3 of 8 wiped; rolled back | 1.4; 1.7 | 0 |
+| No majority for 6 minutes, by kill; by partition | 5.1; 5.0 after its return | 458; 455, each answered within 300 s |
+| Coordinator killed or paused at 9 steps, under load | 1.6 to 2.8 | 0 |
+| The same with 30 voters in all, before; from the proposal on | 9.3 to 9.5; at most 3.4 | 0 |
+| 10% dropouts, 1% malicious, one voter on 300 devices | | 0 |
+| Burst of 1,008 | | 0 |
+| Nine voters | | 9, each answered within 300 s |
+
+At `d797d3b`, a killed leader, a partitioned region or a wiped minority across close cost no receipt.
+Killing every server from 1 s before close to 4 s after it left 100 of 592 voters without one, all of
+whom cast in the last 7 s.
