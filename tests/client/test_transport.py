@@ -74,7 +74,7 @@ def test_frames_before_the_close_are_delivered(collect_frames):
     "message", ["text", bytes(MAX_SERVER_FRAME_BYTES + 1)], ids=["text", "oversized"]
 )
 def test_invalid_message_ends_the_connection(collect_frames, message):
-    assert collect_frames(create_sender([b"first", message, b"last"])) == [b"first"]
+    assert collect_frames(create_sender([message, b"later"])) == []
 
 
 def test_queue_of_unread_frames_is_bounded(collect_frames):
