@@ -61,10 +61,16 @@ Tests or logs found each of these:
 
 - picows refuses `Connection: keep-alive, Upgrade`, the form that Firefox sends. We normalize it.
 - picows does not join fragments, so `DeviceConnection` does, under the same size limit.
-- aiofastnet's direct OpenSSL engine crashes the process if the context has an `sni_callback`. With
-  a browser certificate we select its other engine, which uses the `ssl` module.
+- aiofastnet's direct OpenSSL engine crashes the process if the context has an `sni_callback`,
+  which a browser certificate needs. It also writes each peer certificate to a temporary file, so
+  peers could not connect without a writable temporary directory.
 - aiofastnet reports a disconnect during the handshake with an exception class instead of an
   instance, which breaks asyncio's default exception handler.
+
+Every context therefore selects aiofastnet's other engine, which uses the `ssl` module, and
+benchmarks run the same engine as a deployment with browsers. Alternating runs at a load average of
+5 to 9 gave 9.7, 8.9 and 10.3 ms per ballot before and 9.9, 10.4 and 10.4 after: 0.7 ms in the
+median, which may be most of the gain from picows. One run at 40,000 a minute took 8.2 ms.
 
 ## What did not help, and what is left
 

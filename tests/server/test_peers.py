@@ -239,3 +239,9 @@ async def test_timer_fires_after_its_delay_and_never_after_close(mesh):
     runtime.close()
     await asyncio.sleep(0.01)
     assert fired_times_s[0] >= start_s + 0.02
+
+
+async def test_peers_connect_without_a_writable_temporary_directory(mesh, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(mesh.directory / "missing"))
+    await mesh.connect_servers(2)
+    assert mesh.transports[0].connected_peer_count == 1

@@ -68,8 +68,6 @@ def create_public_context(
             connection.context = browser_context
 
     context.sni_callback = select_context
-    # CPython's SNI callback crashes the process unless the ssl module created the connection.
-    context._aiofastnet_force_fallback_ssl = True  # type: ignore[attr-defined]
     return context
 
 
@@ -80,6 +78,9 @@ def _get_identity_files(key_directory: Path) -> CertificateFiles:
 def _create_context(protocol: "ssl._SSLMethod", files: CertificateFiles) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # Select aiofastnet's engine on the ssl module. Its direct OpenSSL engine crashes in an SNI
+    # callback, and needs a writable temporary directory to read a peer's certificate.
+    context._aiofastnet_force_fallback_ssl = True  # type: ignore[attr-defined]
     if protocol == ssl.PROTOCOL_TLS_SERVER:
         context.num_tickets = 0  # A device connects once, so a session ticket is wasted work.
     try:
