@@ -11,7 +11,6 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from ruvera.client import api as api_module
-from ruvera.client import tls
 from ruvera.client.api import ApiClient, ApiError, UnreachableError
 from ruvera.client.transport import open_websocket
 from ruvera.election.result import build_result
@@ -112,11 +111,9 @@ async def test_disconnect_before_tls_is_reported_as_a_reset(ledger):
             await open_websocket(server)
 
 
-async def test_publicly_trusted_certificate_must_match_the_host(ledger, responses, monkeypatch):
+async def test_api_rejects_the_certificate_of_another_server(ledger):
     first, second, _ = ledger.manifest.servers
-    public_context = ssl.create_default_context(cadata=second.certificate)
-    monkeypatch.setattr(tls, "_get_public_context", lambda: public_context)
-    server = replace(first, port=second.port)
-    responses.append((200, 1))
-    async with ApiClient(replace(ledger.manifest, servers=(server,))) as api:
-        assert await api.get_bytes("/healthz") == b"1"
+    manifest = replace(ledger.manifest, servers=(replace(first, port=second.port),))
+    async with ApiClient(manifest) as api:
+        with pytest.raises(UnreachableError, match="CERTIFICATE_VERIFY_FAILED"):
+            await api.get_bytes("/healthz")

@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 
 from ruvera.client.failover import UnreachableError, run_hedged
-from ruvera.client.tls import build_url, connect_authenticated
+from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, verify_checkpoint
 from ruvera.election.manifest import Manifest, ServerInfo
@@ -210,9 +210,8 @@ class ApiClient:
 
     async def _open_response(self, server: ServerInfo, path: str) -> aiohttp.ClientResponse:
         url = build_url(server, path)
-        response = await connect_authenticated(
-            server, lambda tls: self._session.get(url, ssl=tls, allow_redirects=False)
-        )
+        context = get_pinned_context(server.certificate)
+        response = await self._session.get(url, ssl=context, allow_redirects=False)
         status = response.status
         if status == HTTPStatus.OK:
             return response

@@ -1,13 +1,9 @@
-"""Server authentication: the certificate in the manifest, or a public one for the host name."""
+"""Server authentication: only the certificate that the manifest pins is accepted."""
 
 import ssl
-from collections.abc import Awaitable, Callable
-from functools import cache, lru_cache
-from typing import TypeVar
+from functools import lru_cache
 
 from ruvera.election.manifest import MAX_SERVER_COUNT, ServerInfo
-
-T = TypeVar("T")
 
 
 def format_authority(server: ServerInfo) -> str:
@@ -21,19 +17,6 @@ def build_url(server: ServerInfo, path: str) -> str:
     return f"https://{format_authority(server)}{path}"
 
 
-async def connect_authenticated(
-    server: ServerInfo, connect: Callable[[ssl.SSLContext], Awaitable[T]]
-) -> T:
-    """Return the result of `connect` with a TLS context that authenticates `server`.
-
-    A reverse proxy presents a publicly trusted certificate instead of the pinned one.
-    """
-    try:
-        return await connect(get_pinned_context(server.certificate))
-    except ssl.SSLCertVerificationError:
-        return await connect(_get_public_context())
-
-
 @lru_cache(maxsize=MAX_SERVER_COUNT)
 def get_pinned_context(certificate: str) -> ssl.SSLContext:
     """Return a TLS context that trusts only the PEM `certificate`."""
@@ -45,8 +28,3 @@ def get_pinned_context(certificate: str) -> ssl.SSLContext:
     context.check_hostname = False
     context.load_verify_locations(cadata=certificate)
     return context
-
-
-@cache
-def _get_public_context() -> ssl.SSLContext:
-    return ssl.create_default_context()

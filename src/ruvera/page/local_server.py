@@ -12,7 +12,7 @@ from contextlib import asynccontextmanager, suppress
 import aiohttp
 from aiohttp import web
 
-from ruvera.client.tls import build_url, connect_authenticated
+from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.client.transport import VOTE_PATH, Connection, open_websocket
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.page.site import INDEX_FILE, build_site
@@ -90,12 +90,10 @@ class _Handlers:
     async def relay_request(self, request: web.Request) -> web.StreamResponse:
         server = self._get_server(request)
         url = build_url(server, f"/v1/{request.match_info['path']}")
+        context = get_pinned_context(server.certificate)
         try:
-            upstream = await connect_authenticated(
-                server,
-                lambda tls: self._session.get(
-                    url, params=request.query, ssl=tls, allow_redirects=False
-                ),
+            upstream = await self._session.get(
+                url, params=request.query, ssl=context, allow_redirects=False
             )
         except (aiohttp.ClientError, OSError) as error:
             raise web.HTTPBadGateway(text=f"server {server.name} is unreachable") from error
