@@ -4,7 +4,7 @@ import time
 import timeit
 from random import SystemRandom
 
-from nacl.bindings import crypto_scalarmult
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from ruvera.crypto import channel, elgamal, group, merkle, proofs, sharing, signing
 
@@ -22,6 +22,7 @@ def main() -> None:
     ballot_proof = proofs.prove_ballot(key, digest, ballot, [(1, blinding)], rng)
     sealed_proof = proofs.prove_sealed(key, digest, sealed, [(value, blinding)], rng)
     signing_key, exchange_key = signing.SigningKey(digest), channel.ExchangeKey(digest)
+    openssl_key = X25519PrivateKey.from_private_bytes(digest)
     signature = signing_key.sign(digest)
     tree = merkle.MerkleTree([digest] * 2**21)
     path, root = tree.prove_inclusion(5, tree.size), tree.get_root(tree.size)
@@ -39,8 +40,10 @@ def main() -> None:
         "Ed25519 verify": lambda: signing.verify_signature(
             signing_key.public_key, digest, signature
         ),
-        "X25519, OpenSSL": lambda: exchange_key.derive_secret(exchange_key.public_key),
-        "X25519, libsodium": lambda: crypto_scalarmult(digest, exchange_key.public_key),
+        "X25519, OpenSSL": lambda: openssl_key.exchange(
+            X25519PublicKey.from_public_bytes(exchange_key.public_key)
+        ),
+        "X25519, libsodium": lambda: exchange_key.derive_secret(exchange_key.public_key),
         "encrypt 64 bytes": lambda: channel.encrypt_once(digest, signature),
         "prove_inclusion, 2**21 leaves": lambda: tree.prove_inclusion(5, tree.size),
         "verify_inclusion": lambda: merkle.verify_inclusion(digest, 5, tree.size, path, root),

@@ -2,9 +2,9 @@
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from hypothesis import given
 from hypothesis import strategies as st
-from nacl.bindings import crypto_scalarmult
 
 from ruvera.crypto.channel import (
     TAG_SIZE,
@@ -46,10 +46,11 @@ def test_invalid_signatures_are_rejected():
 
 @reproducible
 @given(seeds, seeds)
-def test_shared_secret_is_symmetric_and_matches_libsodium(seed, peer_seed):
+def test_shared_secret_is_symmetric_and_matches_openssl(seed, peer_seed):
     key, peer_key = ExchangeKey(seed), ExchangeKey(peer_seed)
     verify_exchange_key(key.public_key)
-    expected = crypto_scalarmult(seed, peer_key.public_key)
+    peer_public_key = X25519PrivateKey.from_private_bytes(peer_seed).public_key()
+    expected = X25519PrivateKey.from_private_bytes(seed).exchange(peer_public_key)
     assert key.derive_secret(peer_key.public_key) == expected
     assert peer_key.derive_secret(key.public_key) == expected
 

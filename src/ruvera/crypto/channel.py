@@ -1,8 +1,9 @@
 """End-to-end encryption between two devices: X25519 and AES-256-GCM, as in WebCrypto."""
 
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from nacl.bindings import crypto_scalarmult, crypto_scalarmult_base
+from nacl.exceptions import CryptoError
 
 from ruvera.errors import VerificationError
 
@@ -26,15 +27,22 @@ class ExchangeKey:
     __slots__ = ("_private_key", "public_key")
 
     def __init__(self, seed: bytes) -> None:
-        self._private_key = X25519PrivateKey.from_private_bytes(seed)
-        self.public_key = self._private_key.public_key().public_bytes_raw()
+        # The bindings read 32 bytes from each argument without checking its length.
+        if len(seed) != EXCHANGE_KEY_SIZE:
+            raise ValueError(f"seed has {len(seed)} bytes, expected {EXCHANGE_KEY_SIZE}")
+        self._private_key = seed
+        self.public_key = crypto_scalarmult_base(seed)
 
     def derive_secret(self, peer_public_key: bytes) -> bytes:
         """Return the raw shared secret, which the caller must hash into a key."""
+        if len(peer_public_key) != EXCHANGE_KEY_SIZE:
+            raise VerificationError(
+                f"X25519 public key has {len(peer_public_key)} bytes, expected {EXCHANGE_KEY_SIZE}"
+            )
         try:
-            return self._private_key.exchange(X25519PublicKey.from_public_bytes(peer_public_key))
-        except ValueError as error:
-            raise VerificationError("X25519 public key is malformed or has small order") from error
+            return crypto_scalarmult(self._private_key, peer_public_key)
+        except CryptoError as error:
+            raise VerificationError("X25519 public key has small order") from error
 
 
 def verify_exchange_key(public_key: bytes) -> None:

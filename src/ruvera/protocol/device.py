@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from enum import Enum
+from functools import lru_cache
 from random import Random
 
 from ruvera.crypto.channel import ExchangeKey
@@ -85,6 +86,9 @@ class Device:
         self._state = load_device_state(stored_state, manifest.digest, credential.voter_index)
         self._response_time_ms = 0
         self._has_clock_refusal = False
+        # Each key expansion costs a scalar multiplication. No other device shares these caches.
+        self._get_signing_key = lru_cache(maxsize=1)(SigningKey)
+        self._get_exchange_key = lru_cache(maxsize=1)(ExchangeKey)
 
     @property
     def commitment_digests(self) -> tuple[bytes, ...]:
@@ -164,7 +168,7 @@ class Device:
     def _start_attempt(self, choice: int) -> None:
         state, manifest, rng = self._state, self._manifest, self._rng
         signing_seed, exchange_seed = rng.randbytes(32), rng.randbytes(32)
-        signing_key = SigningKey(signing_seed).public_key
+        signing_key = self._get_signing_key(signing_seed).public_key
         context = compute_ballot_context(manifest.digest, state.voter_index, signing_key)
         ballot, remainders = seal_ballot(
             self._election_key, context, self._encode_choice(choice), rng
@@ -173,7 +177,7 @@ class Device:
             voter_index=state.voter_index,
             attempt=state.attempt_count,
             signing_key=signing_key,
-            exchange_key=ExchangeKey(exchange_seed).public_key,
+            exchange_key=self._get_exchange_key(exchange_seed).public_key,
             is_exposed=state.is_exposed,
             ballot_digest=compute_ballot_digest(ballot),
             signature=b"",
@@ -199,19 +203,20 @@ class Device:
             raise VerificationError("the roster does not contain this device's join")
         verify_members(self._manifest, roster)
         position = headers.index(attempt.join.header) + 1
-        pair_secrets = derive_pair_secrets(ExchangeKey(attempt.exchange_seed), headers)
+        pair_secrets = derive_pair_secrets(self._get_exchange_key(attempt.exchange_seed), headers)
         exchange = self._create_exchange(cluster, position, pair_secrets)
         remainders = decode_openings(attempt.remainders, self._manifest.slot_count)
         commitments, shares = self._split_ballot(exchange, remainders)
         digest = compute_deal_digest(
             cluster.cluster_id, position, compute_coefficients_digest(commitments)
         )
-        signature = SigningKey(attempt.signing_seed).sign(digest)
+        signature = self._get_signing_key(attempt.signing_seed).sign(digest)
         deal = frames.Deal(
             cluster.cluster_id, commitments, exchange.encrypt_shares(shares), signature
         )
         attempt.seat = Seat(cluster, position, pair_secrets, deal)
         attempt.remainders = attempt.exchange_seed = b""
+        self._get_exchange_key.cache_clear()
         return Step(encode(self._state), (encode(deal),))
 
     def _split_ballot(
@@ -231,7 +236,7 @@ class Device:
         if seat is None or request.cluster_id != seat.cluster.cluster_id:
             raise VerificationError("the frame is for a cluster that this device has not dealt in")
         exchange = self._create_exchange(seat.cluster, seat.position, seat.pair_secrets)
-        member = Member(seat, exchange, SigningKey(attempt.signing_seed), self._rng)
+        member = Member(seat, exchange, self._get_signing_key(attempt.signing_seed), self._rng)
         reply: frames.ClusterReply | None
         match request:
             case frames.Proposal():
