@@ -28,7 +28,7 @@ from ruvera.simulator.monitor import Monitor, poll_random_servers, retry_request
 from ruvera.simulator.observation import RESULT_TIMEOUT_S, observe_election
 from ruvera.simulator.output import ProgressLog, create_output_directory
 from ruvera.simulator.report import DeviceRecord, build_device_report
-from ruvera.simulator.schedule import choose_worker_count
+from ruvera.simulator.schedule import choose_worker_count, estimate_ballot_cpu_s
 from ruvera.simulator.summary import Summary, limit_violations, write_summary
 from ruvera.simulator.tasks import run_with_background
 from ruvera.simulator.worker_pool import WorkerPool
@@ -60,8 +60,9 @@ async def run_shard(options: ShardOptions, print_line: Callable[[str], None]) ->
     _validate_rows(rows, manifest)
     create_output_directory(directory)
     log = ProgressLog(manifest, print_line)
+    ballot_cpu_s = estimate_ballot_cpu_s(manifest.slot_count, manifest.server_count)
     worker_count = options.worker_count or choose_worker_count(
-        rows.values(), manifest.slot_count, get_core_count()
+        rows.values(), ballot_cpu_s, get_core_count()
     )
     async with WorkerPool(options.election_directory, rows, options.seed, worker_count) as pool:
         await pool.wait_until_ready()

@@ -3,16 +3,20 @@
 import math
 import os
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from ruvera.simulator.workload import TraceRow
 
 _CLOSE_MARGIN_S = 2.5
-# Connection set-up and the join.
+# Connection set-up, the join and one spare.
 _JOIN_ROUND_TRIP_COUNT = 4
-# Generous bounds on the device and server CPU time of one ballot and of each of its slots.
-_BALLOT_CPU_S = 0.025
-_SLOT_CPU_S = 0.01
+# A device's CPU time with about 40% headroom. Spare workers raise the CPU time of every ballot;
+# see journal/device-cpu.md.
+_BALLOT_CPU_S = 0.017
+_SLOT_CPU_S = 0.003
+_RECEIPT_CPU_PER_SERVER_S = 0.00006
+# With too few workers, a backlog forms and devices compete with the servers for cores.
+_SATURATION_SLOWDOWN = 1.75
 _PROCESS_START_CPU_S = 0.8
 # The TLS connection and the key generation messages between two servers.
 _SERVER_PAIR_CPU_S = 0.015
@@ -27,22 +31,28 @@ def estimate_startup_s(server_count: int, worker_count: int, core_count: int) ->
     return (_MIN_STARTUP_S + cpu_s / core_count) * _estimate_slowdown() + server_count / 20
 
 
-def choose_worker_count(rows: Iterable[TraceRow], slot_count: int, core_count: int) -> int:
+def estimate_ballot_cpu_s(slot_count: int, server_count: int) -> float:
+    """Return the worker time to plan for one ballot."""
+    return _BALLOT_CPU_S + slot_count * _SLOT_CPU_S + server_count * _RECEIPT_CPU_PER_SERVER_S
+
+
+def choose_worker_count(rows: Iterable[TraceRow], ballot_cpu_s: float, core_count: int) -> int:
     """Return the number of workers that the busiest second needs, at most `core_count`."""
-    peak_arrival_count = max(Counter(int(row.arrival_s) for row in rows).values(), default=1)
-    return min(math.ceil(peak_arrival_count * _estimate_ballot_cpu_s(slot_count)), core_count)
+    return min(_count_required_workers(rows, ballot_cpu_s), core_count)
 
 
-def compute_default_close_s(rows: Iterable[TraceRow], worker_count: int, slot_count: int) -> float:
+def compute_default_close_s(
+    rows: Collection[TraceRow], worker_count: int, ballot_cpu_s: float
+) -> float:
     """Return a time shortly after the last arriving or returning device can have joined.
 
     A burst takes time to start, so the workers are modelled as one first-in, first-out queue.
     """
+    if worker_count < _count_required_workers(rows, ballot_cpu_s):
+        ballot_cpu_s *= _SATURATION_SLOWDOWN
     started_s = last_join_s = 0.0
     for row in sorted(rows, key=lambda row: row.arrival_s):
-        started_s = (
-            max(started_s, row.arrival_s) + _estimate_ballot_cpu_s(slot_count) / worker_count
-        )
+        started_s = max(started_s, row.arrival_s) + ballot_cpu_s / worker_count
         join_duration_s = _JOIN_ROUND_TRIP_COUNT * row.rtt_ms / 1000
         join_s = started_s + join_duration_s
         if row.vanish_at is not None and row.return_after_s is not None:
@@ -51,8 +61,9 @@ def compute_default_close_s(rows: Iterable[TraceRow], worker_count: int, slot_co
     return round(last_join_s + _CLOSE_MARGIN_S * _estimate_slowdown(), 1)
 
 
-def _estimate_ballot_cpu_s(slot_count: int) -> float:
-    return _BALLOT_CPU_S + slot_count * _SLOT_CPU_S
+def _count_required_workers(rows: Iterable[TraceRow], ballot_cpu_s: float) -> int:
+    peak_arrival_count = max(Counter(int(row.arrival_s) for row in rows).values(), default=1)
+    return math.ceil(peak_arrival_count * ballot_cpu_s)
 
 
 def _estimate_slowdown() -> float:

@@ -25,6 +25,7 @@ from ruvera.simulator.report import build_device_report
 from ruvera.simulator.schedule import (
     choose_worker_count,
     compute_default_close_s,
+    estimate_ballot_cpu_s,
     estimate_startup_s,
 )
 from ruvera.simulator.summary import Summary, write_summary
@@ -77,11 +78,12 @@ class Simulation:
         self._options = options
         self._print_line = print_line
         self._option_count = max(MIN_OPTION_COUNT, 1 + max(row.choice for row in rows))
+        ballot_cpu_s = estimate_ballot_cpu_s(self._option_count - 1, options.server_count)
         self._worker_count = options.worker_count or choose_worker_count(
-            rows, self._option_count - 1, get_core_count()
+            rows, ballot_cpu_s, get_core_count()
         )
         self._close_s = options.close_s or compute_default_close_s(
-            rows, self._worker_count, self._option_count - 1
+            rows, self._worker_count, ballot_cpu_s
         )
         self._key_generation_s = 0.0
 
