@@ -22,7 +22,7 @@ regardless.
 | Whole device, 8 servers, 3,000 ballots a minute | 13.86, 14.34, 14.28 ms | 14.42, 15.67, 14.87 ms |
 
 We expected picows to win, as it does on the server. It lost by about 0.6 ms, and we did not find out
-why.
+why. The client later moved to picows after all; [device-cpu.md](device-cpu.md) has the likely cause.
 
 What remains, by profile: 46 Ed25519 verifications 25%, the event loop and sockets 12%, commitments
 11%, 25 X25519 exchanges 10%, the TLS handshake 8%. At 200 servers the receipt's 101 signatures add 7

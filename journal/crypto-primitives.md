@@ -45,6 +45,7 @@ within about 15% of what this library allows.
 
 ## Libraries
 
-X25519 takes 32 to 35 us in `cryptography` and 36 to 39 us in libsodium, so the channel uses the
-former. Ed25519 uses libsodium, whose verification rejects small-order keys. PyNaCl's binding does
+X25519 takes 32 to 35 us in `cryptography` and 36 to 39 us in libsodium, so the channel first used
+the former. In the simulator libsodium won; see [device-cpu.md](device-cpu.md).
+Ed25519 uses libsodium, whose verification rejects small-order keys. PyNaCl's binding does
 not check the length of a public key, so `verify_signature` does.
