@@ -52,6 +52,9 @@ The host was contended during these runs, which inflates the latencies. The defa
 worker time for each arrival of the busiest second, plus a term for the receipt's signatures, instead
 of 35 ms. This reduces a cost of the simulator; it does not make a phone faster.
 
+With all kept changes (ec5962f), one run at 12,000 a minute on the shared machine took 14.4 ms. We
+have not timed the combination at 40,000 a minute on the dedicated machine.
+
 ## What devices in one worker share
 
 They share only precomputation that depends on the election alone: the window tables of the
