@@ -12,6 +12,7 @@ from ruvera.client.state_store import MemoryStateStore
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.device import Step
+from ruvera.protocol.upgrade import HELLO_HEADER, decode_hello_header
 from ruvera.serialization import encode
 from tests.support.clusters import LocalVoter, create_open_ledger, start_voters
 from tests.support.elections import HOST
@@ -38,7 +39,7 @@ class NetworkVoter(LocalVoter):
             rng=ledger.rng,
         )
         self._cast = self._runner.get_loop().create_task(client.cast(choice))
-        self._cast.add_done_callback(lambda _: self._websockets.put_nowait(None))
+        self._cast.add_done_callback(lambda _: self._websockets.put_nowait((None, None)))
         self._runner.run(self._accept_connection())
 
     def deliver_frame(self, frame):
@@ -47,11 +48,11 @@ class NetworkVoter(LocalVoter):
         return self._runner.run(self._exchange_frames(frame))
 
     async def _accept_connection(self):
-        self._websocket = await self._websockets.get()
+        self._websocket, hello = await self._websockets.get()
         if self._websocket is None:
             self.result = self._cast.result()
         else:
-            self.apply_step(Step(frames=(await self._websocket.receive_bytes(),)))
+            self.apply_step(Step(frames=(hello,)))
 
     async def _exchange_frames(self, frame):
         await self._websocket.send_bytes(encode(frame))
@@ -81,7 +82,7 @@ def start_network_voters(tmp_path, caplog, monkeypatch):
     async def handle_request(request):
         websocket = web.WebSocketResponse()
         await websocket.prepare(request)
-        websockets.put_nowait(websocket)
+        websockets.put_nowait((websocket, decode_hello_header(request.headers[HELLO_HEADER])))
         await asyncio.Future()
 
     with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
