@@ -185,7 +185,7 @@ def test_changed_roll_key(record_path):
     data = bytearray((record_path / "roll.bin").read_bytes())
     data[16 + 39 * 32] ^= 1
     (record_path / "roll.bin").write_bytes(data)
-    assert "roll.bin is invalid: voter 39" in get_failure_message(record_path)
+    assert "roll has a changed key among voters 32 to 39" in get_failure_message(record_path)
 
 
 def test_changed_question(record_path):

@@ -1,7 +1,8 @@
 """The public roll: one Ed25519 key for each voter index, under a Merkle root.
 
-The file is a header (magic, version, size), the keys, then the levels of the tree. Storing the
-levels lets a server map the file and answer at once, sharing its pages with other processes.
+The file is a header (magic, version, size), the keys, then the levels of the tree from the roots
+of blocks of 8 keys upward. A server maps the file and answers at once. Rehashing a block takes
+about 15 hashes for each proof, and storing the three lowest levels would take 56 bytes a voter.
 """
 
 import io
@@ -22,6 +23,7 @@ ROLL_VERSION = 1
 ROLL_FILE = "roll.bin"
 _MAGIC = b"RUVEROLL"
 _HEADER = struct.Struct(">8sII")
+_BLOCK_SIZE = 8
 KEYS_PER_TASK = 5_000
 _MIN_TASKS_PER_PROCESS = 8
 # Further processes cost memory and save little, because the rest of an import is serial.
@@ -41,8 +43,8 @@ class Roll:
                 f"roll of {self.size} voters has {len(data)} bytes, expected {expected_size}"
             )
         self._keys = self.data[_HEADER.size : levels_offset]
-        self._tree = MerkleTree.from_levels(self.data[levels_offset:], self.size)
-        self.root = self._tree.get_root(self.size)
+        self._tree = MerkleTree.from_levels(self.data[levels_offset:], _count_blocks(self.size))
+        self.root = self._tree.get_root(self._tree.size)
 
     @classmethod
     def open(cls, path: Path) -> "Roll":
@@ -60,14 +62,15 @@ class Roll:
         stream = io.BytesIO()
         stream.seek(_HEADER.size)
 
-        def store_key(public_key: bytes) -> bytes:
-            stream.write(public_key)
-            return hash_leaf(public_key)
+        def store_block(block: list[bytes]) -> bytes:
+            stream.writelines(block)
+            return MerkleTree(map(hash_leaf, block)).get_root(len(block))
 
-        tree = MerkleTree(map(store_key, keys))
+        tree = MerkleTree(map(store_block, split_into_batches(keys, _BLOCK_SIZE)))
+        size = (stream.tell() - _HEADER.size) // PUBLIC_KEY_SIZE
         tree.write_levels(stream)
         stream.seek(0)
-        stream.write(_HEADER.pack(_MAGIC, ROLL_VERSION, tree.size))
+        stream.write(_HEADER.pack(_MAGIC, ROLL_VERSION, size))
         return cls(stream.getvalue())
 
     def write(self, path: Path) -> None:
@@ -84,7 +87,15 @@ class Roll:
     def prove_membership(self, voter_index: int) -> bytes:
         """Return the Merkle proof for the key of `voter_index`, or raise VerificationError."""
         self._check_index(voter_index)
-        return self._tree.prove_inclusion(voter_index, self.size)
+        block_index, offset = divmod(voter_index, _BLOCK_SIZE)
+        block = self._build_block_tree(block_index)
+        return block.prove_inclusion(offset, block.size) + self._tree.prove_inclusion(
+            block_index, self._tree.size
+        )
+
+    def _build_block_tree(self, block_index: int) -> MerkleTree:
+        indexes = range(self.size)[block_index * _BLOCK_SIZE :][:_BLOCK_SIZE]
+        return MerkleTree([hash_leaf(self.get_public_key(index)) for index in indexes])
 
     def _check_index(self, voter_index: int) -> None:
         if not 0 <= voter_index < self.size:
@@ -93,7 +104,13 @@ class Roll:
 
 def compute_roll_file_size(roll_size: int) -> int:
     """Return the byte count of the file of a roll with `roll_size` voters."""
-    return _HEADER.size + roll_size * PUBLIC_KEY_SIZE + compute_levels_size(roll_size)
+    return (
+        _HEADER.size + roll_size * PUBLIC_KEY_SIZE + compute_levels_size(_count_blocks(roll_size))
+    )
+
+
+def _count_blocks(roll_size: int) -> int:
+    return -(-roll_size // _BLOCK_SIZE)
 
 
 def verify_membership(
@@ -117,10 +134,16 @@ def verify_roll(manifest: Manifest, roll: Roll) -> None:
             raise VerificationError("roll has a stored Merkle tree that does not match its keys")
         return
     if roll.root == manifest.roll_root:
-        # The stored tree is the manifest's, so its proofs locate the changed key.
-        for index in range(roll.size):
+        # The stored tree is the manifest's, so its proofs locate the block of the changed key.
+        for index in range(0, roll.size, _BLOCK_SIZE):
             proof = roll.prove_membership(index)
-            verify_membership(manifest, index, roll.get_public_key(index), proof)
+            try:
+                verify_membership(manifest, index, roll.get_public_key(index), proof)
+            except VerificationError as error:
+                last_index = min(index + _BLOCK_SIZE, roll.size) - 1
+                raise VerificationError(
+                    f"roll has a changed key among voters {index} to {last_index}"
+                ) from error
     raise VerificationError(
         f"roll has the fingerprint {rebuilt_roll.root.hex()}, expected {manifest.roll_root.hex()}"
     )
