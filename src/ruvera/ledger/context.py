@@ -51,6 +51,7 @@ class ReplicaContext:
         # The length of the prefix that is known to equal the log of `term`'s leader.
         self.matched_size = 0
         self.live_servers: tuple[int, ...] = ()
+        self.lagging_servers: tuple[int, ...] = ()
         # The time on `clock` of the last Append, of any term, that this server sent or accepted.
         self.last_append_s = -inf
         # The same event on the runtime's clock, which includes this process's pauses.

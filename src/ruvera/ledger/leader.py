@@ -112,6 +112,7 @@ class Leader:
         now_s = context.clock.get_time_s()
         previous_live_servers = context.live_servers
         context.live_servers = self._detector.list_live_servers(now_s)
+        context.lagging_servers = self._detector.list_lagging_servers(context.live_servers)
         self._silent_servers = frozenset(self._detector.list_silent_servers(now_s))
         is_due = now_s - context.last_append_s >= HEARTBEAT_INTERVAL_S
         if is_due or context.live_servers != previous_live_servers:
@@ -230,6 +231,7 @@ class Leader:
             payloads=payloads,
             committed_size=log.committed_size,
             live_servers=context.live_servers,
+            lagging_servers=context.lagging_servers,
         )
 
     def _append_locally(self, append: Append) -> None:

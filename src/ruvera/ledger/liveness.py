@@ -10,6 +10,8 @@ LIVE_TIMEOUT_S = 1.5
 QUORUM_TIMEOUT_S = 2.5
 # A server that acknowledges rounds older than this is behind, and so not live.
 MAX_LAG_S = 3.0
+# Above any round trip between regions. Later acknowledgements have waited in a queue.
+CONGESTED_LAG_S = 0.45
 # After this time without an acknowledgement, a server is also sent heartbeats directly.
 SILENCE_TIMEOUT_S = 0.5
 # How long a server that was live under the previous leader stays so without any reply.
@@ -27,6 +29,7 @@ class FailureDetector:
         self.last_round_s = [-inf] * server_count
         self._last_contact_s = [now_s] * server_count
         self._live_until_s = [-inf] * server_count
+        self._lag_s = [0.0] * server_count
         for server in voters:
             self.last_round_s[server] = now_s
         for server in context.live_servers:
@@ -38,6 +41,7 @@ class FailureDetector:
         self._last_contact_s[item.server] = now_s
         if item.sent_at_s > self.last_round_s[item.server]:
             self.last_round_s[item.server] = item.sent_at_s
+            self._lag_s[item.server] = now_s - item.sent_at_s
         if item.is_member and now_s - item.sent_at_s < MAX_LAG_S:
             self._live_until_s[item.server] = now_s + LIVE_TIMEOUT_S
 
@@ -48,6 +52,10 @@ class FailureDetector:
     def list_live_servers(self, now_s: float) -> tuple[int, ...]:
         """Return the members that are caught up and acknowledged recently, in order."""
         return tuple(index for index, end_s in enumerate(self._live_until_s) if now_s < end_s)
+
+    def list_lagging_servers(self, servers: Collection[int]) -> tuple[int, ...]:
+        """Return those of `servers` whose latest acknowledgement took over CONGESTED_LAG_S."""
+        return tuple(server for server in servers if self._lag_s[server] > CONGESTED_LAG_S)
 
     def list_silent_servers(self, now_s: float) -> list[int]:
         """Return the peers that have not acknowledged for SILENCE_TIMEOUT_S."""

@@ -76,6 +76,7 @@ class Append(Record, frozen=True, tag="ledger.append"):
     payloads: tuple[bytes, ...]
     committed_size: Index
     live_servers: tuple[Index, ...]
+    lagging_servers: tuple[Index, ...]
 
     @property
     def size(self) -> int:
@@ -110,11 +111,19 @@ class AcknowledgementBatch(Record, frozen=True, tag="ledger.acknowledge"):
     items: tuple[Acknowledgement, ...]
 
 
-class RelayRequest(Record, frozen=True, tag="ledger.relay"):
-    """Asks the receiver to handle `message` and to forward it to the rest of `group`."""
+class RelayGroup(Record, frozen=True):
+    """Followers that get one round from `relay`, which is one of `servers`."""
 
-    group: tuple[Index, ...]
+    relay: Index
+    servers: tuple[Index, ...]
     expected_reply_count: Index
+
+
+class RelayRequest(Record, frozen=True, tag="ledger.relay"):
+    """Asks the relay of `group` to pass `message` to it, and to the relays of `other_groups`."""
+
+    group: RelayGroup
+    other_groups: tuple[RelayGroup, ...]
     message: Append | Commit
 
 

@@ -8,6 +8,7 @@ from ruvera.ledger.messages import (
     AcknowledgementBatch,
     Append,
     Commit,
+    RelayGroup,
     RelayRequest,
 )
 
@@ -18,14 +19,16 @@ RELAY_GROUP_SIZE = 17
 MIN_RELAY_GROUP_SIZE = 4
 # The longest time for which a slow or failed server delays the acknowledgements of its group.
 FLUSH_DELAY_S = 0.005
+# Followers finish a large round at more different times, which would split it into many batches.
+FLUSH_DELAY_PER_ENTRY_S = 0.0004
 
 
 class FanOut:
-    """Sends the leader's messages to all followers, through one relay for each group."""
+    """Sends the leader's messages to all followers: once to each region, then through relays."""
 
     def __init__(self, context: ReplicaContext, max_group_size: int) -> None:
         self._runtime = context.runtime
-        self._groups: list[tuple[int, ...]] = []
+        self._groups_by_region: list[list[tuple[int, ...]]] = []
         self._direct_followers: list[int] = []
         regions: dict[int, list[int]] = {}
         for peer in context.peers:
@@ -35,24 +38,31 @@ class FanOut:
             if len(servers) // group_count < MIN_RELAY_GROUP_SIZE:
                 self._direct_followers += servers
             else:
-                self._groups += [tuple(servers[i::group_count]) for i in range(group_count)]
+                groups = [tuple(servers[i::group_count]) for i in range(group_count)]
+                self._groups_by_region.append(groups)
 
     def send_message(
         self, message: Append | Commit, last_round_s: Sequence[float], silent: Collection[int]
     ) -> None:
         """Send `message`, by way of servers that acknowledged their group's latest round."""
-        for group in self._groups:
-            latest_s = max([last_round_s[server] for server in group])
-            candidates = [server for server in group if last_round_s[server] == latest_s]
-            reply_count = sum([server not in silent for server in group])
-            request = RelayRequest(group, reply_count, message)
-            self._runtime.send(self._runtime.rng.choice(candidates), request)
+        rng = self._runtime.rng
+        for region in self._groups_by_region:
+            groups = []
+            for servers in region:
+                latest_s = max([last_round_s[server] for server in servers])
+                relay = rng.choice(
+                    [server for server in servers if last_round_s[server] == latest_s]
+                )
+                reply_count = sum([server not in silent for server in servers])
+                groups.append(RelayGroup(relay, servers, reply_count))
+            groups.sort(key=lambda group: (-last_round_s[group.relay], rng.random()))
+            self._runtime.send(groups[0].relay, RelayRequest(groups[0], tuple(groups[1:]), message))
         if self._direct_followers:
             self._runtime.broadcast(self._direct_followers, message)
 
     def send_probe(self, heartbeat: Append, silent: Collection[int]) -> None:
         """Send `heartbeat` directly to the `silent` servers that their relays may not reach."""
-        receivers = [server for group in self._groups for server in group if server in silent]
+        receivers = [server for server in sorted(silent) if server not in self._direct_followers]
         self._runtime.broadcast(receivers, heartbeat)
 
 
@@ -63,14 +73,19 @@ class Relay:
         self._context = context
         self._batch: list[Acknowledgement] = []
         self._missing_reply_count = 0
+        self._flush_delay_s = FLUSH_DELAY_S
 
     def forward_request(self, request: RelayRequest) -> None:
         """Send the message of `request` to the other servers of its group."""
         context = self._context
-        receivers = [server for server in request.group if server != context.server_index]
+        for group in request.other_groups:
+            context.runtime.send(group.relay, RelayRequest(group, (), request.message))
+        receivers = [server for server in request.group.servers if server != context.server_index]
         context.runtime.broadcast(receivers, request.message)
         if isinstance(request.message, Append):
-            self._missing_reply_count = request.expected_reply_count
+            self._missing_reply_count = request.group.expected_reply_count
+            entry_count = len(request.message.payloads)
+            self._flush_delay_s = FLUSH_DELAY_S + FLUSH_DELAY_PER_ENTRY_S * entry_count
 
     def add_acknowledgements(self, items: Sequence[Acknowledgement]) -> None:
         """Queue `items` of the current term for its leader."""
@@ -81,7 +96,7 @@ class Relay:
         if self._missing_reply_count == 0 or len(batch) >= self._context.manifest.server_count:
             self._flush_batch(batch)
         elif is_first:
-            self._context.runtime.call_later(FLUSH_DELAY_S, lambda: self._flush_batch(batch))
+            self._context.runtime.call_later(self._flush_delay_s, lambda: self._flush_batch(batch))
 
     def discard_batch(self) -> None:
         """Drop the queued acknowledgements, whose term has ended."""

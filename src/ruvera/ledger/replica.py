@@ -103,6 +103,11 @@ class Replica:
         )
 
     @property
+    def is_lagging(self) -> bool:
+        """Whether the leader reports that this server's acknowledgements arrive late."""
+        return self._context.server_index in self._context.lagging_servers
+
+    @property
     def is_leader(self) -> bool:
         """Whether this server leads the current term."""
         return self._leader is not None
@@ -228,7 +233,11 @@ class Replica:
 
     def _handle_relay_request(self, sender: int, request: RelayRequest) -> None:
         self._relay.forward_request(request)
-        self._handle_leader_message(self._context.server_index, request.message)
+        # Deferred, so that the forwarded copies leave before this server applies the round.
+        own_index = self._context.server_index
+        self._context.runtime.call_later(
+            0.0, lambda: self._handle_leader_message(own_index, request.message)
+        )
 
     def _handle_acknowledgements(self, sender: int, batch: AcknowledgementBatch) -> None:
         self._context.observe_term(batch.term)

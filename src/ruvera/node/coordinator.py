@@ -91,7 +91,7 @@ class Coordinator:
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterReassigned) and verdict.is_accepted:
-            self._take_over_clusters()
+            self._take_over_cluster(entry.cluster_id, entry.coordinator)
 
     def _handle_tick(self) -> None:
         for cluster_id, cluster_round in list(self.rounds.items()):
@@ -117,13 +117,16 @@ class Coordinator:
 
     def _take_over_clusters(self) -> None:
         """Recover clusters that were reassigned here, or that this server forgot in a restart."""
-        context = self._context
-        if not context.replica.is_live:
-            return
-        own_index = context.runtime.server_index
-        for cluster_id, cluster in list(context.state.open_clusters.items()):
-            if cluster.coordinator == own_index and cluster_id not in self.rounds:
-                self._poll_members(self._create_round(cluster_id, {}))
+        for cluster_id, cluster in list(self._context.state.open_clusters.items()):
+            self._take_over_cluster(cluster_id, cluster.coordinator)
+
+    def _take_over_cluster(self, cluster_id: bytes, coordinator: int) -> None:
+        if (
+            coordinator == self._context.runtime.server_index
+            and cluster_id not in self.rounds
+            and self._context.replica.is_live
+        ):
+            self._poll_members(self._create_round(cluster_id, {}))
 
     def _poll_members(self, cluster_round: Round) -> None:
         holders = self._context.state.open_clusters[cluster_round.cluster_id].holders

@@ -11,6 +11,7 @@ from ruvera.node.admission import (
     verify_new_join,
     verify_voting_period,
 )
+from ruvera.node.concurrency_limit import ConcurrencyLimit
 from ruvera.node.context import NodeContext
 from ruvera.node.dissolve_outbox import DissolveOutbox
 from ruvera.node.evidence_fetcher import EvidenceFetcher
@@ -46,8 +47,9 @@ EXEMPT_VOTER_STRIDE = 10
 
 MAX_SESSION_COUNT = 4000
 MAX_SESSIONS_PER_VOTER = 3
-MAX_EVENT_LOOP_LAG_S = 0.1
-OVERLOAD_RETRY_MS = 2000
+CONGESTED_EVENT_LOOP_LAG_S = 0.08
+MAX_EVENT_LOOP_LAG_S = 0.2
+OVERLOAD_RETRY_MS = 1000
 
 
 @dataclass(slots=True, eq=False)
@@ -80,6 +82,7 @@ class Gateway:
         self._clock = LiveClock(context)
         self._majority_clock = majority_clock
         self._failover = FailoverWindow(context)
+        self._limit = ConcurrencyLimit()
         self._redirect_times_s: deque[float] = deque(maxlen=MAX_REDIRECT_COUNT)
         self._outbox = DissolveOutbox(context)
         self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
@@ -97,9 +100,11 @@ class Gateway:
 
     @property
     def is_overloaded(self) -> bool:
-        """Whether new voters are told to retry later, so that admitted ones can finish."""
+        """Whether the driver should refuse connections, so that admitted voters can finish."""
         return (
-            self.event_loop_lag_s > MAX_EVENT_LOOP_LAG_S or self.session_count > MAX_SESSION_COUNT
+            self.event_loop_lag_s > MAX_EVENT_LOOP_LAG_S
+            or self.session_count > MAX_SESSION_COUNT
+            or not self._limit.admits_connection(len(self._joins_by_id))
         )
 
     def start(self) -> None:
@@ -157,7 +162,8 @@ class Gateway:
             previous.session.finish(frames.RetryAfter(0))
         is_new_voter = hello.cluster_id is None and not context.state.was_reserved(voter)
         voter_session_count = len(self._joins_by_voter.get(voter, ()))
-        if (is_new_voter and self.is_overloaded) or voter_session_count >= MAX_SESSIONS_PER_VOTER:
+        is_full = is_new_voter and not self._limit.admits_voter(len(self._joins_by_id))
+        if is_full or voter_session_count >= MAX_SESSIONS_PER_VOTER:
             session.finish(frames.RetryAfter(OVERLOAD_RETRY_MS))
             return
         if hello.cluster_id is None:
@@ -241,6 +247,11 @@ class Gateway:
         live_time_s, now_s = self._clock.get_time_s(), self._context.runtime.get_monotonic_s()
         is_live, is_unavailable = self._context.replica.is_live, self._is_unavailable()
         self._failover.detect_fault()
+        # The ledger's view also covers queues in the network, on the disk and at the leader.
+        is_congested = (
+            self._context.replica.is_lagging or self.event_loop_lag_s > CONGESTED_EVENT_LOOP_LAG_S
+        )
+        self._limit.record_sample(len(self._joins_by_id), is_congested)
         # Near close, a device must notice a silent gateway in time to join the last cluster.
         until_close_s = self._context.manifest.closes_at_s - self._context.runtime.get_wall_time_s()
         for session, join in list(self._sessions.items()):

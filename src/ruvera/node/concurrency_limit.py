@@ -1,0 +1,45 @@
+"""An adaptive limit on the voters that one gateway serves at once.
+
+A voter's work arrives over the seconds after its admission, so refusing voters only while the
+server lags reacts too late and oscillates. A limit on concurrency admits one voter for each that
+finishes, whichever resource is the bottleneck. See journal/overload-control.md.
+"""
+
+# One gateway alone can always fill a cluster and the lobby's reserve.
+MIN_LIMIT = 40
+MAX_LIMIT = 3000
+DECREASE_FACTOR = 0.93
+INCREASE_FACTOR = 1.03
+# A queue that drains within 0.6 s costs its voters less than a retry would.
+MIN_CONGESTED_SAMPLE_COUNT = 3
+FAST_RECOVERY_SAMPLE_COUNT = 15
+FAST_INCREASE_FACTOR = 1.15
+# Devices that were in their handshake when the limit was reached have already cost their set-up.
+HANDSHAKE_ALLOWANCE_FACTOR = 1.25
+
+
+class ConcurrencyLimit:
+    """Falls below the current voter count under congestion, and grows back without it."""
+
+    def __init__(self) -> None:
+        self._limit = float(MAX_LIMIT)
+        self._congested_count = self._clear_count = 0
+
+    def record_sample(self, voter_count: int, is_congested: bool) -> None:
+        """Adjust the limit. The factors assume five samples a second."""
+        self._congested_count = self._congested_count + 1 if is_congested else 0
+        self._clear_count = 0 if is_congested else self._clear_count + 1
+        if self._congested_count >= MIN_CONGESTED_SAMPLE_COUNT and voter_count >= MIN_LIMIT:
+            self._limit = max(MIN_LIMIT, DECREASE_FACTOR * min(self._limit, voter_count))
+        elif self._clear_count >= FAST_RECOVERY_SAMPLE_COUNT:
+            self._limit = min(MAX_LIMIT, FAST_INCREASE_FACTOR * self._limit)
+        elif not is_congested:
+            self._limit = min(MAX_LIMIT, INCREASE_FACTOR * self._limit + 1)
+
+    def admits_connection(self, voter_count: int) -> bool:
+        """Return whether to start a handshake while `voter_count` voters are being served."""
+        return voter_count < self._limit
+
+    def admits_voter(self, voter_count: int) -> bool:
+        """Return whether to serve a connected device beside `voter_count` others."""
+        return voter_count < HANDSHAKE_ALLOWANCE_FACTOR * self._limit
