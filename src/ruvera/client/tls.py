@@ -3,6 +3,7 @@
 import ssl
 from functools import lru_cache
 
+from ruvera.crypto.tls import prefer_x25519
 from ruvera.election.manifest import MAX_SERVER_COUNT, ServerInfo
 
 
@@ -22,8 +23,7 @@ def get_pinned_context(certificate: str) -> ssl.SSLContext:
     """Return a TLS context that trusts only the PEM `certificate`."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    # The default key share follows the system's OpenSSL configuration; P-384 costs 3 ms a side.
-    context.set_ecdh_curve("X25519")
+    prefer_x25519(context)
     # The only trusted certificate identifies the server, whatever its address.
     context.check_hostname = False
     context.load_verify_locations(cadata=certificate)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from cryptography import x509
 
+from ruvera.crypto.tls import prefer_x25519
 from ruvera.election.identity import CERTIFICATE_FILE, TLS_KEY_FILE
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
@@ -37,8 +38,7 @@ def create_peer_contexts(manifest: Manifest, key_directory: Path) -> PeerContext
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(cadata=certificates)
-    # Some systems prefer P-384, which makes a handshake several times as expensive.
-    contexts.client.set_ecdh_curve("X25519")
+    prefer_x25519(contexts.client)
     return contexts
 
 
