@@ -177,24 +177,25 @@ def test_voters_fail_over_when_the_region_of_the_leader_is_partitioned(
     finish_election(election)
 
 
-@pytest.mark.parametrize("before_close_s", [0.1, 2])
+@pytest.mark.parametrize(("before_close_s", "is_leader"), [(0.1, True), (2, True), (0.1, False)])
 @pytest.mark.parametrize("action", ["kill", "pause", "partition"])
 def test_voters_admitted_before_close_get_receipts_when_their_gateway_fails_across_close(
-    election: SimulatedElection, action: str, before_close_s: float
+    election: SimulatedElection, action: str, before_close_s: float, is_leader: bool
 ) -> None:
-    world, leader = election.world, election.world.hosts[election.find_leader()]
+    world, leader = election.world, election.find_leader()
+    gateway = world.hosts[leader if is_leader else 2 + (leader == 2)]
     actions = {
-        "kill": lambda: election.crash_server(leader.index),
-        "pause": leader.pause,
-        "partition": lambda: world.isolate_servers([leader.index]),
+        "kill": lambda: election.crash_server(gateway.index),
+        "pause": gateway.pause,
+        "partition": lambda: world.isolate_servers([gateway.index]),
     }
     election.schedule_close(delay_s=30)
     world.run_for(14)
-    devices = election.add_devices(5, region=leader.region) + election.add_devices(12)
+    devices = election.add_devices(5, region=gateway.region) + election.add_devices(12)
     world.schedule_at(election.close_s - before_close_s, actions[action])
     wait_for_receipts(election, devices)
-    leader.start()
-    leader.resume()
+    gateway.start()
+    gateway.resume()
     world.heal_partitions()
     finish_election(election)
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, Entry, Verdict
 from ruvera.node.context import NodeContext
+from ruvera.node.failover_window import FAILOVER_DURATION_S, FAULT_DETECTION_S, FailoverWindow
 from ruvera.node.majority_clock import MAX_BOUNDS_LAG_S, MajorityClock
 from ruvera.node.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.placement import Placement
@@ -23,7 +24,7 @@ from ruvera.node.seating import (
     select_full_clusters,
     select_remainder,
 )
-from ruvera.node.session import MAX_HEARTBEAT_INTERVAL_S
+from ruvera.node.session import compute_heartbeat_interval_s
 from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = 0.1
@@ -32,13 +33,13 @@ IDLE_S = 1.0
 # A device with a 500 ms round trip needs 2 s for each connection, and may be redirected once.
 ARRIVAL_IDLE_S = 5.0
 # The members of an aborted cluster return within one round trip and LINGER_S.
-ABORT_HOLD_S = 3.0
+RETRY_HOLD_S = 3.0
 # An open cluster may still return voters, so the remainder waits this long for it to end.
 OPEN_CLUSTER_WAIT_S = 15.0
 HOLD_BEFORE_CLOSE_S = 20.0
-DRAIN_WAIT_S = 4.0
-# After a fault, devices and tickets return over several seconds, with gaps longer than IDLE_S.
-FAULT_HOLD_S = 7.0
+DRAIN_WAIT_S = 6.0
+# The time from a missed heartbeat until the device's ticket is here again.
+RECONNECT_S = 3.5
 TICKET_LIFETIME_S = 8.0
 SEALED_LIFETIME_S = 2.5
 MAX_TICKET_COUNT = 10_000
@@ -58,8 +59,8 @@ class Lobby:
         # These voters' returns are no arrivals, or one voter could hold the remainder forever.
         self._withdrawn: deque[int] = deque(maxlen=64)
         self._last_arrival_s = self._last_open_cluster_s = self._last_fault_s = -inf
-        self._last_abort_s = -inf
-        self._live_servers: tuple[int, ...] = ()
+        self._last_retry_s = -inf
+        self._failover = FailoverWindow(context)
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
         context.machine.subscribe(self._handle_entry)
@@ -97,7 +98,14 @@ class Lobby:
             expires_s = now_s + TICKET_LIFETIME_S
             self._waiting[voter] = WaitingVoter(ticket, standing, joined_s, now_s, expires_s)
             if standing is Standing.FRESH and voter not in self._withdrawn:
-                self._last_arrival_s = now_s
+                # A ticket that is submitted again after a lost seal is no new arrival.
+                self._record_arrival(voter, min(now_s, joined_s + LINGER_S))
+
+    def _record_arrival(self, voter: int, arrival_s: float) -> None:
+        if self._context.state.was_reserved(voter) and self._get_time_after_close_s() < 0:
+            self._last_retry_s = max(self._last_retry_s, arrival_s)
+        else:
+            self._last_arrival_s = max(self._last_arrival_s, arrival_s)
 
     def _handle_withdrawal(self, sender: int, message: WithdrawTicket) -> None:
         current = self._waiting.get(message.voter_index)
@@ -113,7 +121,7 @@ class Lobby:
             for voter in entry.voter_indexes:
                 self._sealed.pop(voter, None)
         elif isinstance(entry, ClusterAborted):
-            self._last_abort_s = self._runtime.get_monotonic_s()
+            self._last_retry_s = self._runtime.get_monotonic_s()
 
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
@@ -139,13 +147,14 @@ class Lobby:
 
     def _detect_faults(self, now_s: float) -> None:
         """Note a ledger outage, a lost server, or a roster that no coordinator opened."""
-        replica, sealed_count = self._context.replica, len(self._sealed)
+        self._failover.detect_fault()
+        lost_seal_times_s = [
+            end_s - SEALED_LIFETIME_S for end_s in self._sealed.values() if end_s <= now_s
+        ]
+        self._last_fault_s = max(
+            self._last_fault_s, self._failover.last_fault_s, *lost_seal_times_s
+        )
         self._sealed = {voter: end_s for voter, end_s in self._sealed.items() if end_s > now_s}
-        has_lost_server = len(replica.live_servers) < len(self._live_servers)
-        self._live_servers = replica.live_servers
-        is_faulty = has_lost_server or not replica.is_live or len(self._sealed) < sealed_count
-        if is_faulty and self._runtime.get_wall_time_s() >= self._context.manifest.opens_at_s:
-            self._last_fault_s = now_s
 
     def _remove_stale_tickets(self, now_s: float) -> None:
         state = self._context.state
@@ -163,7 +172,7 @@ class Lobby:
 
     def _have_arrivals_stopped(self, now_s: float) -> bool:
         after_close_s = self._get_time_after_close_s()
-        if -HOLD_BEFORE_CLOSE_S <= after_close_s < IDLE_S:
+        if -HOLD_BEFORE_CLOSE_S <= after_close_s < FAULT_DETECTION_S:
             return False
         if now_s < self._get_hold_end_s() and after_close_s < DRAIN_WAIT_S:
             return False
@@ -177,8 +186,10 @@ class Lobby:
     def _get_hold_end_s(self) -> float:
         # A device notices a silent gateway after a heartbeat interval, which grows with its wait.
         waited_s = self._last_fault_s - min(item.joined_s for item in self._waiting.values())
-        fault_hold_s = FAULT_HOLD_S + min(max(waited_s, 0.0), MAX_HEARTBEAT_INTERVAL_S)
-        return max(self._last_fault_s + fault_hold_s, self._last_abort_s + ABORT_HOLD_S)
+        fault_hold_s = max(
+            FAILOVER_DURATION_S, compute_heartbeat_interval_s(waited_s) + RECONNECT_S
+        )
+        return max(self._last_fault_s + fault_hold_s, self._last_retry_s + RETRY_HOLD_S)
 
     def _seal_remainder(self, now_s: float) -> None:
         waited_s = now_s - min(item.joined_s for item in self._waiting.values())

@@ -1,6 +1,7 @@
 """One device's connection: its frame budget, heartbeats and timeouts."""
 
 from collections.abc import Callable
+from math import inf
 from typing import Protocol
 
 from ruvera.errors import VerificationError
@@ -17,6 +18,12 @@ MIN_REPLY_INTERVAL_S = 8.0
 # Each frame to the device permits one from it, so a device cannot make a server work unprompted.
 INITIAL_FRAME_BUDGET = 2
 MAX_HELLO_COUNT = 10
+
+
+def compute_heartbeat_interval_s(waited_s: float, max_interval_s: float = inf) -> float:
+    """Return the interval after `waited_s` without progress. It delays a failover as much."""
+    interval_s = min(waited_s / 3, max_interval_s, MAX_HEARTBEAT_INTERVAL_S)
+    return max(interval_s, MIN_HEARTBEAT_INTERVAL_S)
 
 
 class Connection(Protocol):
@@ -105,8 +112,7 @@ class Session:
         if self._is_hello_expected or self._is_reply_required:
             self.finish(frames.RetryAfter(0))
             return
-        interval_s = min(now_s - self._last_progress_s, MAX_HEARTBEAT_INTERVAL_S)
-        interval_s = max(min(interval_s, max_interval_s), MIN_HEARTBEAT_INTERVAL_S)
+        interval_s = compute_heartbeat_interval_s(now_s - self._last_progress_s, max_interval_s)
         self._due_s = now_s + interval_s
         self._is_reply_required = interval_s >= MIN_REPLY_INTERVAL_S
         next_frame_ms = int((interval_s + HEARTBEAT_SLACK_S) * 1000)
