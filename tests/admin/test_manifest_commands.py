@@ -80,6 +80,13 @@ def test_region_with_a_majority_causes_a_warning(run_command):
         ("election.toml", 'motion_option = "Yes"', "", "motion_option must be"),
         ("election.toml", '"Yes", "No"', '"Yes"', "at least 2"),
         ("election.toml", '"No"]', '"No]', "line 2"),
+        ("election.toml", '"No"', "“No”", "“No”]'; write text in"),
+        ("election.toml", '"No"', r'"Yes\u200b"', "options must be distinct"),
+        ("election.toml", '"No"', r'"S\u00ed", "Si\u0301"', "options must be distinct"),
+        ("election.toml", '"No"', r'"\u202eseY"', "option number 2 contains the control"),
+        ("election.toml", '"No"', r'"No\u001b[2J"', "option number 2 contains the control"),
+        pytest.param("election.toml", '"No"', f'"{"x" * 501}"', "at most 500", id="long-option"),
+        ("election.toml", "2030-03-02T08:00:00+01", "9999-12-31T23:00:00-05", "the year 9999"),
         ("election.toml", "question", "version = 2\nquestion", "version is 2"),
         ("inventory.toml", "north-2.example", "north-1.example", "is used by north-1 and"),
         ("inventory.toml", "west-1.example", "west-9.example", "generated for the host"),
@@ -106,3 +113,9 @@ def test_quorum_has_no_floating_point_error(run_command, percent, expected_count
     run_command("roll import members.csv --election large --codes large.csv")
     run_command(f"{CREATE_COMMAND} --election large")
     assert load_manifest(Path("large")).rules.quorum_ballot_count == expected_count
+
+
+def test_missing_file_is_named(run_command):
+    Path("election/roll.bin").unlink()
+    expected_error = "Error: election/roll.bin: No such file or directory\n"
+    assert run_command(CREATE_COMMAND, 1).stderr == expected_error

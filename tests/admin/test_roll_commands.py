@@ -55,7 +55,19 @@ def test_skipped_content_is_reported(run_command):
         "Note: column ignored: 'flat'",
         "Note: blank rows skipped: 1, the first on line 3",
         "Note: rows with a line break inside quotation marks: 1, the first on line 4",
+        "Note: too few members for an election, which needs 10",
     ]
+
+
+def test_id_in_scientific_notation_is_reported(run_command):
+    write_members(MEMBERS + "1.23457E+11,Ann,\n")
+    notes = run_command("roll check members.csv").stderr
+    assert "scientific notation: 1, the first on line 4" in notes
+
+
+def test_workbook_is_refused(run_command):
+    Path("members.xlsx").write_bytes(b"PK\x03\x04")
+    assert "is a spreadsheet workbook" in run_command("roll check members.xlsx", 1).stderr
 
 
 @pytest.mark.parametrize(

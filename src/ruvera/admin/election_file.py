@@ -1,6 +1,7 @@
 """The officer's election file: the question, the voting period and the rules."""
 
 import math
+import re
 from datetime import datetime
 from decimal import Decimal
 from enum import Enum
@@ -12,6 +13,12 @@ from ruvera.election.manifest import MajorityRule, Rules, TieRule, validate_ques
 from ruvera.errors import InputError
 
 EnumT = TypeVar("EnumT", bound=Enum)
+
+MAX_QUESTION_LENGTH = 5_000
+MAX_OPTION_LENGTH = 500
+_YEARS = range(2000, 3000)
+# Control characters other than a tab or line feed, and the overrides that reverse displayed text.
+_FORBIDDEN_CHARACTER_PATTERN = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\u202d\u202e]")
 
 
 class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -29,7 +36,14 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     quorum_percent: Decimal = Decimal(0)
 
     def __post_init__(self) -> None:
+        _validate_text("question", self.question, MAX_QUESTION_LENGTH)
+        for number, option in enumerate(self.ballot_options, 1):
+            _validate_text(f"option number {number}", option, MAX_OPTION_LENGTH)
         for key, time in (("opens_at", self.opens_at), ("closes_at", self.closes_at)):
+            if time.year not in _YEARS:
+                raise InputError(
+                    f"{key} has the year {time.year}, expected {_YEARS[0]} to {_YEARS[-1]}"
+                )
             if time.tzinfo is None:
                 raise InputError(
                     f"{key} has no UTC offset; write, for example, {time.isoformat()}+01:00, "
@@ -75,6 +89,13 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 f'{list(self.options)}; for a choice among options, set majority = "plurality"'
             )
         return self.ballot_options.index(self.motion_option)
+
+
+def _validate_text(description: str, text: str, max_length: int) -> None:
+    if len(text) > max_length:
+        raise InputError(f"{description} has {len(text)} characters, expected at most {max_length}")
+    if match := _FORBIDDEN_CHARACTER_PATTERN.search(text):
+        raise InputError(f"{description} contains the control character {match.group()!r}")
 
 
 def _parse_enum(key: str, value: str, enum_type: type[EnumT]) -> EnumT:

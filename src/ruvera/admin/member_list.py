@@ -10,6 +10,7 @@ from itertools import islice
 from pathlib import Path
 from typing import TextIO
 
+from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
 from ruvera.serialization import Decoder, Record, encode
@@ -20,6 +21,9 @@ MAX_REPORTED_ERRORS = 100
 _MAX_HEADER_LINE_NUMBER = 50
 _DELIMITERS = ",;\t|"
 _COLUMN_NAMES = {"memberid": "member_id", "name": "name", "email": "email"}
+_WORKBOOK_SUFFIXES = (".xlsx", ".xls", ".ods", ".numbers")
+# Excel saves a long numeric ID as 1.23457E+11, which `roll lookup` then cannot find.
+_ROUNDED_ID_PATTERN = re.compile(r"\d[.,]\d+E\+\d+")
 _PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 # A repeated header, or a total, comment or separator row, would otherwise receive a voting code.
@@ -73,6 +77,8 @@ def read_member_list(
     path: Path, encoding: str = DEFAULT_ENCODING, *, case_sensitive_ids: bool = False
 ) -> MemberList:
     """Return the members in `path`, or raise an InputError that lists the faulty lines."""
+    if path.suffix.lower() in _WORKBOOK_SUFFIXES:
+        raise InputError(f'{path} is a spreadsheet workbook; save it as "CSV UTF-8"')
     try:
         with path.open(encoding=encoding, newline="") as stream:
             lines = _read_bounded_lines(stream)
@@ -202,6 +208,8 @@ class _RowParser:
             )
         if len(self._encoded_members) == MAX_ROLL_SIZE:
             raise InputError(f"a roll holds at most {MAX_ROLL_SIZE} members")
+        if _ROUNDED_ID_PATTERN.fullmatch(member.member_id):
+            self._count_note("IDs that a spreadsheet rounded to scientific notation", line_number)
         self._encoded_members.append(encode(member))
 
     def _count_note(self, description: str, line_number: int) -> None:
@@ -217,4 +225,6 @@ class _RowParser:
                 notes.append(f"column ignored: {column!r}")
         for description, (row_count, line_number) in self._row_notes.items():
             notes.append(f"{description}: {row_count}, the first on line {line_number}")
+        if len(self._encoded_members) < MIN_SET_SIZE:
+            notes.append(f"too few members for an election, which needs {MIN_SET_SIZE}")
         return notes

@@ -1,6 +1,7 @@
 """The manifest: the public, immutable definition of one election."""
 
 import re
+import unicodedata
 from enum import Enum
 from functools import cached_property
 from hashlib import sha256
@@ -129,6 +130,12 @@ def load_manifest(path: Path) -> Manifest:
         raise InputError(f"{manifest_path}: {error}") from error
 
 
+def normalize_label(label: str) -> str:
+    """Return `label` without differences in case, spacing, normal form or invisible characters."""
+    visible_text = "".join(item for item in label if unicodedata.category(item) != "Cf")
+    return unicodedata.normalize("NFC", " ".join(visible_text.split()).casefold())
+
+
 def validate_question(question: str, options: tuple[str, ...], rules: Rules) -> None:
     """Raise InputError unless `question`, `options` and `rules` are valid together."""
     if not question.strip():
@@ -138,7 +145,7 @@ def validate_question(question: str, options: tuple[str, ...], rules: Rules) -> 
             f"a question needs {MIN_OPTION_COUNT} to {MAX_OPTION_COUNT} options, "
             f"a blank option included; got {len(options)}"
         )
-    labels = {option.strip().casefold() for option in options}
+    labels = {normalize_label(option) for option in options}
     if "" in labels or len(labels) != len(options):
         raise InputError(f"options must be distinct and not empty, got {list(options)}")
     if not 0 <= rules.motion_option < len(options):
