@@ -3,6 +3,8 @@
 import asyncio
 import json
 import socket
+import subprocess
+import sys
 import time
 
 import pytest
@@ -82,6 +84,10 @@ async def test_vote_and_receipt_on_real_servers(tmp_path):
         assert "Not saved yet" in vote.stderr and code not in vote.output
         summary = json.loads((await run_in_thread("receipt", path, "--json")).stdout)
         assert (summary["voter_index"], summary["ballot_count"]) == (0, 20)
+        foreign = await run_in_thread("receipt", "--code", UNKNOWN_CODE)
+        assert foreign.exit_code == 1 and "not on the roll" in foreign.stderr
+        name = manifest.servers[2].name
+        assert f"as {name} reports" in (await run_in_thread("status", "--server", name)).stdout
         revote = await run_in_thread(
             "vote",
             "--code",
@@ -104,8 +110,9 @@ async def test_vote_and_receipt_on_real_servers(tmp_path):
         (["vote", "--region", "centre"], "expected one of 'north'"),
         (["vote", "--output", __file__], "already exists"),
         (["vote", "--code", UNKNOWN_CODE, "--choice", "option 1"], "no server is available"),
+        (["receipt", "--code", format_code(Credential(60, bytes(12)))], "not on the roll"),
         (["receipt", "--voter", "60"], "expected 0 to 59"),
-        (["receipt", __file__], "malformed receipt"),
+        (["receipt", __file__], f"{__file__}: malformed receipt"),
         (["status", "--server", "3"], "expected 0 to 2"),
         (["result", "--all-servers"], "no server reported a result"),
     ],
@@ -139,3 +146,9 @@ def test_result_compares_all_servers(
     result = run_command(tmp_path, "result", "--all-servers")
     assert result.exit_code == exit_code and message in result.stderr
     assert ("60.0%" in result.stdout) == (exit_code == 0)
+
+
+def test_offline_commands_do_not_import_the_http_client():
+    modules = ", ".join(f"ruvera.cli.{name}" for name in ("audit", "keys", "manifest", "roll"))
+    script = f"import sys, {modules}; print('aiohttp' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"

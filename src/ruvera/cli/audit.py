@@ -1,40 +1,17 @@
-"""The `export` and `verify` commands."""
+"""`ruvera verify`: check a record offline."""
 
-import asyncio
 import re
 import time
 from pathlib import Path
 
 import click
 
-from ruvera.audit.export import export_record
 from ruvera.audit.verify import ProgressCallback, verify_record
-from ruvera.cli.client_support import manifest_option, print_line
-from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
-from ruvera.election.manifest import Manifest
-from ruvera.election.receipt import decode_receipt
+from ruvera.cli.client_support import print_line
+from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
+from ruvera.election.receipt import load_receipt
 
 _PROGRESS_INTERVAL_S = 2.0
-
-
-@click.command("export")
-@manifest_option
-@click.option(
-    "--output",
-    "output_directory",
-    required=True,
-    type=DIRECTORY,
-    help="New or empty directory for the record.",
-)
-@click.option(
-    "--without-result",
-    is_flag=True,
-    help="Export an election that has no result, to find a forged subtotal.",
-)
-def export_election(manifest: Manifest, output_directory: Path, without_result: bool) -> None:
-    """Download the record of a finished election."""
-    asyncio.run(export_record(manifest, output_directory, include_result=not without_result))
-    click.echo(f"Wrote the record. Check it with: ruvera verify {output_directory}")
 
 
 @click.command("verify")
@@ -60,7 +37,7 @@ def verify_election(
         record_path,
         _create_progress_printer(),
         expected_manifest_digest=bytes.fromhex(fingerprint) if fingerprint else None,
-        receipts=[decode_receipt(path.read_bytes()) for path in receipt_paths],
+        receipts=[load_receipt(path) for path in receipt_paths],
     )
     click.echo(
         f"The record is valid: {report.result.ballot_count:,} ballots in "

@@ -1,33 +1,22 @@
-"""Options and output that the commands `vote`, `receipt`, `status` and `result` share."""
+"""Options and output that several commands share."""
 
-import asyncio
-from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import TypeVar
 
 import click
 
-from ruvera.client.api import ApiClient, remove_control_characters
+from ruvera.client.text import remove_control_characters
 from ruvera.election.files import encode_json_document
-from ruvera.election.manifest import Manifest, load_manifest
-
-T = TypeVar("T")
+from ruvera.election.manifest import load_manifest
 
 manifest_option = click.option(
     "--election",
     "manifest",
     required=True,
     type=click.Path(exists=True, path_type=Path),
+    is_eager=True,  # The callback of --server reads the manifest.
     callback=lambda _context, _parameter, path: load_manifest(path),
     help="Election directory, or the path of its manifest.json.",
-)
-server_option = click.option(
-    "--server",
-    "server_index",
-    type=int,
-    metavar="INDEX",
-    help="Ask only this server. By default any available server answers.",
 )
 code_option = click.option(
     "--code",
@@ -37,18 +26,6 @@ code_option = click.option(
     "the shell history and the process list.",
 )
 json_option = click.option("--json", "use_json", is_flag=True, help="Print JSON.")
-
-
-def query_api(
-    manifest: Manifest, server_index: int | None, request: Callable[[ApiClient], Awaitable[T]]
-) -> T:
-    """Run `request` on a new ApiClient and return its result."""
-
-    async def run_request() -> T:
-        async with ApiClient(manifest, server_index) as api:
-            return await request(api)
-
-    return asyncio.run(run_request())
 
 
 def prompt_code() -> str:

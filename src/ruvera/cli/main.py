@@ -14,7 +14,7 @@ COMMANDS = {
     "fleet": "ruvera.cli.fleet:manage_fleet",
     "simulate": "ruvera.cli.simulate:run_simulation",
     "trace": "ruvera.cli.trace:write_trace",
-    "export": "ruvera.cli.audit:export_election",
+    "export": "ruvera.cli.export:export_election",
     "keys": "ruvera.cli.keys:keys_group",
     "manifest": "ruvera.cli.manifest:manifest_group",
     "roll": "ruvera.cli.roll:roll_group",
@@ -47,7 +47,13 @@ class LazyGroup(click.Group):
         except BrokenPipeError:
             raise  # click exits silently when stdout is a closed pipe.
         except (RuveraError, OSError) as error:
-            raise click.ClickException(str(error) or type(error).__name__) from error
+            raise click.ClickException(_describe_error(error)) from error
+
+
+def _describe_error(error: Exception) -> str:
+    if isinstance(error, OSError) and error.filename and not error.filename2:
+        return f"{error.filename}: {error.strerror}"
+    return str(error) or type(error).__name__
 
 
 @click.group(cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from ruvera.cli.api_query import query_api, server_option
 from ruvera.cli.client_support import (
     code_option,
     json_option,
@@ -12,16 +13,12 @@ from ruvera.cli.client_support import (
     print_json,
     print_line,
     prompt_code,
-    query_api,
-    server_option,
 )
 from ruvera.election.credentials import parse_code
 from ruvera.election.files import write_new_file
 from ruvera.election.manifest import Manifest
-from ruvera.election.receipt import Receipt, decode_receipt, encode_receipt, verify_receipt
+from ruvera.election.receipt import Receipt, encode_receipt, load_receipt, verify_receipt
 from ruvera.errors import InputError, RuveraError, VerificationError
-
-MAX_RECEIPT_FILE_BYTES = 1024 * 1024
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,13 +72,15 @@ def show_receipt(
 ) -> None:
     """Fetch and verify a voter's receipt, or check RECEIPT_FILE offline.
 
-    With both a file and a voter, the file must be that voter's receipt.
+    With both a file and a voter, the file must have that voter's index.
     """
-    if voter_index is None and code is not None:
-        voter_index = parse_code(code).voter_index
     if receipt_file is not None:
-        receipt = _load_receipt(receipt_file, voter_index)
+        if voter_index is None and code is not None:
+            voter_index = parse_code(code).voter_index
+        receipt = _load_voter_receipt(receipt_file, voter_index)
     else:
+        if voter_index is None:
+            voter_index = _find_voter_index(manifest, server_index, code)
         receipt = _fetch_receipt(manifest, server_index, voter_index)
     summary = summarize_receipt(manifest, receipt)
     if use_json:
@@ -122,12 +121,8 @@ def save_receipt(receipt: Receipt, output_path: Path) -> None:
     print_line(f"Saved the receipt to {output_path}", err=True)
 
 
-def _load_receipt(path: Path, expected_voter_index: int | None) -> Receipt:
-    with path.open("rb") as stream:
-        data = stream.read(MAX_RECEIPT_FILE_BYTES + 1)
-    if len(data) > MAX_RECEIPT_FILE_BYTES:
-        raise InputError(f"{path} is not a receipt: it exceeds {MAX_RECEIPT_FILE_BYTES} bytes")
-    receipt = decode_receipt(data)
+def _load_voter_receipt(path: Path, expected_voter_index: int | None) -> Receipt:
+    receipt = load_receipt(path)
     if expected_voter_index not in (None, receipt.voter_index):
         raise InputError(
             f"{path} is a receipt of voter {receipt.voter_index}, expected {expected_voter_index}"
@@ -135,11 +130,15 @@ def _load_receipt(path: Path, expected_voter_index: int | None) -> Receipt:
     return receipt
 
 
-def _fetch_receipt(
-    manifest: Manifest, server_index: int | None, voter_index: int | None
-) -> Receipt:
-    if voter_index is None:
-        voter_index = parse_code(prompt_code()).voter_index
+def _find_voter_index(manifest: Manifest, server_index: int | None, code: str | None) -> int:
+    credential = parse_code(prompt_code() if code is None else code)
+    # The index in a code of another election would select a different member's receipt.
+    if not query_api(manifest, server_index, lambda api: api.is_on_roll(credential)):
+        raise InputError("this voting code is not on the roll of this election")
+    return credential.voter_index
+
+
+def _fetch_receipt(manifest: Manifest, server_index: int | None, voter_index: int) -> Receipt:
     if not 0 <= voter_index < manifest.roll_size:
         raise InputError(f"voter index is {voter_index}, expected 0 to {manifest.roll_size - 1}")
     receipt = query_api(manifest, server_index, lambda api: api.get_receipt(voter_index))

@@ -5,13 +5,13 @@ from http import HTTPStatus
 
 import click
 
+from ruvera.cli.api_query import server_option
 from ruvera.cli.client_support import (
     format_time,
     json_option,
     manifest_option,
     print_json,
     print_line,
-    server_option,
 )
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.election.manifest import Manifest

@@ -2,14 +2,13 @@
 
 import click
 
+from ruvera.cli.api_query import query_api, server_option
 from ruvera.cli.client_support import (
     format_time,
     json_option,
     manifest_option,
     print_json,
     print_line,
-    query_api,
-    server_option,
 )
 from ruvera.client.api import ApiClient
 from ruvera.election.manifest import Manifest
@@ -42,7 +41,7 @@ def show_status(manifest: Manifest, server_index: int | None, use_json: bool) ->
     if status.ballot_count is not None:
         fraction = status.ballot_count / manifest.roll_size
         print_line(f"Turnout:  {status.ballot_count:,} of {manifest.roll_size:,} ({fraction:.1%})")
-    _print_servers(status)
+    _print_servers(manifest, status)
     for blocker in status.blockers:
         print_line(f"Blocked:  {blocker}")
 
@@ -56,9 +55,11 @@ def _describe_phase(status: StatusResponse) -> str:
     return _PHASE_DESCRIPTIONS[status.phase]
 
 
-def _print_servers(status: StatusResponse) -> None:
-    leader = "none" if status.leader_index is None else f"server {status.leader_index}"
-    print_line(f"Leader:   {leader} in term {status.term}, as server {status.server_index} reports")
+def _print_servers(manifest: Manifest, status: StatusResponse) -> None:
+    names_by_index = {index: server.name for index, server in enumerate(manifest.servers)}
+    leader = "none" if status.leader_index is None else names_by_index.get(status.leader_index)
+    reporter = names_by_index.get(status.server_index)
+    print_line(f"Leader:   {leader} in term {status.term}, as {reporter} reports")
     print_line(
         f"Quorum:   {'yes' if status.has_quorum else 'no'}; {status.live_server_count} of "
         f"{status.server_count} servers are live and {status.majority} are required"

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from ruvera.cli.api_query import query_api
 from ruvera.cli.client_support import (
     code_option,
     format_time,
@@ -14,7 +15,6 @@ from ruvera.cli.client_support import (
     print_json,
     print_line,
     prompt_code,
-    query_api,
 )
 from ruvera.cli.receipt import output_option, print_receipt, save_receipt, summarize_receipt
 from ruvera.client.api import ApiClient, ApiError
@@ -22,7 +22,8 @@ from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.crypto.group import Point
 from ruvera.election.credentials import parse_code
-from ruvera.election.manifest import Manifest
+from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.election.manifest import Manifest, normalize_label
 from ruvera.errors import InputError, RuveraError
 from ruvera.protocol.device import Stage
 from ruvera.protocol.outcome import CastResult, Outcome
@@ -35,7 +36,7 @@ EXIT_CODES = {
     Outcome.VOTE_AGAIN: 3,
 }
 _STAGE_DESCRIPTIONS = {
-    Stage.JOINED: "waiting for other voters",
+    Stage.JOINED: f"joining a cluster, which needs {MIN_SET_SIZE} concurrent voters",
     Stage.DEALT: "exchanging shares",
     Stage.CONFIRMED: "waiting for the cluster's confirmations",
     Stage.RELEASED: "waiting for the receipt",
@@ -104,7 +105,7 @@ def cast_vote(
 
 def _find_label(labels: tuple[str, ...], text: str, description: str) -> int:
     for index, label in enumerate(labels):
-        if label.strip().casefold() == text.strip().casefold():
+        if normalize_label(label) == normalize_label(text):
             return index
     raise InputError(f"{description} is {text!r}, expected one of {', '.join(map(repr, labels))}")
 

@@ -11,18 +11,22 @@ import aiohttp
 import msgspec
 
 from ruvera.client.failover import UnreachableError, run_hedged
+from ruvera.client.text import remove_control_characters
 from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, verify_checkpoint
+from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import Receipt, verify_election_key, verify_receipt
 from ruvera.election.result import ElectionResult, build_result
+from ruvera.election.roll import verify_membership
 from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.server.api_types import (
     MAX_PAGE_LIMIT,
     ErrorResponse,
     LedgerEntry,
     LedgerPage,
+    RollMembership,
     StatusResponse,
     StoredSubtotal,
     SubtotalPage,
@@ -35,7 +39,6 @@ T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 30.0
 MAX_RESPONSE_BYTES = 64 * 1024 * 1024
-_CONTROL_CHARACTERS = dict.fromkeys([*range(0x20), *range(0x7F, 0xA0)], " ")
 
 
 class ApiError(RuveraError):
@@ -110,6 +113,20 @@ class ApiClient:
             return checkpoint
 
         return await self._fetch_value("/v1/checkpoint", parse_checkpoint)
+
+    async def is_on_roll(self, credential: Credential) -> bool:
+        """Return whether the roll has the key of `credential`. Only its voter index is sent."""
+        voter_index = credential.voter_index
+        if voter_index >= self._manifest.roll_size:
+            return False
+
+        def parse_public_key(data: bytes) -> bytes:
+            member = _decode_json(data, RollMembership)
+            verify_membership(self._manifest, voter_index, member.public_key, member.proof)
+            return member.public_key
+
+        public_key = await self._fetch_value(f"/v1/roll/{voter_index}", parse_public_key)
+        return public_key == credential.derive_signing_key().public_key
 
     async def get_receipt(self, voter_index: int) -> Receipt | None:
         """Return the verified receipt of `voter_index`, or None if the server has none."""
@@ -220,11 +237,6 @@ class ApiClient:
         if status >= HTTPStatus.INTERNAL_SERVER_ERROR or status == HTTPStatus.TOO_MANY_REQUESTS:
             raise ConnectionError(message)
         raise ApiError(status, body.error, message)
-
-
-def remove_control_characters(text: str) -> str:
-    """Return `text` from a server or a manifest in a form that cannot control a terminal."""
-    return text.translate(_CONTROL_CHARACTERS)
 
 
 async def _read_body(response: aiohttp.ClientResponse) -> bytes:

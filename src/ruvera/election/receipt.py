@@ -1,6 +1,7 @@
 """Receipts, their file format, and the verification of single ledger entries."""
 
 from dataclasses import dataclass
+from pathlib import Path
 
 from ruvera.crypto.group import Point
 from ruvera.crypto.merkle import verify_inclusion
@@ -14,10 +15,11 @@ from ruvera.election.entries import (
 )
 from ruvera.election.files import decode_versioned_json, encode_json_document
 from ruvera.election.manifest import Manifest
-from ruvera.errors import VerificationError
+from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Bytes32, Index, Record
 
 RECEIPT_VERSION = 1
+MAX_RECEIPT_FILE_BYTES = 1024 * 1024
 
 
 class Receipt(Record, frozen=True, array_like=False):
@@ -92,3 +94,15 @@ def encode_receipt(receipt: Receipt) -> bytes:
 def decode_receipt(data: bytes) -> Receipt:
     """Parse the content of a receipt file without verifying it, or raise InputError."""
     return decode_versioned_json(data, Receipt, RECEIPT_VERSION, "receipt")
+
+
+def load_receipt(path: Path) -> Receipt:
+    """Read the receipt file `path` without verifying it, or raise InputError."""
+    with path.open("rb") as stream:
+        data = stream.read(MAX_RECEIPT_FILE_BYTES + 1)
+    if len(data) > MAX_RECEIPT_FILE_BYTES:
+        raise InputError(f"{path} is not a receipt: it exceeds {MAX_RECEIPT_FILE_BYTES} bytes")
+    try:
+        return decode_receipt(data)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
