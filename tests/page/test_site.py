@@ -81,6 +81,21 @@ def test_invalid_server_url_is_refused(tmp_path, url_template, expected_error):
     assert not (tmp_path / "site").exists()
 
 
+@pytest.mark.parametrize(
+    ("url_template", "has_warning"), [("https://{host}/{index}", True), (URL_TEMPLATE, False)]
+)
+def test_url_with_the_pinned_host_causes_a_warning(tmp_path, url_template, has_warning):
+    result = run_build(tmp_path, url_template=url_template)
+    assert f"Manifest fingerprint: {ELECTION.manifest.digest.hex()}" in result.stdout
+    assert ("browsers reject" in result.stderr) == has_warning
+
+
+def test_translation_may_start_with_a_byte_order_mark(tmp_path):
+    path = write_translation(tmp_path)
+    path.write_text(path.read_text(), encoding="utf-8-sig")
+    assert run_build(tmp_path, "--translation", path).exit_code == 0
+
+
 def test_first_translation_is_the_default(tmp_path):
     path = write_translation(tmp_path, {"site.name": "<b>"}, language="ar", direction="rtl")
     assert run_build(tmp_path, "--translation", path).exit_code == 0

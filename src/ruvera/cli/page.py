@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import click
 
@@ -48,14 +49,23 @@ def write_site(
     manifest: Manifest, url_template: str, output_directory: Path, translations: list[Translation]
 ) -> None:
     """Write the static site, pinned to the election's manifest."""
-    site = build_site(manifest, expand_server_urls(manifest, url_template), translations)
+    server_urls = expand_server_urls(manifest, url_template)
+    site = build_site(manifest, server_urls, translations)
     with stage_directory(output_directory) as staging_directory:
         for name, content in site.items():
             (staging_directory / name).write_bytes(content)
     click.echo(f"Wrote {len(site)} files to {output_directory}")
-    click.echo(f"Election fingerprint: {manifest.digest.hex()}")
+    click.echo(f"Manifest fingerprint: {manifest.digest.hex()}")
     click.echo(f"SHA-256 of {INDEX_FILE}: {sha256(site[INDEX_FILE]).hexdigest()}")
     click.echo("Publish them over HTTPS, on an origin that is not a tally server.")
+    for server, url in zip(manifest.servers, server_urls, strict=True):
+        if urlsplit(url).hostname == server.host.lower():
+            click.echo(
+                f"Warning: at {url}, {server.name} presents its self-signed certificate, which "
+                "browsers reject; --server-url needs a DNS name of its --browser-certificate",
+                err=True,
+            )
+            break
 
 
 @page_group.command("serve")
