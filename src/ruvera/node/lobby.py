@@ -29,6 +29,7 @@ from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = 0.1
 LINGER_S = 0.7
+LOCAL_LINGER_S = 2.0
 IDLE_S = 1.0
 # A device with a 500 ms round trip needs 2 s for each connection, and may be redirected once.
 ARRIVAL_IDLE_S = 5.0
@@ -73,10 +74,18 @@ class Lobby:
         now_s = self._runtime.get_monotonic_s()
         for ticket in message.tickets:
             self._add_ticket(ticket, now_s)
-        if len(self._waiting) >= CLUSTER_SIZE + MIN_SIZE_WITH_SPARE:
+        reserve_count = self._get_reserve_count()
+        if len(self._waiting) >= CLUSTER_SIZE + reserve_count:
             self._remove_stale_tickets(now_s)
-            for members in select_full_clusters(self._waiting.values()):
+            for members in select_full_clusters(self._waiting.values(), reserve_count):
                 self._seal_cluster(members, is_last=False)
+
+    def _get_reserve_count(self) -> int:
+        """Return 0 in a surge, where the root and the many part-filled lobbies are the reserve."""
+        placement = self._placement
+        is_root = placement.get_root_lobby() == self._runtime.server_index
+        is_exempt = placement.is_local and placement.is_surging() and not is_root
+        return 0 if is_exempt else MIN_SIZE_WITH_SPARE
 
     def _add_ticket(self, ticket: Ticket, now_s: float) -> None:
         state, voter = self._context.state, ticket.join.header.voter_index
@@ -134,10 +143,12 @@ class Lobby:
         if not self._waiting:
             return
         root = self._placement.get_root_lobby()
+        is_filling = self._placement.is_local and self._get_time_after_close_s() < 0
+        linger_s = LOCAL_LINGER_S if is_filling else LINGER_S
         if root == self._runtime.server_index:
             if self._have_arrivals_stopped(now_s):
                 self._seal_remainder(now_s)
-        elif now_s - next(iter(self._waiting.values())).arrived_s >= LINGER_S:
+        elif now_s - next(iter(self._waiting.values())).arrived_s >= linger_s:
             tickets = tuple(
                 replace(item.ticket, waited_ms=int((now_s - item.joined_s) * 1000))
                 for item in self._waiting.values()
@@ -204,4 +215,5 @@ class Lobby:
             del self._waiting[ticket.join.header.voter_index]
             self._sealed[ticket.join.header.voter_index] = expires_s
         message = StartCluster(self._runtime.rng.randbytes(32), tickets, is_last)
-        self._runtime.send(self._placement.select_coordinator(), message)
+        gateways = [ticket.gateway for ticket in tickets]
+        self._runtime.send(self._placement.select_coordinator(gateways), message)

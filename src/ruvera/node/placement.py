@@ -22,6 +22,15 @@ MIN_REGION_SIZE_TO_EXEMPT_LEADER = 5
 COORDINATION_COST = 5.0
 # Applied at each new cluster, so that a region's load reflects about the last 100.
 LOAD_DECAY_FACTOR = 0.99
+# A gateway that fills clusters alone and coordinates them forwards no frame, but its voters wait
+# longer for a roster. It does so when that wait is short, or when its region is so busy that
+# capacity matters more. See journal/local-clusters.md.
+LOCAL_TICKETS_PER_S = 70.0
+SURGE_LOCAL_TICKETS_PER_S = 22.0
+SURGE_CLUSTERS_PER_S = 24.0
+MIN_SURGE_REGION_SIZE = 8
+LOCAL_EXIT_FACTOR = 0.65
+TICKET_WINDOW_S = 2.0
 
 
 class Placement:
@@ -33,15 +42,24 @@ class Placement:
         self._own_region = self._regions[context.runtime.server_index]
         self._active_region = self._regions[0]
         self._opening_times_s: deque[float] = deque(maxlen=4096)
+        self._ticket_times_s: deque[float] = deque(maxlen=4096)
+        self.is_local = False
         self._region_loads = dict.fromkeys(self._regions, 0.0)
         self._attester_count = compute_attester_count(context.manifest)
         self._view: tuple[tuple[int, ...], int | None] | None = None
         self._workers: dict[int, list[int]] = {}
         context.machine.subscribe(self._handle_entry)
 
-    def select_regional_lobby(self) -> int:
-        """Return the lobby for this gateway's new tickets."""
-        workers = self._get_workers(self._own_region)
+    def select_lobby(self) -> int:
+        """Record a new ticket of this gateway, update `is_local`, and return the ticket's lobby."""
+        runtime, workers = self._context.runtime, self._get_workers(self._own_region)
+        self._ticket_times_s.append(runtime.get_monotonic_s())
+        min_rate = SURGE_LOCAL_TICKETS_PER_S if self.is_surging() else LOCAL_TICKETS_PER_S
+        min_rate *= LOCAL_EXIT_FACTOR if self.is_local else 1
+        ticket_rate = self._compute_rate(self._ticket_times_s, TICKET_WINDOW_S)
+        self.is_local = ticket_rate >= min_rate and runtime.server_index in workers
+        if self.is_local:
+            return runtime.server_index
         lobby_count = 1 + int(self.get_cluster_rate() / CLUSTERS_PER_LOBBY_PER_S)
         lobby_count = max(1, min(lobby_count, len(workers) // MIN_SERVERS_PER_LOBBY))
         return workers[self._context.runtime.rng.randrange(lobby_count) if lobby_count > 1 else 0]
@@ -50,8 +68,11 @@ class Placement:
         """Return the lobby that slow lobbies merge into, in the most recently active region."""
         return self._get_workers(self._active_region)[0]
 
-    def select_coordinator(self) -> int:
-        """Return a random server of this region."""
+    def select_coordinator(self, gateways: list[int]) -> int:
+        """Return the coordinator for members on `gateways`: a random one unless they are local."""
+        own_index = self._context.runtime.server_index
+        if self.is_local and 2 * gateways.count(own_index) > len(gateways):
+            return own_index
         return self._context.runtime.rng.choice(self._get_workers(self._own_region))
 
     def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
@@ -83,10 +104,18 @@ class Placement:
 
     def get_cluster_rate(self) -> float:
         """Return the clusters a second that this region has recently opened."""
-        oldest_s = self._context.runtime.get_monotonic_s() - RATE_WINDOW_S
-        while self._opening_times_s and self._opening_times_s[0] < oldest_s:
-            self._opening_times_s.popleft()
-        return len(self._opening_times_s) / RATE_WINDOW_S
+        return self._compute_rate(self._opening_times_s, RATE_WINDOW_S)
+
+    def is_surging(self) -> bool:
+        """Return whether this is a large region with over twice its share of the planned peak."""
+        is_large = len(self._get_workers(self._own_region)) >= MIN_SURGE_REGION_SIZE
+        return is_large and self.get_cluster_rate() >= SURGE_CLUSTERS_PER_S
+
+    def _compute_rate(self, times_s: deque[float], window_s: float) -> float:
+        oldest_s = self._context.runtime.get_monotonic_s() - window_s
+        while times_s and times_s[0] < oldest_s:
+            times_s.popleft()
+        return len(times_s) / window_s
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterOpened) and verdict.is_accepted:

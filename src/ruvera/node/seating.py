@@ -52,15 +52,17 @@ def get_standing(state: ElectionState, ticket: Ticket) -> Standing:
     return Standing.FRESH
 
 
-def select_full_clusters(waiting: Iterable[WaitingVoter]) -> Iterator[list[WaitingVoter]]:
-    """Yield rosters of the most delayed voters, while enough stay behind for another cluster."""
+def select_full_clusters(
+    waiting: Iterable[WaitingVoter], reserve_count: int = MIN_SIZE_WITH_SPARE
+) -> Iterator[list[WaitingVoter]]:
+    """Yield rosters of the most delayed voters, while `reserve_count` fresh ones stay behind."""
     fresh, exposed, absent, reported = _group_by_standing(waiting)
     fresh.sort(key=_estimate_cast_time_s)
     others = exposed + absent
     while True:
         extras = (reported[:1] + others)[: CLUSTER_SIZE // 5]
         fresh_count = CLUSTER_SIZE - len(extras)
-        if len(fresh) < fresh_count + MIN_SIZE_WITH_SPARE:
+        if len(fresh) < fresh_count + reserve_count:
             return
         yield fresh[:fresh_count] + extras
         del fresh[:fresh_count], others[: len(extras) - bool(reported)], reported[:1]

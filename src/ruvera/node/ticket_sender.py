@@ -12,7 +12,7 @@ MAX_BACKOFF_S = 120.0
 
 
 class TicketSender:
-    """Submits a ticket to the regional lobby, and refreshes it at the root lobby."""
+    """Submits a ticket to a lobby of this region, and refreshes it at the root lobby."""
 
     def __init__(
         self, context: NodeContext, placement: Placement, hello: Hello, join_id: bytes
@@ -36,7 +36,7 @@ class TicketSender:
         if now_s - self._earliest_s >= REFRESH_INTERVAL_S:
             self._lobby = self._placement.get_root_lobby()
         else:
-            self._lobby = self._placement.select_regional_lobby()
+            self._lobby = self._placement.select_lobby()
         self._due_s = now_s + REFRESH_INTERVAL_S
         ticket = Ticket(
             self._hello.join,
