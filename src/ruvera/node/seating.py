@@ -52,11 +52,16 @@ def select_full_clusters(waiting: Iterable[WaitingVoter]) -> Iterator[list[Waiti
     """Yield rosters of the oldest voters, as long as enough stay behind for another cluster."""
     fresh, exposed, absent, reported = _group_by_standing(waiting)
     others = exposed + absent
+    is_slow = {id(voter): voter.ticket.response_time_ms > 160 for voter in fresh}
     while True:
         extras = (reported[:1] + others)[: CLUSTER_SIZE // 5]
         fresh_count = CLUSTER_SIZE - len(extras)
         if len(fresh) < fresh_count + MIN_SIZE_WITH_SPARE:
             return
+        slow_count = sum(is_slow[id(voter)] for voter in fresh)
+        if max(slow_count, len(fresh) - slow_count) < fresh_count:
+            return
+        fresh.sort(key=lambda voter: is_slow[id(voter)], reverse=slow_count >= fresh_count)
         yield fresh[:fresh_count] + extras
         del fresh[:fresh_count], others[: len(extras) - bool(reported)], reported[:1]
 
