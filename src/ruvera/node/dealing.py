@@ -12,8 +12,8 @@ from ruvera.protocol.frames import ClusterReply, Deal
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 
-BASE_GRACE_S = 0.4
-RESPONSE_TIME_FACTOR = 1.5
+BASE_GRACE_S = 2.0
+RESPONSE_TIME_FACTOR = 0.0
 MAX_GRACE_S = 10.0
 # No further cluster can form, so a member has time to fail over to another gateway.
 LAST_CLUSTER_GRACE_S = 8.0
