@@ -12,7 +12,7 @@ from ruvera.protocol.frames import ClusterReply, Deal
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 
-BASE_GRACE_S = 0.4
+BASE_GRACE_S = 0.2
 RESPONSE_TIME_FACTOR = 1.5
 MAX_GRACE_S = 10.0
 # No further cluster can form, so a member has time to fail over to another gateway.
