@@ -25,7 +25,7 @@ from ruvera.node.seating import (
 from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = 0.1
-LINGER_S = 0.7
+LINGER_S = 0.25
 IDLE_S = 1.0
 # An open cluster may still return voters, so the remainder waits this long for it to end.
 OPEN_CLUSTER_WAIT_S = 15.0
