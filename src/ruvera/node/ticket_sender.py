@@ -12,7 +12,7 @@ MAX_BACKOFF_S = 120.0
 
 # A cluster waits for its slowest dealer. In a busy region, slow devices therefore enter the root
 # lobby together at fixed wall times, so that they delay one cluster between them, not one each.
-SLOW_RESPONSE_TIME_MS = 1500
+SLOW_RESPONSE_TIME_MS = 2**32
 SLOW_BATCH_INTERVAL_S = 8.0
 BUSY_CLUSTERS_PER_S = 1.0
 
