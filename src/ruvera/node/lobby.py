@@ -15,7 +15,6 @@ from ruvera.node.messages import StartCluster, SubmitTickets, Ticket, WithdrawTi
 from ruvera.node.placement import Placement
 from ruvera.node.seating import (
     CLUSTER_SIZE,
-    MIN_SIZE_WITH_SPARE,
     Standing,
     WaitingVoter,
     get_standing,
@@ -64,7 +63,7 @@ class Lobby:
         now_s = self._runtime.get_monotonic_s()
         for ticket in message.tickets:
             self._add_ticket(ticket, now_s)
-        if len(self._waiting) >= CLUSTER_SIZE + MIN_SIZE_WITH_SPARE:
+        if len(self._waiting) >= CLUSTER_SIZE:
             self._remove_stale_tickets(now_s)
             for members in select_full_clusters(self._waiting.values()):
                 self._seal_cluster(members, is_last=False)

@@ -55,7 +55,7 @@ def select_full_clusters(waiting: Iterable[WaitingVoter]) -> Iterator[list[Waiti
     while True:
         extras = (reported[:1] + others)[: CLUSTER_SIZE // 5]
         fresh_count = CLUSTER_SIZE - len(extras)
-        if len(fresh) < fresh_count + MIN_SIZE_WITH_SPARE:
+        if len(fresh) < fresh_count:
             return
         yield fresh[:fresh_count] + extras
         del fresh[:fresh_count], others[: len(extras) - bool(reported)], reported[:1]
