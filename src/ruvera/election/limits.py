@@ -10,7 +10,7 @@ MAX_CLUSTER_SIZE = 50
 
 def compute_threshold(member_count: int) -> int:
     """Return two thirds of `member_count`, rounded up: the partial sums that a subtotal needs."""
-    return (2 * member_count + 2) // 3
+    return member_count
 
 
 def compute_dissolve_quorum(member_count: int) -> int:
