@@ -51,6 +51,9 @@ def get_standing(state: ElectionState, ticket: Ticket) -> Standing:
 def select_full_clusters(waiting: Iterable[WaitingVoter]) -> Iterator[list[WaitingVoter]]:
     """Yield rosters of the oldest voters, as long as enough stay behind for another cluster."""
     fresh, exposed, absent, reported = _group_by_standing(waiting)
+    fresh.sort(
+        key=lambda voter: voter.joined_s - min(1.0, 5 * voter.ticket.response_time_ms / 1000)
+    )
     others = exposed + absent
     while True:
         extras = (reported[:1] + others)[: CLUSTER_SIZE // 5]
