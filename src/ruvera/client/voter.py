@@ -148,15 +148,26 @@ class VoterClient:
             raise
         return _Gateway(server, connection, (loop.time() - start_s) / CONNECT_ROUND_TRIP_COUNT)
 
-    async def _exchange_frames(self, gateway: _Gateway) -> Step:
+    async def _follow_redirect(self, gateway: _Gateway, server_index: int) -> Step:
+        roster = await _send_and_receive(gateway.connection, (), CONNECT_TIMEOUT_S)
+        step = self._apply_step(self.device.handle_frame(roster))
+        coordinator = await self._connect_gateway(self._manifest.servers[server_index])
+        try:
+            return await self._exchange_frames(coordinator, step.frames)
+        finally:
+            await coordinator.connection.close()
+
+    async def _exchange_frames(self, gateway: _Gateway, deal: tuple[bytes, ...] = ()) -> Step:
         response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
-        step = Step(frames=(self.device.build_hello(response_time_ms),))
+        step = Step(frames=(self.device.build_hello(response_time_ms), *deal))
         while step.result is None and step.retry_after_s is None:
             self._report_progress(gateway.server)
             timeout_s = step.next_frame_s + self._frame_slack_s + 2 * gateway.round_trip_s
             frame = await _send_and_receive(gateway.connection, step.frames, timeout_s)
             previous_stage = self.device.stage
             step = self._apply_step(self.device.handle_frame(frame))
+            if step.redirect_index is not None:
+                return await self._follow_redirect(gateway, step.redirect_index)
             if self.device.stage is not previous_stage:
                 self._backoff.reset()
         return step

@@ -13,7 +13,7 @@ from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 
 BASE_GRACE_S = 0.4
-RESPONSE_TIME_FACTOR = 1.5
+RESPONSE_TIME_FACTOR = 4.5
 MAX_GRACE_S = 10.0
 # No further cluster can form, so a member has time to fail over to another gateway.
 LAST_CLUSTER_GRACE_S = 8.0

@@ -206,7 +206,12 @@ class Gateway:
         for join_id in message.join_ids:
             join = self._joins_by_id.get(join_id)
             if join is not None and join.relay.accept_request(sender, message):
+                is_redirected = message.is_roster and sender != self._context.runtime.server_index
+                if is_redirected:
+                    join.session.send_frame(encode(frames.Redirect(sender)))
                 join.session.send_frame(message.frame)
+                if is_redirected:
+                    join.session.finish(frames.RetryAfter(0))
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if self._joins_by_voter and isinstance(entry, SubtotalCommitted) and verdict.is_accepted:

@@ -54,8 +54,9 @@ class MemberRelay:
     def forward_reply(self, frame: bytes) -> None:
         """Pass the device's `frame` to the coordinator."""
         self._last_reply = frame
-        if self._coordinator is not None:
-            self._context.runtime.send(self._coordinator, ForwardReply(self.voter_index, frame))
+        runtime = self._context.runtime
+        receiver = runtime.server_index if self._coordinator is None else self._coordinator
+        runtime.send(receiver, ForwardReply(self.voter_index, frame))
 
     def follow_cluster(self, cluster_id: bytes, now_s: float) -> None:
         """Keep this member attached to the coordinator of `cluster_id`, which has not ended."""
@@ -65,6 +66,9 @@ class MemberRelay:
             is_due |= cluster.coordinator != self._coordinator
             self._coordinator = cluster.coordinator
         else:
+            if self._coordinator is None:
+                # A redirected device can arrive before ClusterOpened is committed.
+                is_due, self._coordinator = True, context.runtime.server_index
             self._adopt_if_overdue(cluster_id, now_s)
         if is_due and self._coordinator is not None:
             self._last_contact_s = now_s

@@ -131,7 +131,8 @@ class Round:
             return
         if is_member:
             self._routes[message.voter_index] = Route(gateway, message.join_id)
-            self.send_request(message.voter_index)
+            if not (self.stage.is_roster and message.has_roster):
+                self.send_request(message.voter_index)
 
     def handle_reply(self, voter: int, reply: ClusterReply) -> None:
         """Process a member's frame."""

@@ -64,6 +64,7 @@ class Step:
     result: CastResult | None = None
     retry_after_s: float | None = None
     next_frame_s: float = DEFAULT_NEXT_FRAME_S
+    redirect_index: int | None = None
 
 
 class Device:
@@ -137,6 +138,8 @@ class Device:
         match frame := frames.decode_server_frame(data):
             case frames.Roster():
                 return self._handle_roster(frame)
+            case frames.Redirect():
+                return Step(redirect_index=frame.server_index % self._manifest.server_count)
             case frames.Counted():
                 return self._handle_receipt(frame.receipt)
             case frames.Waiting():

@@ -149,6 +149,12 @@ class Refused(Record, frozen=True, tag="refused"):
     reason: RefusalReason
 
 
+class Redirect(Record, frozen=True, tag="redirect"):
+    """Precedes a roster, whose deal the device sends to `server_index` on a new connection."""
+
+    server_index: Index
+
+
 class RetryAfter(Record, frozen=True, tag="retry_after"):
     """This server cannot serve the device. The delay is 0 if another server may do so at once."""
 
@@ -234,7 +240,7 @@ class Present(Record, frozen=True, tag="present"):
 
 
 ClusterRequest = Proposal | Certificate | DealerCommitments | Poll | DissolveRequest | Excluded
-ServerFrame = Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting
+ServerFrame = Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting | Redirect
 ClusterReply = Deal | Confirm | Release | Complaint | Report | Progress | Dissolve
 DeviceFrame = Hello | ClusterReply | Present
 
