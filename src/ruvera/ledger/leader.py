@@ -37,7 +37,7 @@ HEARTBEAT_INTERVAL_S = 0.15
 PROBE_INTERVAL_S = 0.25
 # A round costs every server an fsync, and the leader a majority of signature checks. An entry
 # that finds the leader idle is sent at once. See journal/ledger-fan-out.md.
-ROUND_INTERVAL_S = 0.05
+ROUND_INTERVAL_S = 0.02
 # Under heavy load the entries themselves need the leader's CPU, so rounds become less frequent.
 ROUND_INTERVAL_PER_ENTRY_S = 0.0005
 MAX_ROUND_INTERVAL_S = 0.1
