@@ -8,7 +8,7 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.ledger.state import ElectionState
 from ruvera.node.messages import Ticket
 
-CLUSTER_SIZE = 25
+CLUSTER_SIZE = 50
 MIN_USUAL_SIZE = 20
 MIN_SIZE_WITH_SPARE = MIN_SET_SIZE + 2
 SMALL_CLUSTER_WAIT_S = 60.0
