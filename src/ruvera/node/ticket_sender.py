@@ -10,12 +10,6 @@ REFRESH_INTERVAL_S = 3.0
 FIRST_BACKOFF_S = 8.0
 MAX_BACKOFF_S = 120.0
 
-# A cluster waits for its slowest dealer. In a busy region, slow devices therefore enter the root
-# lobby together at fixed wall times, so that they delay one cluster between them, not one each.
-SLOW_RESPONSE_TIME_MS = 1500
-SLOW_BATCH_INTERVAL_S = 8.0
-BUSY_CLUSTERS_PER_S = 1.0
-
 
 class TicketSender:
     """Submits a ticket to the regional lobby, and refreshes it at the root lobby."""
@@ -28,10 +22,6 @@ class TicketSender:
         self._hello = hello
         self._join_id = join_id
         self._lobby: int | None = None
-        self._is_batched = (
-            hello.response_time_ms >= SLOW_RESPONSE_TIME_MS
-            and placement.get_cluster_rate() >= BUSY_CLUSTERS_PER_S
-        )
         self._joined_s = context.runtime.get_monotonic_s()
         self._earliest_s = self._due_s = self._joined_s + self._compute_delay_s()
 
@@ -43,7 +33,7 @@ class TicketSender:
             self._lobby is None or self._lobby in self._context.replica.live_servers
         ):
             return
-        if self._is_batched or now_s - self._earliest_s >= REFRESH_INTERVAL_S:
+        if now_s - self._earliest_s >= REFRESH_INTERVAL_S:
             self._lobby = self._placement.get_root_lobby()
         else:
             self._lobby = self._placement.select_regional_lobby()
@@ -75,8 +65,4 @@ class TicketSender:
         if failure_count:
             # The backoff also separates a reported voter from its accusers, who rejoin at once.
             return min(MAX_BACKOFF_S, FIRST_BACKOFF_S * failure_count**2)
-        if self._is_batched:
-            wall_time_s = context.runtime.get_wall_time_s()
-            until_close_s = max(0.0, context.manifest.closes_at_s - wall_time_s)
-            return min(-wall_time_s % SLOW_BATCH_INTERVAL_S, until_close_s)
         return 0.0
