@@ -9,12 +9,19 @@ from collections.abc import Collection
 from itertools import zip_longest
 
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
+from ruvera.election.limits import compute_attester_count
 from ruvera.node.context import NodeContext
 
 RATE_WINDOW_S = 4.0
 # A region adds a lobby for every 400 tickets a second, so that no lobby host becomes hot.
 CLUSTERS_PER_LOBBY_PER_S = 16
 MIN_SERVERS_PER_LOBBY = 4
+# In a smaller region, the leader's share of the clusters would overload the other servers.
+MIN_REGION_SIZE_TO_EXEMPT_LEADER = 5
+# The CPU time of a cluster's gateways and coordinator, in units of one attester's.
+COORDINATION_COST = 5.0
+# Applied at each new cluster, so that a region's load reflects about the last 100.
+LOAD_DECAY_FACTOR = 0.99
 
 
 class Placement:
@@ -26,6 +33,8 @@ class Placement:
         self._own_region = self._regions[context.runtime.server_index]
         self._active_region = self._regions[0]
         self._opening_times_s: deque[float] = deque(maxlen=4096)
+        self._region_loads = dict.fromkeys(self._regions, 0.0)
+        self._attester_count = compute_attester_count(context.manifest)
         self._view: tuple[tuple[int, ...], int | None] | None = None
         self._workers: dict[int, list[int]] = {}
         context.machine.subscribe(self._handle_entry)
@@ -46,11 +55,19 @@ class Placement:
         return self._context.runtime.rng.choice(self._get_workers(self._own_region))
 
     def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
-        """Return up to `count` random live servers, spread over the regions, others' first."""
+        """Return up to `count` random live servers, spread over the regions.
+
+        The first holders also attest, so the other regions lead, in ascending order of load.
+        """
         self._refresh_workers()
         rng = self._context.runtime.rng
         regions = sorted(
-            self._workers, key=lambda region: (region == self._own_region, rng.random())
+            self._workers,
+            key=lambda region: (
+                region == self._own_region,
+                self._region_loads[region] / len(self._workers[region]),
+                rng.random(),
+            ),
         )
         samples = [
             rng.sample(workers, min(len(workers), count + len(excluded)))
@@ -74,15 +91,24 @@ class Placement:
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterOpened) and verdict.is_accepted:
             self._active_region = self._regions[entry.coordinator]
+            self._record_load(entry)
             if self._active_region == self._own_region and self._context.replica.is_ready:
                 self._opening_times_s.append(self._context.runtime.get_monotonic_s())
+
+    def _record_load(self, entry: ClusterOpened) -> None:
+        loads = self._region_loads
+        for region in loads:
+            loads[region] *= LOAD_DECAY_FACTOR
+        loads[self._regions[entry.coordinator]] += COORDINATION_COST
+        for attester in entry.holders[1 : self._attester_count]:
+            loads[self._regions[attester]] += 1
 
     def _get_workers(self, region: int) -> list[int]:
         self._refresh_workers()
         return self._workers.get(region) or self._workers[min(self._workers)]
 
     def _refresh_workers(self) -> None:
-        """Group the live servers by region. The leader takes no role that a neighbour can."""
+        """Group the live servers by region. The leader is last, or omitted in a large region."""
         replica = self._context.replica
         view = (replica.live_servers, replica.leader_index)
         if view == self._view:
@@ -92,5 +118,7 @@ class Placement:
         for server in replica.live_servers or (self._context.runtime.server_index,):
             self._workers.setdefault(self._regions[server], []).append(server)
         for workers in self._workers.values():
-            if len(workers) > 1 and replica.leader_index in workers:
-                workers.remove(replica.leader_index)
+            workers.sort(key=lambda server: server == replica.leader_index)
+            is_large = len(workers) >= MIN_REGION_SIZE_TO_EXEMPT_LEADER
+            if is_large and workers[-1] == replica.leader_index:
+                workers.pop()
