@@ -14,6 +14,10 @@ MIN_SIZE_WITH_SPARE = MIN_SET_SIZE + 2
 SMALL_CLUSTER_WAIT_S = 60.0
 LAST_RESORT_WAIT_S = 150.0
 MAX_ABSENCE_COUNT = 2
+# A cast waits for five of its own round trips: three to connect, the join and the deal.
+CAST_ROUND_TRIP_COUNT = 5
+# Devices report their own response times, so this bounds how far one can overtake another.
+MAX_PRIORITY_S = 1.0
 
 
 class Standing(IntEnum):
@@ -49,8 +53,9 @@ def get_standing(state: ElectionState, ticket: Ticket) -> Standing:
 
 
 def select_full_clusters(waiting: Iterable[WaitingVoter]) -> Iterator[list[WaitingVoter]]:
-    """Yield rosters of the oldest voters, as long as enough stay behind for another cluster."""
+    """Yield rosters of the most delayed voters, while enough stay behind for another cluster."""
     fresh, exposed, absent, reported = _group_by_standing(waiting)
+    fresh.sort(key=_estimate_cast_time_s)
     others = exposed + absent
     while True:
         extras = (reported[:1] + others)[: CLUSTER_SIZE // 5]
@@ -79,6 +84,11 @@ def select_remainder(
     doubtful = absent if is_closing else reported[:1] + absent
     # The reliable members alone must exceed the threshold of two thirds.
     return (reliable + doubtful[: len(reliable) // 5])[:MAX_CLUSTER_SIZE]
+
+
+def _estimate_cast_time_s(voter: WaitingVoter) -> float:
+    delay_s = CAST_ROUND_TRIP_COUNT * voter.ticket.response_time_ms / 1000
+    return voter.joined_s - min(delay_s, MAX_PRIORITY_S)
 
 
 def _group_by_standing(waiting: Iterable[WaitingVoter]) -> list[list[WaitingVoter]]:
