@@ -205,3 +205,11 @@ def test_admission_keeps_a_handshake_budget_and_reserves_descriptors():
     gateway.is_overloaded = True
     admitted_count = sum(control.should_admit(tcp_socket) for _ in range(1000))
     assert admitted_count == admission.OVERLOAD_HANDSHAKES_PER_S
+
+
+async def test_upgrade_header_that_is_not_utf_8_logs_no_error(deployment, sessions, caplog):
+    reader, writer = await deployment.open_stream()
+    writer.write(UPGRADE_REQUEST.replace(b"Version: 13", b"Version: \x8813"))
+    await wait_for_disconnect(reader, writer)
+    assert not sessions
+    assert not [record for record in caplog.records if record.exc_info]

@@ -57,7 +57,11 @@ class RequestRouter(asyncio.Protocol):
         elif self._request.startswith(_VOTE_REQUEST_PREFIX):
             device_protocol = create_device_protocol(self._gateway)
             self._attach_protocol(device_protocol)
-            _feed_buffered_protocol(device_protocol, self._request)
+            try:
+                _feed_buffered_protocol(device_protocol, self._request)
+            except UnicodeEncodeError:
+                # picows cannot encode its error response if it quotes a header that is not UTF-8.
+                self._transport.abort()
         else:
             http_protocol = self._create_http_protocol()
             self._attach_protocol(http_protocol)
