@@ -47,8 +47,7 @@ def create_sender(messages):
         websocket = web.WebSocketResponse()
         await websocket.prepare(request)
         for message in messages:
-            send = websocket.send_str if isinstance(message, str) else websocket.send_bytes
-            await send(message)
+            await websocket.send_bytes(message)
         return websocket
 
     return send_messages
@@ -74,7 +73,17 @@ def test_frames_before_the_close_are_delivered(collect_frames):
     "message", ["text", bytes(MAX_SERVER_FRAME_BYTES + 1)], ids=["text", "oversized"]
 )
 def test_invalid_message_ends_the_connection(collect_frames, message):
-    assert collect_frames(create_sender([message, b"later"])) == []
+    async def send_messages(request):
+        websocket = web.WebSocketResponse()
+        await websocket.prepare(request)
+        await websocket.send_bytes(b"first")
+        # picows parses one frame ahead, so `message` waits until the client has read the first.
+        await websocket.receive_bytes()
+        await (websocket.send_str if isinstance(message, str) else websocket.send_bytes)(message)
+        await websocket.send_bytes(b"last")
+        return websocket
+
+    assert collect_frames(send_messages, b"reply") == [b"first"]
 
 
 def test_queue_of_unread_frames_is_bounded(collect_frames):
