@@ -126,6 +126,7 @@ def test_command_checks_the_fingerprint_and_a_receipt(record_writer, record_path
     result = run_command(*arguments, digest.hex())
     assert result.exit_code == 0
     assert "34 ballots in 3 subtotals" in result.stdout and "is counted" in result.stdout
+    assert "as expected" in run_command(*arguments, digest.hex(" ", 4)).stdout
     result = run_command(*arguments, "0" * 64)
     assert (result.exit_code, result.stdout) == (1, "")
     assert f"expected {'0' * 64}" in result.stderr

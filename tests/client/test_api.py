@@ -115,5 +115,5 @@ async def test_api_rejects_the_certificate_of_another_server(ledger):
     first, second, _ = ledger.manifest.servers
     manifest = replace(ledger.manifest, servers=(replace(first, port=second.port),))
     async with ApiClient(manifest) as api:
-        with pytest.raises(UnreachableError, match="CERTIFICATE_VERIFY_FAILED"):
+        with pytest.raises(UnreachableError, match="not the one in the manifest"):
             await api.get_bytes("/healthz")

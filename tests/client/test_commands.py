@@ -102,6 +102,19 @@ async def test_vote_and_receipt_on_real_servers(tmp_path):
         assert (document["outcome"], document["receipt"]) == ("already_voted", summary)
 
 
+async def test_status_without_a_leader_omits_the_live_counts(tmp_path, monkeypatch):
+    async with LocalCluster(tmp_path, server_count=3, roll_size=30) as cluster:
+        await cluster.start(time.time(), time.time() + 3600)
+        await cluster.wait_until_open()
+        async with ApiClient(cluster.manifest) as api:
+            status = await api.get_status()
+    status = replace(status, phase="open", leader_index=None, has_quorum=False)
+    monkeypatch.setattr("ruvera.cli.status.query_api", lambda *_arguments: status)
+    output = run_command(cluster.election_directory, "status").stdout
+    assert "no ballot can be saved" in output and "2 of 3 servers are required" in output
+    assert "are live" not in output
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [
@@ -114,6 +127,7 @@ async def test_vote_and_receipt_on_real_servers(tmp_path):
         (["receipt", "--voter", "60"], "expected 0 to 59"),
         (["receipt", __file__], f"{__file__}: malformed receipt"),
         (["status", "--server", "3"], "expected 0 to 2"),
+        (["status"], "connection refused"),
         (["result", "--all-servers"], "no server reported a result"),
     ],
 )

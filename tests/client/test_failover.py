@@ -71,7 +71,7 @@ class MockNetwork:
             assert not any(connection.is_open for connection in self.connections)
             loop.close()
 
-    def create_client(self, create_connection, store=None):
+    def create_client(self, create_connection, store=None, **options):
         async def open_connection(server):
             connection = create_connection(server)
             connection.start_s = self.clock.now_s
@@ -85,7 +85,9 @@ class MockNetwork:
         ledger = self.ledger
         voter = (ledger.manifest, ledger.state.election_key, ledger.election.credentials[0])
         store = store or MemoryStateStore()
-        return VoterClient(*voter, store, region=0, connector=open_connection, rng=Random(0))
+        return VoterClient(
+            *voter, store, region=0, connector=open_connection, rng=Random(0), **options
+        )
 
     def cast_ballot(self, create_connection, store=None):
         return self.run_coroutine(self.create_client(create_connection, store).cast(0))
@@ -111,6 +113,15 @@ def test_server_order_alternates_regions_and_covers_every_server(ledger, region)
     servers = list(islice(iterate_servers(ledger.manifest, region, Random(0)), 12))
     assert set(servers) == set(ledger.manifest.servers)
     assert all(first.region != second.region for first, second in pairwise(servers))
+
+
+def test_progress_names_no_server_that_refused_the_device(network):
+    replies, reports = [frames.RetryAfter(0), network.counted], []
+    client = network.create_client(
+        lambda _: MockConnection([replies.pop(0)]), on_progress=reports.append
+    )
+    assert network.run_coroutine(client.cast(0)).receipt
+    assert [report.server for report in reports] == [None]
 
 
 def test_healthy_server_needs_one_connection(network):

@@ -12,6 +12,8 @@ from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
 from ruvera.election.receipt import load_receipt
 
 _PROGRESS_INTERVAL_S = 2.0
+# The pages print the fingerprint in groups that are separated by spaces.
+_FINGERPRINT_PATTERN = re.compile(r" *([0-9a-fA-F]{2} *){32}")
 
 
 @click.command("verify")
@@ -31,7 +33,7 @@ def verify_election(
 
     RECORD is a directory from `ruvera export`, or the ZIP archive from the status page.
     """
-    if fingerprint is not None and not re.fullmatch(r"[0-9a-fA-F]{64}", fingerprint):
+    if fingerprint is not None and not _FINGERPRINT_PATTERN.fullmatch(fingerprint):
         raise click.BadParameter("expected 64 hexadecimal digits", param_hint="--fingerprint")
     report = verify_record(
         record_path,

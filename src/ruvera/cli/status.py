@@ -52,6 +52,8 @@ def _describe_phase(status: StatusResponse) -> str:
         return "not open; the election key is ready"
     if status.phase == "open" and status.time_s >= status.closes_at_s:
         return "closing; the last clusters are finishing"
+    if status.phase == "open" and not status.has_quorum:
+        return "open, but no ballot can be saved without a quorum of servers"
     return _PHASE_DESCRIPTIONS[status.phase]
 
 
@@ -60,6 +62,13 @@ def _print_servers(manifest: Manifest, status: StatusResponse) -> None:
     leader = "none" if status.leader_index is None else names_by_index.get(status.leader_index)
     reporter = names_by_index.get(status.server_index)
     print_line(f"Leader:   {leader} in term {status.term}, as {reporter} reports")
+    if status.leader_index is None:
+        # Only a leader tracks liveness, so the counts are 0 even for servers that are running.
+        print_line(
+            f"Quorum:   no; {status.majority} of {status.server_count} servers are required; "
+            "check each with --server NAME"
+        )
+        return
     print_line(
         f"Quorum:   {'yes' if status.has_quorum else 'no'}; {status.live_server_count} of "
         f"{status.server_count} servers are live and {status.majority} are required"

@@ -36,7 +36,7 @@ EXIT_CODES = {
     Outcome.VOTE_AGAIN: 3,
 }
 _STAGE_DESCRIPTIONS = {
-    Stage.JOINED: f"joining a cluster, which needs {MIN_SET_SIZE} concurrent voters",
+    Stage.JOINED: f"waiting for other voters; a cluster needs {MIN_SET_SIZE}",
     Stage.DEALT: "exchanging shares",
     Stage.CONFIRMED: "waiting for the cluster's confirmations",
     Stage.RELEASED: "waiting for the receipt",

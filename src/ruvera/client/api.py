@@ -213,6 +213,8 @@ class ApiClient:
         async def query_server(server: ServerInfo) -> T:
             try:
                 value = await request(server)
+            except aiohttp.ClientConnectorError as error:
+                raise ConnectionError(_describe_connect_error(server, error)) from error
             except (aiohttp.ClientError, VerificationError, ConnectionError) as error:
                 raise ConnectionError(f"server {server.name}: {error}") from error
             # Asking the same server first reuses its connection and keeps pages consistent.
@@ -237,6 +239,16 @@ class ApiClient:
         if status >= HTTPStatus.INTERNAL_SERVER_ERROR or status == HTTPStatus.TOO_MANY_REQUESTS:
             raise ConnectionError(message)
         raise ApiError(status, body.error, message)
+
+
+def _describe_connect_error(server: ServerInfo, error: aiohttp.ClientConnectorError) -> str:
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        cause = "its certificate is not the one in the manifest"
+    elif isinstance(error.os_error, ConnectionRefusedError):
+        cause = "connection refused"
+    else:
+        cause = str(error.os_error) or type(error.os_error).__name__
+    return f"server {server.name} at {server.host}:{server.port}: {cause}"
 
 
 async def _read_body(response: aiohttp.ClientResponse) -> bytes:

@@ -39,7 +39,7 @@ DeviceFactory = Callable[[Manifest, Point, Credential, bytes | None, Random], De
 
 @dataclass(frozen=True, slots=True)
 class CastProgress:
-    """The state of a cast. `server` is the gateway, or None while the client is connecting."""
+    """The state of a cast. `server` is the gateway, or None until one accepts the device."""
 
     stage: Stage
     server: ServerInfo | None
@@ -150,13 +150,14 @@ class VoterClient:
         response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
         step = Step(frames=(self.device.build_hello(response_time_ms),))
         while step.result is None and step.retry_after_s is None:
-            self._report_progress(gateway.server)
             timeout_s = step.next_frame_s + self._frame_slack_s + 2 * gateway.round_trip_s
             frame = await _send_and_receive(gateway.connection, step.frames, timeout_s)
             previous_stage = self.device.stage
             step = self._apply_step(self.device.handle_frame(frame))
             if self.device.stage is not previous_stage:
                 self._backoff.reset()
+            if step.result is None and step.retry_after_s is None:
+                self._report_progress(gateway.server)
         return step
 
     def _apply_step(self, step: Step) -> Step:
