@@ -14,7 +14,10 @@ MAX_FETCH_BYTES = 1024 * 1024
 FETCH_TIMEOUT_S = 0.4
 # Most gaps are rounds that were only reordered, and close within this time.
 REORDER_DELAY_S = 0.02
-# The leader is asked for a gap of this size or more only after other peers have failed.
+# A busy relay delays a round for longer. Fetching it meanwhile would only add to the load.
+RELAYED_REORDER_DELAY_S = 0.3
+MIN_RELAYED_SERVER_COUNT = 16
+# From this size on, the next slice is requested while the current one is merged.
 LARGE_GAP_ENTRIES = 512
 
 
@@ -26,6 +29,8 @@ class CatchUp:
         self._follower = follower
         self._is_check_scheduled = False
         self._source = context.server_index
+        is_relayed = context.manifest.server_count >= MIN_RELAYED_SERVER_COUNT
+        self._reorder_delay_s = RELAYED_REORDER_DELAY_S if is_relayed else REORDER_DELAY_S
         self.reset_term_state()
 
     def reset_term_state(self) -> None:
@@ -35,7 +40,7 @@ class CatchUp:
         self._has_tried_log_end = False
 
     def schedule_gap_check(self) -> None:
-        """Fetch what the leader is now known to have, unless it arrives in REORDER_DELAY_S."""
+        """Fetch what the leader is now known to have, unless it was only reordered."""
         size, committed_size = self._follower.leader_size, self._follower.leader_committed_size
         if self._is_check_scheduled or self._request is not None:
             return
@@ -51,7 +56,7 @@ class CatchUp:
                 self._start_transfer()
             self.schedule_gap_check()
 
-        self._context.runtime.call_later(REORDER_DELAY_S, check_gap)
+        self._context.runtime.call_later(self._reorder_delay_s, check_gap)
 
     def handle_fetch_request(self, sender: int, request: FetchRequest) -> None:
         """Reply with the requested entries that are known to be in the leader's log."""
@@ -59,7 +64,7 @@ class CatchUp:
         if request.term != context.term or first_index > context.matched_size:
             context.runtime.send(sender, FetchReply(request.term, first_index, 0, (), 0, None))
             return
-        end_index = min(context.matched_size, first_index + MAX_FETCH_ENTRIES)
+        end_index = min(context.matched_size, request.end_index, first_index + MAX_FETCH_ENTRIES)
         records = _limit_bytes(log.read_records(first_index, end_index))
         reply = FetchReply(
             term=context.term,
@@ -128,16 +133,14 @@ class CatchUp:
         leader, region = context.term_owner, context.get_region(context.server_index)
         peers = [i for i in context.live_servers if i not in (leader, context.server_index)]
         nearby_peers = [peer for peer in peers if context.get_region(peer) == region]
-        if self._follower.leader_size - context.matched_size >= LARGE_GAP_ENTRIES:
-            tiers = [nearby_peers, nearby_peers, peers, [leader]]
-        else:
-            tiers = [nearby_peers, [leader], peers]
-        tiers = [tier for tier in tiers if tier]
+        tiers = [tier for tier in (nearby_peers, nearby_peers, peers, [leader]) if tier]
         return context.runtime.rng.choice(tiers[self._failure_count % len(tiers)])
 
     def _send_request(self, first_index: int) -> None:
         committed_size = self._context.log.committed_size
-        request = self._request = FetchRequest(self._context.term, first_index, committed_size)
+        end_index = max(first_index, self._follower.find_gap_end(first_index))
+        request = FetchRequest(self._context.term, first_index, end_index, committed_size)
+        self._request = request
         self._context.runtime.send(self._source, request)
         # The timeout grows with each failure, so that a slow link is not sent duplicates forever.
         timeout_s = FETCH_TIMEOUT_S * min(1 + self._failure_count, 8)

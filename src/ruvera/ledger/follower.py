@@ -59,6 +59,13 @@ class Follower:
         elif checkpoint.size == self.leader_committed_size:
             self._pending_checkpoint = checkpoint
 
+    def find_gap_end(self, first_index: int) -> int:
+        """Return the index at which the missing entries from `first_index` on end."""
+        if first_index < self._context.log.size:
+            return self.leader_size  # The suffix of this log may conflict with the leader's.
+        buffered_starts = [start for start, _ in self._buffer if start > first_index]
+        return min(buffered_starts, default=self.leader_size)
+
     def merge_records(
         self, first_index: int, previous_term: int, records: Sequence[LogRecord]
     ) -> bool:

@@ -128,10 +128,11 @@ class RelayRequest(Record, frozen=True, tag="ledger.relay"):
 
 
 class FetchRequest(Record, frozen=True, tag="ledger.fetch"):
-    """Asks any server for the log of `term`'s leader, from `first_index` on."""
+    """Asks any server for the log of `term`'s leader, from `first_index` to `end_index`."""
 
     term: Index
     first_index: Index
+    end_index: Index
     committed_size: Index
 
 

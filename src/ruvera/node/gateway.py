@@ -47,7 +47,9 @@ EXEMPT_VOTER_STRIDE = 10
 
 MAX_SESSION_COUNT = 4000
 MAX_SESSIONS_PER_VOTER = 3
-CONGESTED_EVENT_LOOP_LAG_S = 0.08
+CONGESTED_LAG_S = 0.08
+# The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
+LEADER_CONGESTED_LAG_S = 0.02
 MAX_EVENT_LOOP_LAG_S = 0.2
 OVERLOAD_RETRY_MS = 1000
 
@@ -248,9 +250,8 @@ class Gateway:
         is_live, is_unavailable = self._context.replica.is_live, self._is_unavailable()
         self._failover.detect_fault()
         # The ledger's view also covers queues in the network, on the disk and at the leader.
-        is_congested = (
-            self._context.replica.is_lagging or self.event_loop_lag_s > CONGESTED_EVENT_LOOP_LAG_S
-        )
+        max_lag_s = LEADER_CONGESTED_LAG_S if self._placement.is_exempt() else CONGESTED_LAG_S
+        is_congested = self._context.replica.is_lagging or self.event_loop_lag_s > max_lag_s
         self._limit.record_sample(len(self._joins_by_id), is_congested)
         # Near close, a device must notice a silent gateway in time to join the last cluster.
         until_close_s = self._context.manifest.closes_at_s - self._context.runtime.get_wall_time_s()

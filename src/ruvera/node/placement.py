@@ -57,7 +57,7 @@ class Placement:
         min_rate = SURGE_LOCAL_TICKETS_PER_S if self.is_surging() else LOCAL_TICKETS_PER_S
         min_rate *= LOCAL_EXIT_FACTOR if self.is_local else 1
         ticket_rate = self._compute_rate(self._ticket_times_s, TICKET_WINDOW_S)
-        self.is_local = ticket_rate >= min_rate and runtime.server_index in workers
+        self.is_local = ticket_rate >= min_rate and not self.is_exempt()
         if self.is_local:
             return runtime.server_index
         lobby_count = 1 + int(self.get_cluster_rate() / CLUSTERS_PER_LOBBY_PER_S)
@@ -105,6 +105,10 @@ class Placement:
     def get_cluster_rate(self) -> float:
         """Return the clusters a second that this region has recently opened."""
         return self._compute_rate(self._opening_times_s, RATE_WINDOW_S)
+
+    def is_exempt(self) -> bool:
+        """Return whether this server takes no role, because it leads or is not live."""
+        return self._context.runtime.server_index not in self._get_workers(self._own_region)
 
     def is_surging(self) -> bool:
         """Return whether this is a large region with over twice its share of the planned peak."""

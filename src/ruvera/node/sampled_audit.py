@@ -22,6 +22,7 @@ POLL_INTERVAL_S = 0.25
 # The audit pauses above this rate, twice the planned peak, and while its own timer runs late.
 BURST_SUBTOTALS_PER_S = 55
 MAX_TIMER_LAG_S = 0.05
+BURST_PAUSE_S = 1.0
 RETRY_DELAY_S = 30.0
 MAX_ATTEMPT_COUNT = 5
 MAX_RETRY_QUEUE_SIZE = 256
@@ -95,7 +96,9 @@ class SampledAudit:
             return
         context.runtime.call_later(POLL_INTERVAL_S, self._poll_ledger)
         now_s = context.runtime.get_monotonic_s()
-        if self._detect_burst(now_s) or now_s < self._resume_at_s or not context.replica.is_live:
+        if self._detect_burst(now_s):
+            self._resume_at_s = max(self._resume_at_s, now_s + BURST_PAUSE_S)
+        if now_s < self._resume_at_s or not context.replica.is_live:
             return
         if self._fetch_count < MAX_CONCURRENT_FETCH_COUNT:
             sample = self._select_sample(now_s)

@@ -9,8 +9,8 @@ from ruvera.runtime import Runtime, call_periodically
 
 MAX_FILE_DESCRIPTORS = 8192
 # Under overload this many connections a second still get a handshake, so that the API stays
-# reachable and some devices get an explicit retry-after, at about 5% of a core.
-OVERLOAD_HANDSHAKES_PER_S = 50
+# reachable and some devices get an explicit retry-after, at about 2% of a core.
+OVERLOAD_HANDSHAKES_PER_S = 10
 LAG_SAMPLE_INTERVAL_S = 0.05
 LAG_SMOOTHING_FACTOR = 0.25
 # One long stall, such as a paused process, is not sustained overload.
