@@ -68,17 +68,17 @@ class Confirming(Stage):
         confirmed = self._confirmations.signatures
         if self._quorum_age_s is None and len(confirmed) >= cluster.threshold:
             self._quorum_age_s = age_s
+        have_dealers_answered = self._deals.deals.keys() <= confirmed.keys() | self._reports.keys()
+        # After a report, the set is certified only with the spare confirmations.
+        max_report_count = cluster.size - cluster.threshold - SPARE_MEMBER_COUNT
         if len(confirmed) >= cluster.threshold + SPARE_MEMBER_COUNT:
             self._certify_set()
-        elif len(self._reports) > cluster.size - cluster.threshold:
+        elif len(self._reports) > max_report_count or (self._reports and have_dealers_answered):
             self._dissolve_cluster()
         elif self._quorum_age_s is None:
             if age_s >= CONFIRM_TIMEOUT_S:
                 self._dissolve_cluster()
-        elif (
-            age_s >= self._quorum_age_s + SPARE_GRACE_S
-            or self._deals.deals.keys() <= confirmed.keys() | self._reports.keys()
-        ):
+        elif age_s >= self._quorum_age_s + SPARE_GRACE_S or have_dealers_answered:
             if self._reports:
                 self._dissolve_cluster()
             else:
