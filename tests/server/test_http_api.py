@@ -16,9 +16,11 @@ from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import decode_receipt, verify_election_key, verify_receipt
 from ruvera.election.roll import verify_membership
 from ruvera.node.evidence_fetcher import EvidenceFetcher
+from ruvera.node.evidence_repair import EvidenceRepair
 from ruvera.server import views
 from ruvera.server.api_types import LedgerPage, RollMembership
 from ruvera.server.loop_runtime import LoopRuntime
+from ruvera.server.storage import initialize_data_directory
 
 BALLOT_COUNT = 24
 LEDGER_PATHS = [
@@ -157,3 +159,11 @@ async def test_server_without_a_quorum_serves_receipts_but_denies_none(deploymen
     assert (await deployment.send_request("/v1/receipts/0")).status == 200
     assert (await deployment.send_request("/v1/receipts/29")).error == (503, "no_quorum")
     assert not (await deployment.send_request("/v1/status")).document["has_quorum"]
+
+
+async def test_readiness_waits_for_the_evidence_scan(deployment, monkeypatch):
+    monkeypatch.setattr(EvidenceRepair, "start", lambda _: None)
+    initialize_data_directory(deployment.options[0].data_directory, deployment.manifest)
+    await deployment.start_server(0)
+    await deployment.wait_for_status("/v1/election-key")
+    assert (await deployment.send_request("/readyz")).error == (503, "not_ready")

@@ -253,6 +253,21 @@ def test_wiped_holders_recover_the_evidence_and_their_key_shares(
     finish_election(election)
 
 
+def test_wiped_holder_is_restored_only_once_its_evidence_is_durable(
+    election: SimulatedElection,
+) -> None:
+    wait_for_receipts(election, election.add_devices(20))
+    [entry] = election.ledger.subtotals
+    host = election.world.hosts[entry.holders[0]]
+    host.wipe_disk()
+    host.start()
+    node = host.program
+    assert node is not None
+    election.world.run_until(lambda: node.evidence_repair.is_restored, 20, poll_interval_s=0.001)
+    assert has_evidence(host.disk, entry.subtotal.cluster_id)
+    finish_election(election)
+
+
 def test_evidence_of_a_holder_that_stays_down_is_copied_to_another_server(
     election: SimulatedElection,
 ) -> None:

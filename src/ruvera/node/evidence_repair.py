@@ -18,9 +18,13 @@ RESCAN_DELAY_S = 30.0
 
 
 class EvidenceRepair:
-    """Scans the subtotals after each start, and again whenever a server is considered lost."""
+    """Scans the subtotals after each start, and again whenever a server is considered lost.
+
+    `is_restored` becomes true once a scan has left all of this server's copies on its disk.
+    """
 
     def __init__(self, context: NodeContext, fetcher: EvidenceFetcher) -> None:
+        self.is_restored = False
         self._context = context
         self._fetcher = fetcher
         self._clock = LiveClock(context)
@@ -30,6 +34,7 @@ class EvidenceRepair:
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
         self._fetch_count = 0
+        self._is_scan_successful = False
 
     def start(self) -> None:
         """Start the timer."""
@@ -41,8 +46,11 @@ class EvidenceRepair:
             return
         live_servers = set(context.replica.live_servers)
         self._update_lost_servers(live_servers, now_s)
+        if not self._unscanned and not self._fetch_count:
+            self.is_restored |= self._is_scan_successful
         if not self._unscanned and self._scan_times_s and self._scan_times_s[0] <= now_s:
             self._scan_times_s.pop(0)
+            self._is_scan_successful = True
             self._unscanned = range(len(context.state.subtotal_indexes))
         for ordinal in self._unscanned[:SUBTOTALS_PER_TICK]:
             if self._fetch_count >= MAX_CONCURRENT_FETCH_COUNT:
@@ -86,11 +94,15 @@ class EvidenceRepair:
             self._fetcher.fetch(entry, partial(self._store_evidence, stored.cluster_id))
 
     def _store_evidence(self, cluster_id: bytes, evidence: bytes | None) -> None:
-        self._fetch_count -= 1
         if evidence is None:
+            self._is_scan_successful = False
+            self._end_fetch()
             self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
             return
         parts = decode_evidence(evidence)
         self._context.storage.write(
-            build_evidence_writes(cluster_id, parts.draft, parts.completion)
+            build_evidence_writes(cluster_id, parts.draft, parts.completion), self._end_fetch
         )
+
+    def _end_fetch(self) -> None:
+        self._fetch_count -= 1

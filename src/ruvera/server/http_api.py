@@ -75,6 +75,9 @@ class _Handlers:
     async def get_readiness(self, _: web.Request) -> web.Response:
         if not self._get_ready_context().replica.is_live:
             raise self._build_error(503, "no_quorum", "this server has no contact with a majority")
+        # Operators wait for this endpoint before they replace the next disk.
+        if not self._node.evidence_repair.is_restored:
+            raise self._build_error(503, "not_ready", "this server is restoring its evidence")
         return build_json_response({"status": "ok"})
 
     async def get_metrics(self, _: web.Request) -> web.Response:
