@@ -14,9 +14,9 @@ MAX_FETCH_BYTES = 1024 * 1024
 FETCH_TIMEOUT_S = 0.4
 # Most gaps are rounds that were only reordered, and close within this time.
 REORDER_DELAY_S = 0.02
-# A busy relay delays a round for longer. Fetching it meanwhile would only add to the load.
-RELAYED_REORDER_DELAY_S = 0.3
-MIN_RELAYED_SERVER_COUNT = 16
+# With many entries in flight, relays are slower. Fetching meanwhile would add to the load.
+REORDER_DELAY_PER_ENTRY_S = 0.005
+MAX_REORDER_DELAY_S = 0.4
 # From this size on, the next slice is requested while the current one is merged.
 LARGE_GAP_ENTRIES = 512
 
@@ -29,8 +29,6 @@ class CatchUp:
         self._follower = follower
         self._is_check_scheduled = False
         self._source = context.server_index
-        is_relayed = context.manifest.server_count >= MIN_RELAYED_SERVER_COUNT
-        self._reorder_delay_s = RELAYED_REORDER_DELAY_S if is_relayed else REORDER_DELAY_S
         self.reset_term_state()
 
     def reset_term_state(self) -> None:
@@ -56,7 +54,10 @@ class CatchUp:
                 self._start_transfer()
             self.schedule_gap_check()
 
-        self._context.runtime.call_later(self._reorder_delay_s, check_gap)
+        delay_s = REORDER_DELAY_S
+        if self._failure_count == 0:
+            delay_s += REORDER_DELAY_PER_ENTRY_S * (size - self._context.log.committed_size)
+        self._context.runtime.call_later(min(delay_s, MAX_REORDER_DELAY_S), check_gap)
 
     def handle_fetch_request(self, sender: int, request: FetchRequest) -> None:
         """Reply with the requested entries that are known to be in the leader's log."""

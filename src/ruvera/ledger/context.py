@@ -57,6 +57,10 @@ class ReplicaContext:
         # The same event on the runtime's clock, which includes this process's pauses.
         self.last_append_monotonic_s = -inf
         self.has_leader = False
+        # The number of entries in the latest round, as a measure of the ledger's load.
+        self.round_entry_count = 0
+        # Submitted payloads that leave with the next acknowledgement.
+        self.deferred_payloads: list[bytes] = []
         self.term_listeners: list[Callable[[], None]] = []
         self._signing_key = signing_key
         self._is_rejoin_committed = False
@@ -122,7 +126,8 @@ class ReplicaContext:
         item = Acknowledgement(
             self.server_index, self.nonce, self.is_member, append.sent_at_s, size, signature
         )
-        self.runtime.send(receiver, AcknowledgementBatch(self.term, (item,)))
+        payloads, self.deferred_payloads = tuple(self.deferred_payloads), []
+        self.runtime.send(receiver, AcknowledgementBatch(self.term, (item,), payloads))
 
     def _write_metadata(self) -> None:
         self.store.write_metadata(Metadata(self.manifest.digest, self.term, self.has_data))

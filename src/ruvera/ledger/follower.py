@@ -42,6 +42,7 @@ class Follower:
             self._latest_round_s = append.sent_at_s
             context.record_leader_contact()
             context.live_servers = append.live_servers
+            context.round_entry_count = len(append.payloads)
             context.lagging_servers = append.lagging_servers
         self._record_leader_progress(append.size, append.committed_size)
         self._buffer[append.previous_size, append.size] = (sender, append)

@@ -39,8 +39,8 @@ PROBE_INTERVAL_S = 0.25
 # that finds the leader idle is sent at once. See journal/ledger-fan-out.md.
 ROUND_INTERVAL_S = 0.05
 # Under heavy load the entries themselves need the leader's CPU, so rounds become less frequent.
-ROUND_INTERVAL_PER_ENTRY_S = 0.0005
-MAX_ROUND_INTERVAL_S = 0.1
+ROUND_INTERVAL_PER_ENTRY_S = 0.0013
+MAX_ROUND_INTERVAL_S = 0.18
 MAX_BATCH_BYTES = 256 * 1024
 MAX_UNCOMMITTED_ENTRIES = 8192
 MAX_UNCOMMITTED_BYTES = 32 * 1024 * 1024
@@ -114,7 +114,8 @@ class Leader:
         context.live_servers = self._detector.list_live_servers(now_s)
         context.lagging_servers = self._detector.list_lagging_servers(context.live_servers)
         self._silent_servers = frozenset(self._detector.list_silent_servers(now_s))
-        is_due = now_s - context.last_append_s >= HEARTBEAT_INTERVAL_S
+        is_idle = not self._is_batch_scheduled
+        is_due = is_idle and now_s - context.last_append_s >= HEARTBEAT_INTERVAL_S
         if is_due or context.live_servers != previous_live_servers:
             self._send_round(())
         if self._silent_servers and now_s - self._last_probe_s >= PROBE_INTERVAL_S:

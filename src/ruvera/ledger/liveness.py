@@ -11,7 +11,7 @@ QUORUM_TIMEOUT_S = 2.5
 # A server that acknowledges rounds older than this is behind, and so not live.
 MAX_LAG_S = 3.0
 # Above any round trip between regions. Later acknowledgements have waited in a queue.
-CONGESTED_LAG_S = 0.45
+CONGESTED_LAG_S = 0.7
 # After this time without an acknowledgement, a server is also sent heartbeats directly.
 SILENCE_TIMEOUT_S = 0.5
 # How long a server that was live under the previous leader stays so without any reply.

@@ -105,10 +105,14 @@ class Acknowledgement(Record, frozen=True):
 
 
 class AcknowledgementBatch(Record, frozen=True, tag="ledger.acknowledge"):
-    """Acknowledgements for the leader of `term`, sent to it or to a relay."""
+    """Acknowledgements for the leader of `term`, sent to it or to a relay.
+
+    Under heavy load it also carries submitted `payloads`, which saves the leader a message each.
+    """
 
     term: Index
     items: tuple[Acknowledgement, ...]
+    payloads: tuple[bytes, ...] = ()
 
 
 class RelayGroup(Record, frozen=True):

@@ -17,10 +17,11 @@ from ruvera.ledger.messages import (
 RELAY_GROUP_SIZE = 17
 # Smaller groups save the leader too little to justify the additional hops.
 MIN_RELAY_GROUP_SIZE = 4
-# The longest time for which a slow or failed server delays the acknowledgements of its group.
+# The time for which a slow or failed server delays the acknowledgements of its group.
 FLUSH_DELAY_S = 0.005
 # Followers finish a large round at more different times, which would split it into many batches.
-FLUSH_DELAY_PER_ENTRY_S = 0.0004
+FLUSH_DELAY_PER_ENTRY_S = 0.001
+MAX_FLUSH_DELAY_S = 0.1
 
 
 class FanOut:
@@ -72,6 +73,7 @@ class Relay:
     def __init__(self, context: ReplicaContext) -> None:
         self._context = context
         self._batch: list[Acknowledgement] = []
+        self._payloads: list[bytes] = []
         self._missing_reply_count = 0
         self._flush_delay_s = FLUSH_DELAY_S
 
@@ -87,23 +89,28 @@ class Relay:
             entry_count = len(request.message.payloads)
             self._flush_delay_s = FLUSH_DELAY_S + FLUSH_DELAY_PER_ENTRY_S * entry_count
 
-    def add_acknowledgements(self, items: Sequence[Acknowledgement]) -> None:
-        """Queue `items` of the current term for its leader."""
+    def add_acknowledgements(
+        self, items: Sequence[Acknowledgement], payloads: Sequence[bytes]
+    ) -> None:
+        """Queue `items` and `payloads` of the current term for its leader."""
         batch = self._batch
         is_first = not batch
         batch += items
+        self._payloads += payloads
         self._missing_reply_count -= len(items)
         if self._missing_reply_count == 0 or len(batch) >= self._context.manifest.server_count:
             self._flush_batch(batch)
         elif is_first:
-            self._context.runtime.call_later(self._flush_delay_s, lambda: self._flush_batch(batch))
+            self._context.runtime.call_later(
+                min(self._flush_delay_s, MAX_FLUSH_DELAY_S), lambda: self._flush_batch(batch)
+            )
 
     def discard_batch(self) -> None:
-        """Drop the queued acknowledgements, whose term has ended."""
-        self._batch = []
+        """Drop the queued acknowledgements and payloads."""
+        self._batch, self._payloads = [], []
 
     def _flush_batch(self, batch: list[Acknowledgement]) -> None:
         if batch and batch is self._batch:
-            self._batch = []
-            message = AcknowledgementBatch(self._context.term, tuple(batch))
+            message = AcknowledgementBatch(self._context.term, tuple(batch), tuple(self._payloads))
+            self.discard_batch()
             self._context.runtime.send(self._context.term_owner, message)

@@ -39,6 +39,9 @@ __all__ = ["MAX_PAYLOAD_BYTES", "Replica", "initialize_storage"]
 logger = logging.getLogger(__name__)
 
 MAX_PAYLOAD_BYTES = 256 * 1024
+# From about 250 entries a second, submissions wait for the next acknowledgement.
+MIN_ROUND_ENTRIES_TO_DEFER = 20
+MAX_DEFERRED_PAYLOADS = 16
 
 
 class Replica:
@@ -146,6 +149,11 @@ class Replica:
         _verify_payload(payload)
         if self._leader is not None:
             self._leader.enqueue_payload(payload)
+        elif (
+            self._context.round_entry_count >= MIN_ROUND_ENTRIES_TO_DEFER
+            and len(self._context.deferred_payloads) < MAX_DEFERRED_PAYLOADS
+        ):
+            self._context.deferred_payloads.append(payload)
         elif self.leader_index is not None:
             self._context.runtime.send(self.leader_index, Submit(payload))
 
@@ -245,8 +253,10 @@ class Replica:
             return
         if self._leader is not None:
             self._leader.handle_acknowledgements(batch.items)
+            for payload in batch.payloads:
+                self.submit(payload)
         elif self._context.term_owner != self._context.server_index:
-            self._relay.add_acknowledgements(batch.items)
+            self._relay.add_acknowledgements(batch.items, batch.payloads)
 
 
 def _verify_payload(payload: bytes) -> None:

@@ -6,7 +6,7 @@ finishes, whichever resource is the bottleneck. See journal/overload-control.md.
 """
 
 # One gateway alone can always fill a cluster and the lobby's reserve.
-MIN_LIMIT = 40
+MIN_LIMIT = 60
 MAX_LIMIT = 3000
 DECREASE_FACTOR = 0.93
 INCREASE_FACTOR = 1.03
@@ -25,12 +25,14 @@ class ConcurrencyLimit:
         self._limit = float(MAX_LIMIT)
         self._congested_count = self._clear_count = 0
 
-    def record_sample(self, voter_count: int, is_congested: bool) -> None:
+    def record_sample(
+        self, voter_count: int, is_congested: bool, min_limit: int = MIN_LIMIT
+    ) -> None:
         """Adjust the limit. The factors assume five samples a second."""
         self._congested_count = self._congested_count + 1 if is_congested else 0
         self._clear_count = 0 if is_congested else self._clear_count + 1
-        if self._congested_count >= MIN_CONGESTED_SAMPLE_COUNT and voter_count >= MIN_LIMIT:
-            self._limit = max(MIN_LIMIT, DECREASE_FACTOR * min(self._limit, voter_count))
+        if self._congested_count >= MIN_CONGESTED_SAMPLE_COUNT and voter_count >= min_limit:
+            self._limit = max(min_limit, DECREASE_FACTOR * min(self._limit, voter_count))
         elif self._clear_count >= FAST_RECOVERY_SAMPLE_COUNT:
             self._limit = min(MAX_LIMIT, FAST_INCREASE_FACTOR * self._limit)
         elif not is_congested:

@@ -249,10 +249,7 @@ class Gateway:
         live_time_s, now_s = self._clock.get_time_s(), self._context.runtime.get_monotonic_s()
         is_live, is_unavailable = self._context.replica.is_live, self._is_unavailable()
         self._failover.detect_fault()
-        # The ledger's view also covers queues in the network, on the disk and at the leader.
-        max_lag_s = LEADER_CONGESTED_LAG_S if self._placement.is_exempt() else CONGESTED_LAG_S
-        is_congested = self._context.replica.is_lagging or self.event_loop_lag_s > max_lag_s
-        self._limit.record_sample(len(self._joins_by_id), is_congested)
+        self._adjust_limit()
         # Near close, a device must notice a silent gateway in time to join the last cluster.
         until_close_s = self._context.manifest.closes_at_s - self._context.runtime.get_wall_time_s()
         for session, join in list(self._sessions.items()):
@@ -262,6 +259,15 @@ class Gateway:
             if join is not None and is_live:
                 self._advance_join(join, live_time_s)
             session.check_timers(now_s, max_interval_s=abs(until_close_s))
+
+    def _adjust_limit(self) -> None:
+        voter_count, lag_s = len(self._joins_by_id), self.event_loop_lag_s
+        if self._context.replica.is_leader and self._placement.is_exempt():
+            self._limit.record_sample(voter_count, lag_s > LEADER_CONGESTED_LAG_S, min_limit=1)
+        else:
+            # The ledger's view also covers queues in the network, on the disk and at the leader.
+            is_lagging = self._context.replica.is_lagging
+            self._limit.record_sample(voter_count, is_lagging or lag_s > CONGESTED_LAG_S)
 
     def _release_join(self, join: AdmittedJoin) -> None:
         relay = join.relay

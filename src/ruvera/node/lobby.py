@@ -29,7 +29,7 @@ from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = 0.1
 LINGER_S = 0.7
-LOCAL_LINGER_S = 2.0
+LOCAL_LINGER_S = 2.3
 IDLE_S = 1.0
 # A device with a 500 ms round trip needs 2 s for each connection, and may be redirected once.
 ARRIVAL_IDLE_S = 5.0

@@ -26,7 +26,7 @@ LOAD_DECAY_FACTOR = 0.99
 # longer for a roster. It does so when that wait is short, or when its region is so busy that
 # capacity matters more. See journal/local-clusters.md.
 LOCAL_TICKETS_PER_S = 70.0
-SURGE_LOCAL_TICKETS_PER_S = 22.0
+SURGE_LOCAL_TICKETS_PER_S = 19.0
 SURGE_CLUSTERS_PER_S = 24.0
 MIN_SURGE_REGION_SIZE = 8
 LOCAL_EXIT_FACTOR = 0.65
