@@ -130,6 +130,19 @@ def test_six_voters_a_minute_get_receipts(election: SimulatedElection) -> None:
     finish_election(election)
 
 
+@pytest.mark.parametrize("voter_count", [13, 15, 21, 30])
+def test_six_voters_a_minute_leave_no_remainder_at_close(
+    election: SimulatedElection, voter_count: int
+) -> None:
+    election.schedule_close(delay_s=10 * voter_count)
+    election.world.run_for(5)
+    for _ in range(voter_count):
+        election.add_devices(1)
+        election.world.run_for(10)
+    wait_for_receipts(election, election.devices)
+    finish_election(election)
+
+
 def test_device_with_a_three_second_round_trip_gets_a_receipt_among_fast_ones(
     election: SimulatedElection,
 ) -> None:

@@ -39,6 +39,10 @@ RETRY_HOLD_S = 3.0
 OPEN_CLUSTER_WAIT_S = 15.0
 HOLD_BEFORE_CLOSE_S = 20.0
 DRAIN_WAIT_S = 6.0
+# Voters who arrive after a slowly filled cluster may be too few for another one. Such a cluster
+# waits for close if its oldest member still gets a receipt before the gateway's lobby timeout.
+SLOW_FILL_S = 45.0
+MAX_WAIT_FOR_CLOSE_S = 215.0
 # The time from a missed heartbeat until the device's ticket is here again.
 RECONNECT_S = 3.5
 TICKET_LIFETIME_S = 8.0
@@ -203,9 +207,12 @@ class Lobby:
         return max(self._last_fault_s + fault_hold_s, self._last_retry_s + RETRY_HOLD_S)
 
     def _seal_remainder(self, now_s: float) -> None:
-        waited_s = now_s - min(item.joined_s for item in self._waiting.values())
-        is_closing = self._get_time_after_close_s() >= 0
-        if members := select_remainder(self._waiting.values(), waited_s, is_closing):
+        join_times_s = [item.joined_s for item in self._waiting.values()]
+        waited_s, after_close_s = now_s - min(join_times_s), self._get_time_after_close_s()
+        is_filling_slowly = max(join_times_s) - min(join_times_s) >= SLOW_FILL_S
+        if is_filling_slowly and waited_s - MAX_WAIT_FOR_CLOSE_S <= after_close_s < 0:
+            return
+        if members := select_remainder(self._waiting.values(), waited_s, after_close_s >= 0):
             self._seal_cluster(members, is_last=True)
 
     def _seal_cluster(self, members: list[WaitingVoter], is_last: bool) -> None:
