@@ -143,6 +143,7 @@ class LedgerMonitor:
             case AcknowledgementBatch():
                 if any(item.server == sender and item.is_member for item in message.items):
                     self._check_caught_up(sender, "acknowledged as a member")
+                self._check_payloads(message.payloads)
             case VoteReply() if message.status.is_member:
                 self._check_caught_up(sender, "voted as a member")
             case Submit():

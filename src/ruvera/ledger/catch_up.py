@@ -19,6 +19,8 @@ REORDER_DELAY_PER_ENTRY_S = 0.005
 MAX_REORDER_DELAY_S = 0.4
 # From this size on, the next slice is requested while the current one is merged.
 LARGE_GAP_ENTRIES = 512
+# If relays failed, only the leader has a round. For a larger gap it is the last resort.
+SMALL_GAP_ENTRIES = 64
 
 
 class CatchUp:
@@ -134,7 +136,11 @@ class CatchUp:
         leader, region = context.term_owner, context.get_region(context.server_index)
         peers = [i for i in context.live_servers if i not in (leader, context.server_index)]
         nearby_peers = [peer for peer in peers if context.get_region(peer) == region]
-        tiers = [tier for tier in (nearby_peers, nearby_peers, peers, [leader]) if tier]
+        if self._follower.leader_size - context.matched_size <= SMALL_GAP_ENTRIES:
+            tiers = [nearby_peers, [leader], peers]
+        else:
+            tiers = [nearby_peers, nearby_peers, peers, [leader]]
+        tiers = [tier for tier in tiers if tier]
         return context.runtime.rng.choice(tiers[self._failure_count % len(tiers)])
 
     def _send_request(self, first_index: int) -> None:

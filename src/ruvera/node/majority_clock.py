@@ -8,6 +8,8 @@ from ruvera.serialization import Record
 
 REPORT_INTERVAL_S = 2.0
 REPORT_LIFETIME_S = 30.0
+# Once it has bounds, a server of a large cluster reports less often, to spare the leader.
+REFRESH_INTERVAL_PER_SERVER_S = 0.04
 # ClockBounds trail the clocks by the network delay of two messages.
 MAX_BOUNDS_LAG_S = 2.0
 
@@ -48,7 +50,10 @@ class MajorityClock:
         return ClockBounds(bounds.earliest_s + elapsed_s, bounds.latest_s + elapsed_s)
 
     def _send_report(self) -> None:
-        if (leader := self._context.replica.leader_index) is not None:
+        bounds, arrival_s = self._bounds
+        refresh_s = arrival_s + REFRESH_INTERVAL_PER_SERVER_S * self._context.manifest.server_count
+        is_due = bounds.latest_s == inf or self._runtime.get_monotonic_s() >= refresh_s
+        if is_due and (leader := self._context.replica.leader_index) is not None:
             self._runtime.send(leader, ClockReport(self._runtime.get_wall_time_s()))
 
     def _handle_report(self, sender: int, message: ClockReport) -> None:
