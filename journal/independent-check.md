@@ -1,0 +1,68 @@
+# Independent check of the promises
+
+A model that wrote none of the product did this check. It is no expert audit.
+
+## Promises and checks
+
+| Promise | Check |
+| --- | --- |
+| P1 | A separate verifier, written from `docs/formats.md`, checks each receipt's majority of signatures, Merkle proof and verdict. After close, every server must return that receipt and hold its ledger leaf. No ballot reported as "not saved" is counted. |
+| P2 | Not observable in a history. The device's rules were read, not tested. |
+| P3 | Subtotals are disjoint and hold 10 to 50 voters. Nine voters store nothing. |
+| P4 | Every connected honest device has an answer within 300 s. No voter has two receipts. |
+| P5 | `/v1/result` and `/v1/record` refuse on every server until close. Data directories were not analyzed. |
+| P6, P7 | Every server's counts equal the choices of the devices that made the stored commitments. `ruvera verify` accepts the record. |
+| P8 | No server denies a receipt issued before its restart, or more than 5 s ago. |
+| Documents | Bursts from 10 up get receipts; distinct errors for a wrong code, an early and a late vote; invalid input stops no server; disks can be replaced one at a time after `/readyz`. |
+
+## Method
+
+All runs use real server processes on one machine. The history checker imports nothing from Ruvera.
+
+- 86 hand-made scenarios for `ruvera simulate`, on 3, 4, 5, 9 and 25 servers: bursts, a dropout at
+  each step, double voters, all behaviors, slow devices, overlapping faults and faults across close.
+- 8 runs of a separate driver on the client library and HTTP API, each with about 900 voters and
+  its own fault injection. Four draw random minority faults. Three connect a majority of stale
+  servers while every current one is paused. One sends invalid frames and HTTP requests. These runs
+  count refusals, but do not fail on them.
+- 36 unusual or malformed CSV files.
+
+Not checked: power loss, full or corrupt disks, clock skew, browsers, and more than 25 servers.
+
+## Results
+
+| Commit | Scenarios with all required receipts | Driver runs passed | CSV cases passed |
+| --- | --- | --- | --- |
+| 69c26ad | 80 of 86 | 7 of 8 | 36 of 36 |
+| 62e67b6 | 82 of 86 | 8 of 8 | 36 of 36 |
+
+No run had a wrong count, a lost receipt, an early result, a stale answer or a server that stopped.
+The slowest answer took 285 s, without a majority. The four scenarios of finding 5 first required
+receipts too. They now require only safety, since P7 permits refusals without a majority.
+
+## Findings
+
+| | Finding | State |
+| --- | --- | --- |
+| 1 | `/readyz` answered 200 before a wiped server had fetched its evidence. With 3 servers, wiping the next one 0.3 s later destroyed the last copy, and the record could not be exported. | Fixed in 62e67b6. A cluster that commits after the first scan is still repaired only by the second, 30 s later. |
+| 2 | One dropout and one dealer of invalid shares left the last cluster waiting 12 s for confirmations that could not arrive. The drain ended, and all 20 honest voters got `closed`. | Fixed in 0cbe7aa. |
+| 3 | At 6 voters a minute, a cluster of 12 was sealed 27 s before close, and the last 3 voters got `vote_again`. | Fixed in 19c4497: 15 of 15 receipts. |
+| 4 | An upgrade header that is not UTF-8 logged an error with a traceback. | Fixed in 7739e4d. |
+| 5 | With no majority from 4 s before close to 11 s after, 15 to 17 of about 180 voters had cast before the fault and got no receipt, nearly all as `closed`. The failover grace runs on wall time. | Open. Counting live time would also admit casts made after close. |
+| 6 | If the last cluster dissolves, members with a 3 s round trip miss its replacement. | Open. Holding the lobby for them exceeded the 20 s drain, and refused 30 voters instead of 2. |
+| 7 | The last cluster fails as a whole if 8 of 32 members deal invalid shares (5 of 30 do not cause this), or if 8 of 20 vanish after confirming. Each dissolve removes one dealer. | Open. |
+| 8 | Minority faults around close left up to 6 voters of a driver run without a receipt. With invalid frames from a quarter of the devices, one of three runs left 40. | Open; not diagnosed. |
+
+Findings 5 to 8 are refusals with an exact count, but after close these voters cannot vote again.
+
+## Review of changed tests
+
+| Commit | Judgement |
+| --- | --- |
+| 92d6579 | As strict. The coordinator blocks at the same step and still gets the real signal. |
+| 9bc505e | 2 s looser in absolute time, with the same slack over a drain that 242eb08 lengthened by 2 s. The limits now follow the constants, so these tests cannot catch a longer drain. |
+| deb1ba1 | Weaker: it also passed if no frame was ever delivered. Restored in 69c26ad. |
+| ff0ceff | Changes each seed's workload: the mean number of voter batches rises from 2 to 2.5, with the same checks. Earlier seeds no longer reproduce. |
+| 3ded4e5 | Stricter: it keeps all cases and adds a follower as the gateway. |
+| 5628804, b0676de, 200b916 | As strict. They follow a shorter handshake and a new message text. |
+| 3db05dd | Still requires the rejection of a changed roll key, but names a block of 8 voters instead of one. |
