@@ -66,3 +66,4 @@ Findings 5 to 8 are refusals with an exact count, but after close these voters c
 | 3ded4e5 | Stricter: it keeps all cases and adds a follower as the gateway. |
 | 5628804, b0676de, 200b916 | As strict. They follow a shorter handshake and a new message text. |
 | 3db05dd | Still requires the rejection of a changed roll key, but names a block of 8 voters instead of one. |
+| 5ecaca1 | Stricter: the P5 monitor also reads the entries that travel with acknowledgements. |
