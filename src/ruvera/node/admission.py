@@ -17,6 +17,9 @@ class UndecidedError(Exception):
     """This server's clock or ledger cannot decide on a join, but another server's may."""
 
 
+MAX_VERIFIED_JOIN_COUNT = 1024
+
+
 class RefusalError(VerificationError):
     """A join is refused for `reason`."""
 
@@ -70,6 +73,9 @@ def verify_new_join(context: NodeContext, hello: Hello) -> None:
         raise UndecidedError  # The device got the key from a server whose ledger is ahead.
     try:
         verify_exchange_key(header.exchange_key)
-        verify_sealed_ballot(manifest, state.election_key, header, hello.join.ballot)
+        points = verify_sealed_ballot(manifest, state.election_key, header, hello.join.ballot)
     except VerificationError as error:
         raise RefusalError(RefusalReason.INVALID_BALLOT) from error
+    if len(context.verified_joins) >= MAX_VERIFIED_JOIN_COUNT:
+        del context.verified_joins[next(iter(context.verified_joins))]
+    context.verified_joins[hello.join] = points

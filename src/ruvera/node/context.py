@@ -1,6 +1,6 @@
 """The dependencies that every service of a tally server shares."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ruvera.election.identity import ServerIdentity
 from ruvera.election.manifest import Manifest
@@ -8,6 +8,8 @@ from ruvera.election.roll import Roll
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import ElectionState
+from ruvera.protocol.frames import Join
+from ruvera.protocol.join import BallotPoints
 from ruvera.runtime import Runtime, Storage
 
 
@@ -22,6 +24,8 @@ class NodeContext:
     identity: ServerIdentity
     replica: Replica
     machine: ElectionMachine
+    # The latest joins that this server verified as a gateway, and need not verify as an attester.
+    verified_joins: dict[Join, BallotPoints] = field(default_factory=dict)
 
     @property
     def state(self) -> ElectionState:

@@ -12,7 +12,9 @@ from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = 0.25
 SUBTOTALS_PER_TICK = 400
-MAX_CONCURRENT_FETCH_COUNT = 32
+# The first scan is faster, because an operator waits for it before replacing another disk.
+FIRST_SCAN_SUBTOTALS_PER_TICK = 2000
+MAX_CONCURRENT_FETCH_COUNT = 64
 HOLDER_LOSS_TIMEOUT_S = 60.0
 RESCAN_DELAY_S = 30.0
 
@@ -52,7 +54,8 @@ class EvidenceRepair:
             self._scan_times_s.pop(0)
             self._is_scan_successful = True
             self._unscanned = range(len(context.state.subtotal_indexes))
-        for ordinal in self._unscanned[:SUBTOTALS_PER_TICK]:
+        scan_count = SUBTOTALS_PER_TICK if self.is_restored else FIRST_SCAN_SUBTOTALS_PER_TICK
+        for ordinal in self._unscanned[:scan_count]:
             if self._fetch_count >= MAX_CONCURRENT_FETCH_COUNT:
                 return
             self._unscanned = self._unscanned[1:]

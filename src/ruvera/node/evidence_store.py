@@ -41,7 +41,7 @@ def verify_cluster_draft(context: NodeContext, cluster_id: bytes, data: bytes) -
     election_key = context.state.election_key
     if election_key is None:
         raise VerificationError("a draft arrived before the election key")
-    draft = verify_draft(context.manifest, election_key, data, context.roll)
+    draft = verify_draft(context.manifest, election_key, data, context.roll, context.verified_joins)
     if draft.cluster.cluster_id != cluster_id:
         raise VerificationError(f"the draft is not for cluster {cluster_id.hex()}")
     return draft

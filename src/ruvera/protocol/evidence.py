@@ -25,8 +25,15 @@ from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_commitment_digest, compute_release_context
-from ruvera.protocol.frames import Certificate, JoinHeader, MemberSignatures, Position, SealedBallot
-from ruvera.protocol.join import verify_header, verify_sealed_ballot
+from ruvera.protocol.frames import (
+    Certificate,
+    Join,
+    JoinHeader,
+    MemberSignatures,
+    Position,
+    SealedBallot,
+)
+from ruvera.protocol.join import BallotPoints, verify_header, verify_sealed_ballot
 from ruvera.protocol.roster import (
     Cluster,
     derive_cluster,
@@ -39,6 +46,8 @@ from ruvera.protocol.shares import verify_deal_signature
 from ruvera.serialization import Bytes32, Decoder, Record, Signature, encode
 
 EVIDENCE_VERSION = 1
+
+_NO_JOINS: Mapping[Join, BallotPoints] = {}
 
 
 class Dealer(Record, frozen=True):
@@ -171,20 +180,34 @@ class VerifiedDraft:
         )
 
 
-def verify_draft(manifest: Manifest, election_key: Point, data: bytes, roll: Roll) -> VerifiedDraft:
-    """Verify the roster, the set, and each dealer's ballot and deal in the encoded draft `data`."""
+def verify_draft(
+    manifest: Manifest,
+    election_key: Point,
+    data: bytes,
+    roll: Roll,
+    verified_joins: Mapping[Join, BallotPoints] = _NO_JOINS,
+) -> VerifiedDraft:
+    """Verify the roster, the set, and each dealer's ballot and deal in the encoded draft `data`.
+
+    `verified_joins` are joins whose signature and proofs the caller has verified itself.
+    """
     draft = decode_draft(data)
     cluster = derive_cluster(manifest, draft.nonce, draft.headers)
     verify_set(cluster, draft.positions)
-    for header in draft.headers:
-        verify_header(manifest, header, get_voter_key(roll, header.voter_index))
+    unverified_headers = dict(enumerate(draft.headers, 1))
     ballots = []
     for dealer in draft.dealers:
         header = draft.headers[dealer.position - 1]
-        ballots.append(verify_sealed_ballot(manifest, election_key, header, dealer.ballot))
+        if points := verified_joins.get(Join(header, dealer.ballot)):
+            del unverified_headers[dealer.position]
+        else:
+            points = verify_sealed_ballot(manifest, election_key, header, dealer.ballot)
+        ballots.append(points)
         verify_deal_signature(
             cluster, dealer.position, dealer.coefficients_digest, dealer.signature
         )
+    for header in unverified_headers.values():
+        verify_header(manifest, header, get_voter_key(roll, header.voter_index))
     slots = range(manifest.slot_count)
     return VerifiedDraft(
         election_key,
