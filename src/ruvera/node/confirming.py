@@ -15,6 +15,8 @@ from ruvera.serialization import encode
 SPARE_MEMBER_COUNT = 2
 SPARE_GRACE_S = 3.0
 CONFIRM_TIMEOUT_S = 12.0
+# A dissolve names the most reported dealer, and every other one with this many reports.
+MIN_REPORT_COUNT = 2
 
 
 class Confirming(Stage):
@@ -99,8 +101,10 @@ class Confirming(Stage):
             self.round.enter_stage(Certifying(self.round, self._replication, certificate))
 
     def _dissolve_cluster(self) -> None:
+        report_counts = Counter(self._reports.values()).most_common()
         self.round.reported_voters = tuple(
             self._deals.headers[position - 1].voter_index
-            for position, _ in Counter(self._reports.values()).most_common(1)
+            for rank, (position, count) in enumerate(report_counts)
+            if rank == 0 or count >= MIN_REPORT_COUNT
         )
         self.round.enter_stage(Dissolving(self.round))

@@ -65,18 +65,23 @@ class Member:
         return Confirm(proposal.cluster_id, self._sign_set(proposal.positions))
 
     def report_dealer(self, frame: DealerCommitments) -> Report:
-        """Return the first dealer whose share contradicts its own signed commitments."""
+        """Return a dealer whose share contradicts its own signed commitments."""
         cluster = self.seat.cluster
         verify_set(cluster, frame.proposal.positions)
         if tuple(dealer.position for dealer in frame.dealers) != frame.proposal.positions:
             raise VerificationError("the dealer commitments do not match the proposed set")
         shares = self.exchange.decrypt_shares(frame.proposal)
+        invalid_positions = []
         for dealer, share in zip(frame.dealers, shares, strict=True):
             digest = compute_coefficients_digest(dealer.commitments)
             verify_deal_signature(cluster, dealer.position, digest, dealer.signature)
             opening = self.exchange.sum_shares([share])
             if not self.exchange.matches_commitments(opening, dealer.commitments):
-                return Report(frame.cluster_id, dealer.position)
+                invalid_positions.append(dealer.position)
+        if invalid_positions:
+            # Members choose differently, so that one dissolve names several dealers.
+            index = self.seat.position % len(invalid_positions)
+            return Report(frame.cluster_id, invalid_positions[index])
         raise VerificationError(
             "every share is valid, so the server summed the commitments wrongly"
         )

@@ -100,7 +100,7 @@ export class Member {
     return { tag: "confirm", clusterId, signature: await this.#signSet(proposal.positions) };
   }
 
-  /** Reports the first dealer whose share contradicts its own signed commitments. */
+  /** Reports a dealer whose share contradicts its own signed commitments. */
   async reportDealer({ clusterId, proposal, dealers }: DealerCommitments): Promise<DeviceFrame> {
     const { cluster } = this.seat;
     verifySet(cluster, proposal.positions);
@@ -109,12 +109,18 @@ export class Member {
       throw new VerificationError("the dealer commitments do not match the proposed set");
     }
     const shares = await this.#exchange.decryptShares(proposal);
+    const invalidPositions: number[] = [];
     for (const [{ position, commitments, signature }, share] of zipArrays(dealers, shares)) {
       const digest = computeDealDigest(clusterId, position, commitments);
       await verifySignature(getItem(cluster.keys.signingKeys, position - 1), digest, signature);
       if (!this.#exchange.matchesCommitments(this.#exchange.sumShares([share]), commitments)) {
-        return { tag: "report", clusterId, position };
+        invalidPositions.push(position);
       }
+    }
+    if (invalidPositions.length > 0) {
+      // Members choose differently, so that one dissolve names several dealers.
+      const position = getItem(invalidPositions, this.seat.position % invalidPositions.length);
+      return { tag: "report", clusterId, position };
     }
     throw new VerificationError("every share is valid, so the summed commitments are wrong");
   }
