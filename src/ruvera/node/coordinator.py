@@ -8,6 +8,7 @@ from ruvera.node.evidence_fetcher import EvidenceFetcher
 from ruvera.node.finishing import Dissolving
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.messages import AttachMember, EvidenceStored, ForwardReply, StartCluster
+from ruvera.node.pause_detector import PauseDetector
 from ruvera.node.placement import Placement
 from ruvera.node.roster_cache import RosterCache
 from ruvera.node.round import Round, Route, Stage
@@ -39,6 +40,7 @@ class Coordinator:
         self._fetcher = fetcher
         self._rosters = rosters
         self._clock = LiveClock(context)
+        self._pause_detector = PauseDetector(context)
         context.runtime.subscribe(StartCluster, self._handle_start)
         context.runtime.subscribe(ForwardReply, self._handle_reply)
         context.runtime.subscribe(AttachMember, self._handle_attach)
@@ -52,7 +54,8 @@ class Coordinator:
 
     def _handle_start(self, _sender: int, message: StartCluster) -> None:
         context = self._context
-        if not context.replica.is_live or len(self.rounds) >= MAX_ROUND_COUNT:
+        is_stale = self._pause_detector.detect_backlog()
+        if is_stale or not context.replica.is_live or len(self.rounds) >= MAX_ROUND_COUNT:
             return
         joins = [ticket.join for ticket in message.tickets]
         deals = DealCollector(context.manifest, message.nonce, joins)
@@ -94,6 +97,7 @@ class Coordinator:
             self._take_over_cluster(entry.cluster_id, entry.coordinator)
 
     def _handle_tick(self) -> None:
+        self._pause_detector.detect_backlog()
         for cluster_id, cluster_round in list(self.rounds.items()):
             stage = cluster_round.stage
             if not self._is_responsible(cluster_id):

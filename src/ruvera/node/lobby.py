@@ -14,6 +14,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.failover_window import FAILOVER_DURATION_S, FAULT_DETECTION_S, FailoverWindow
 from ruvera.node.majority_clock import MAX_BOUNDS_LAG_S, MajorityClock
 from ruvera.node.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
+from ruvera.node.pause_detector import PauseDetector
 from ruvera.node.placement import Placement
 from ruvera.node.seating import (
     CLUSTER_SIZE,
@@ -25,6 +26,7 @@ from ruvera.node.seating import (
     select_remainder,
 )
 from ruvera.node.session import compute_heartbeat_interval_s
+from ruvera.node.ticket_sender import REFRESH_INTERVAL_S
 from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = 0.1
@@ -64,8 +66,9 @@ class Lobby:
         # These voters' returns are no arrivals, or one voter could hold the remainder forever.
         self._withdrawn: deque[int] = deque(maxlen=64)
         self._last_arrival_s = self._last_open_cluster_s = self._last_fault_s = -inf
-        self._last_retry_s = -inf
+        self._last_retry_s = self._refresh_end_s = -inf
         self._failover = FailoverWindow(context)
+        self._pause_detector = PauseDetector(context)
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
         context.machine.subscribe(self._handle_entry)
@@ -76,6 +79,8 @@ class Lobby:
 
     def _handle_tickets(self, _sender: int, message: SubmitTickets) -> None:
         now_s = self._runtime.get_monotonic_s()
+        if self._discard_backlog(now_s):
+            return
         for ticket in message.tickets:
             self._add_ticket(ticket, now_s)
         reserve_count = self._get_reserve_count()
@@ -83,6 +88,15 @@ class Lobby:
             self._remove_stale_tickets(now_s)
             for members in select_full_clusters(self._waiting.values(), reserve_count):
                 self._seal_cluster(members, is_last=False)
+
+    def _discard_backlog(self, now_s: float) -> bool:
+        """Drop all tickets if other lobbies may have them too, and return whether it did."""
+        if not self._pause_detector.detect_backlog():
+            return False
+        self._waiting = {}
+        # The remainder waits until the gateways have refreshed the tickets that are still valid.
+        self._refresh_end_s = now_s + REFRESH_INTERVAL_S + LINGER_S
+        return True
 
     def _get_reserve_count(self) -> int:
         """Return 0 in a surge, where the root and the many part-filled lobbies are the reserve."""
@@ -138,6 +152,7 @@ class Lobby:
 
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
+        self._discard_backlog(now_s)
         self._detect_faults(now_s)
         if self._context.state.open_clusters or self._sealed:
             self._last_open_cluster_s = now_s
@@ -187,7 +202,7 @@ class Lobby:
 
     def _have_arrivals_stopped(self, now_s: float) -> bool:
         after_close_s = self._get_time_after_close_s()
-        if -HOLD_BEFORE_CLOSE_S <= after_close_s < FAULT_DETECTION_S:
+        if -HOLD_BEFORE_CLOSE_S <= after_close_s < FAULT_DETECTION_S or now_s < self._refresh_end_s:
             return False
         if now_s < self._get_hold_end_s() and after_close_s < DRAIN_WAIT_S:
             return False
