@@ -31,6 +31,7 @@ class ConcurrencyLimit:
         """Adjust the limit. The factors assume five samples a second."""
         self._congested_count = self._congested_count + 1 if is_congested else 0
         self._clear_count = 0 if is_congested else self._clear_count + 1
+        self._limit = max(self._limit, min_limit)  # A former leader had a lower minimum.
         if self._congested_count >= MIN_CONGESTED_SAMPLE_COUNT and voter_count >= min_limit:
             self._limit = max(min_limit, DECREASE_FACTOR * min(self._limit, voter_count))
         elif self._clear_count >= FAST_RECOVERY_SAMPLE_COUNT:

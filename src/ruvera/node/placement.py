@@ -43,12 +43,17 @@ class Placement:
         self._active_region = self._regions[0]
         self._opening_times_s: deque[float] = deque(maxlen=4096)
         self._ticket_times_s: deque[float] = deque(maxlen=4096)
-        self.is_local = False
+        self._was_local = False
         self._region_loads = dict.fromkeys(self._regions, 0.0)
         self._attester_count = compute_attester_count(context.manifest)
         self._view: tuple[tuple[int, ...], int | None] | None = None
         self._workers: dict[int, list[int]] = {}
         context.machine.subscribe(self._handle_entry)
+
+    @property
+    def is_local(self) -> bool:
+        """Whether this gateway fills its own clusters. That ends when its tickets stop."""
+        return self._was_local and self._compute_rate(self._ticket_times_s, TICKET_WINDOW_S) > 0
 
     def select_lobby(self) -> int:
         """Record a new ticket of this gateway, update `is_local`, and return the ticket's lobby."""
@@ -57,7 +62,7 @@ class Placement:
         min_rate = SURGE_LOCAL_TICKETS_PER_S if self.is_surging() else LOCAL_TICKETS_PER_S
         min_rate *= LOCAL_EXIT_FACTOR if self.is_local else 1
         ticket_rate = self._compute_rate(self._ticket_times_s, TICKET_WINDOW_S)
-        self.is_local = ticket_rate >= min_rate and not self.is_exempt()
+        self._was_local = ticket_rate >= min_rate and not self.is_exempt()
         if self.is_local:
             return runtime.server_index
         lobby_count = 1 + int(self.get_cluster_rate() / CLUSTERS_PER_LOBBY_PER_S)

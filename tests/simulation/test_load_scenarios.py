@@ -1,0 +1,80 @@
+"""Busy gateways: their local clusters and their concurrency limit. Times are virtual."""
+
+from itertools import repeat
+
+import pytest
+
+from ruvera.client import voter
+from ruvera.node import placement
+from ruvera.node.messages import ForwardReply
+from ruvera.serialization import Record
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+
+
+def record_forwarded_voters(election: SimulatedElection) -> set[int]:
+    """Return a set that receives each voter whose frame is forwarded to another server."""
+    voters = set()
+
+    def record_reply(sender: int, receiver: int, message: Record) -> bool:
+        if isinstance(message, ForwardReply) and sender != receiver:
+            voters.add(message.voter_index)
+        return True
+
+    election.world.message_filters.append(record_reply)
+    return voters
+
+
+@pytest.mark.parametrize("voter_count", [301, 314])
+@pytest.mark.parametrize("server_count", [9])
+def test_busy_gateway_forwards_no_frame_and_strands_no_remainder(
+    election: SimulatedElection, monkeypatch: pytest.MonkeyPatch, voter_count: int
+) -> None:
+    monkeypatch.setattr(voter, "iterate_servers", lambda *_: repeat(election.manifest.servers[6]))
+    forwarded_voters = record_forwarded_voters(election)
+    for _ in range(voter_count):
+        election.add_devices(1, rtt_ms=40)
+        election.world.run_for(0.01)
+    election.schedule_close(delay_s=6)
+    wait_for_receipts(election, election.devices, timeout_s=12)
+    # The gateway reaches LOCAL_TICKETS_PER_S at voter 140. The last 36 may be the remainder.
+    assert forwarded_voters.isdisjoint(range(145, voter_count - 36))
+    finish_election(election)
+
+
+@pytest.mark.parametrize("close_delay_s", [1, 6])
+@pytest.mark.parametrize("server_count", [9])
+def test_surge_without_lobby_reserves_strands_no_voter(
+    election: SimulatedElection, monkeypatch: pytest.MonkeyPatch, close_delay_s: float
+) -> None:
+    monkeypatch.setattr(placement.Placement, "is_surging", lambda _: True)
+    forwarded_voters = record_forwarded_voters(election)
+    for region in (1, 2):
+        election.add_devices(250, spread_s=4, region=region, rtt_ms=70)
+        election.add_devices(8, spread_s=4, region=region, vanish_at=0.25)
+    election.schedule_close(delay_s=4 + close_delay_s)
+    wait_for_receipts(election, [item for item in election.devices if not item.row.vanish_at])
+    assert len(forwarded_voters) < 250
+    finish_election(election)
+
+
+def test_gateway_is_no_longer_local_once_its_tickets_stop(election: SimulatedElection) -> None:
+    roles = placement.Placement(election.world.hosts[1].program.context)
+    for _ in range(200):
+        roles.select_lobby()
+    assert roles.is_local
+    election.world.run_for(3)
+    assert not roles.is_local
+
+
+def test_lagging_gateway_refuses_connections_until_it_recovers(election: SimulatedElection) -> None:
+    host = election.world.hosts[2 if election.find_leader() == 1 else 1]
+    host.extra_fsync_s = 0.8
+    devices = election.add_devices(300, spread_s=5, region=host.region, rtt_ms=200)
+    election.wait_until(lambda: host.program.gateway.is_overloaded, 6, "overload")
+    assert sum(node.gateway.is_overloaded for node in election.world.list_programs()) == 1
+    host.extra_fsync_s = 0
+    election.schedule_close(delay_s=15)
+    wait_for_receipts(election, devices)
+    assert not host.program.gateway.is_overloaded
+    finish_election(election)
