@@ -50,17 +50,54 @@ receipts too. They now require only safety, since P7 permits refusals without a 
 | 4 | An upgrade header that is not UTF-8 logged an error with a traceback. | Fixed in 7739e4d. |
 | 5 | With no majority from 4 s before close to 11 s after, 15 to 17 of about 180 voters had cast before the fault and got no receipt, nearly all as `closed`. The failover grace runs on wall time. | Open. Counting live time would also admit casts made after close. |
 | 6 | If the last cluster dissolves, members with a 3 s round trip miss its replacement. | Open. Holding the lobby for them exceeded the 20 s drain, and refused 30 voters instead of 2. |
-| 7 | The last cluster fails as a whole if 8 of 32 members deal invalid shares (5 of 30 do not cause this), or if 8 of 20 vanish after confirming. Each dissolve removes one dealer. | Open. |
-| 8 | Minority faults around close left up to 6 voters of a driver run without a receipt. With invalid frames from a quarter of the devices, one of three runs left 40. | Open; not diagnosed. |
+| 7 | The last cluster fails as a whole if 8 of 32 members deal invalid shares (5 of 30 do not cause this), or if 8 of 20 vanish after confirming. Each dissolve removes one dealer. | Invalid shares: mostly fixed, see below. Vanishing members: open. |
+| 8 | Minority faults around close left up to 6 voters of a driver run without a receipt. With invalid frames from a quarter of the devices, one of three runs left 40. | The cause of the runs with 6 and 40 is fixed, see below. Those with 1 and 3 are open. |
 
 Findings 5 to 8 are refusals with an exact count, but after close these voters cannot vote again.
+
+## Follow-up on findings 7 and 8
+
+A second model did this part.
+
+**Wrong guess.** The clients logged "server sent an invalid frame", but only in the runs whose devices
+corrupt their own frames. The messages match the answers to those frames, such as a refusal of a
+malformed frame or a poll for an invented cluster ID. No client logged it in the simulations below.
+
+**Cause.** The ledgers of both runs have clusters that a server opened after its pause, with 19 and 12
+of 25 members already in another cluster. The server had read the tickets and rosters that were
+queued in its sockets, while the gateways had resubmitted them elsewhere. The few members who dealt
+could neither finish nor dissolve. Before close such a cluster is aborted and exposes them; at close
+they get no receipt. The run with 40 also had clusters with over a third of faulty members.
+
+**Fix.** After a pause of 1.5 s, or its eviction from the live servers, a server discards tickets and
+rosters for 0.5 s, and holds the remainder until the gateways have refreshed theirs. This delays a
+valid ticket by up to 3 s. Timestamps were not used, because they depend on the clocks.
+
+| Honest voters without a receipt; 32 seeds, 5 simulated servers | Before | After |
+| --- | --- | --- |
+| 160 voters, one pause of 1.6 to 7 s, starting 4 to 10 s before close | 15, in 8 seeds | 0 |
+| The same with a partition | 6, in 1 seed | 0 |
+| 24 voters and 8 dealers of invalid shares; a dissolve names each dealer with two reports | 744, in 31 seeds | 192, in 8 seeds |
+| The same, and members choose among the invalid dealers by their own position | | 24, in 1 seed |
+
+The driver was not run again on real processes. Members still report the first share that they cannot
+decrypt, so such dealers cost one dissolve each.
+
+**Open.** The runs with 1 and 3 refusals had a further failure 3 to 4 s after close; those voters never
+dealt, and missed the last cluster. One voter of 343,000 was refused on 200 machines under overload,
+with close 6 s after the last cast. The reports hold no timeline for a device, and a simulated surge
+strands nobody. The client's overload backoff, which can exceed those 6 s, is the unconfirmed suspect.
+
+New tests of the load control found two more bugs, both fixed: a congested former leader kept a
+concurrency limit as low as 1, and a gateway stayed local after its traffic had ended.
 
 ## Review of changed tests
 
 | Commit | Judgement |
 | --- | --- |
 | 92d6579 | As strict. The coordinator blocks at the same step and still gets the real signal. |
-| 9bc505e | 2 s looser in absolute time, with the same slack over a drain that 242eb08 lengthened by 2 s. The limits now follow the constants, so these tests cannot catch a longer drain. |
+| 9bc505e | 2 s looser in absolute time, with the same slack over a drain that 242eb08 lengthened by 2 s. The limits followed the constants, so these tests could not catch a longer drain. They state seconds again. |
+| 69c26ad | As strict as before deb1ba1: the first frame must arrive, and none from the invalid message on. |
 | deb1ba1 | Weaker: it also passed if no frame was ever delivered. Restored in 69c26ad. |
 | ff0ceff | Changes each seed's workload: the mean number of voter batches rises from 2 to 2.5, with the same checks. Earlier seeds no longer reproduce. |
 | 3ded4e5 | Stricter: it keeps all cases and adds a follower as the gateway. |

@@ -8,12 +8,16 @@ from ruvera.election.entries import DecryptionShared, ElectionClosed, compute_cl
 from ruvera.errors import VerificationError
 from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import Phase
-from ruvera.node.closing import MAX_DRAIN_S, MIN_DRAIN_S, MIN_IDLE_S, CloseStatement
+from ruvera.node.closing import CloseStatement
 from ruvera.runtime import Table
 from tests.node.ceremony import Ceremony
 from tests.support.ledgers import sign_as_servers
 
 CLOSE_S = 40
+# The times in docs/key-and-close.md. They are not imported, so that a longer drain fails here.
+MIN_DRAIN_S = 6
+MIN_IDLE_S = 4
+MAX_DRAIN_S = 20
 
 
 @pytest.fixture

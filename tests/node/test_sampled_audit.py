@@ -5,7 +5,6 @@ from ruvera.election.entries import DecryptionShared
 from ruvera.errors import InputError
 from ruvera.ledger.state import Phase
 from ruvera.node import sampled_audit
-from ruvera.node.closing import MIN_DRAIN_S
 from ruvera.node.forgery import Finding
 from ruvera.protocol.evidence import compute_draft_digest, encode_evidence
 from ruvera.runtime import Put, Table
@@ -69,7 +68,7 @@ def test_missing_or_corrupt_evidence_is_retried_and_withholds_nothing(
 def test_backlog_does_not_delay_the_result(sample_every_subtotal):
     ceremony = open_ceremony(3, close_s=8, voter_count=1000)
     commit_subtotals(ceremony, 100)
-    ceremony.run_until_time(8 + MIN_DRAIN_S + 2)
+    ceremony.run_until_time(16)
     assert ceremony.get_distinct_counts() == {(900, 100)}
     assert all(0 < len(s.fetched_cluster_ids) < 60 for s in ceremony.world.list_programs())
 
