@@ -30,7 +30,7 @@ def test_sustained_congestion_refuses_connections_before_connected_voters() -> N
     record_samples(limit, 3, is_congested=True)
     assert 150 < get_capacity(limit) < 200
     assert limit.admits_voter(200)
-    assert not limit.admits_voter(250)
+    assert not limit.admits_voter(400)
 
 
 def test_congestion_with_few_voters_does_not_lower_the_limit() -> None:

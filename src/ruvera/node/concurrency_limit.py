@@ -15,7 +15,7 @@ MIN_CONGESTED_SAMPLE_COUNT = 3
 FAST_RECOVERY_SAMPLE_COUNT = 15
 FAST_INCREASE_FACTOR = 1.15
 # Devices that were in their handshake when the limit was reached have already cost their set-up.
-HANDSHAKE_ALLOWANCE_FACTOR = 1.25
+HANDSHAKE_ALLOWANCE_FACTOR = 2.0
 
 
 class ConcurrencyLimit:

@@ -51,7 +51,7 @@ CONGESTED_LAG_S = 0.08
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = 0.02
 MAX_EVENT_LOOP_LAG_S = 0.2
-OVERLOAD_RETRY_MS = 1000
+OVERLOAD_RETRY_MS = 2000
 
 
 @dataclass(slots=True, eq=False)
