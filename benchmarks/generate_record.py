@@ -1,6 +1,6 @@
 """Generates a large record with real ballots and proofs, as input for timing `ruvera verify`.
 
-Usage: python -m benchmarks.generate_record --ballots 2000000 --servers 200 /tmp/record
+Usage: python -m benchmarks.generate_record --ballots 2000000 --servers 200 record
 """
 
 from collections import Counter

@@ -46,7 +46,7 @@ in which a cluster was aborted without a dissolve proof. Late bursts of fresh vo
 | 4 | Seeds 62, 80, 221, 457 and 8 more of 480 | The roster reached fewer members than the dissolve quorum: a 60 s stall, then exposure. | `roster_cache.py`: the successor fetches and resends the roster. A stalled cluster aborts after 8 to 15 s while others are committing. |
 | 5 | Region partition, timings 8 and 9 | Both copies of the draft were in the lost region, and the members had released. | The certificate and the commit need a copy in another region. |
 | 6 | Roster on one gateway | The lobby sealed in the same second in which an aborted cluster returned its members. | A 3 s hold after an abort. |
-| 7 | Another helper's code review | One voter could add ledger entries with invented cluster IDs on every gateway. | The leader adopts one cluster for a voter in 10 s. |
+| 7 | Another model's code review | One voter could add ledger entries with invented cluster IDs on every gateway. | The leader adopts one cluster for a voter in 10 s. |
 | 8 | Real processes | A voter admitted before close got `closed` after a failover. | Gateways admit for up to 8 s after close if a server has just failed. A late voter is then admitted too. |
 | 9 | Real processes | In an outage, every waiting device reconnected every 3 to 6 s. | A busy gateway sends a nonzero retry delay, which clients double. |
 
