@@ -52,8 +52,34 @@ The host was contended during these runs, which inflates the latencies. The defa
 worker time for each arrival of the busiest second, plus a term for the receipt's signatures, instead
 of 35 ms. This reduces a cost of the simulator; it does not make a phone faster.
 
-With all kept changes (ec5962f), one run at 12,000 a minute on the shared machine took 14.4 ms. We
-have not timed the combination at 40,000 a minute on the dedicated machine.
+With all kept changes (ec5962f), one run at 12,000 a minute on the shared machine took 14.4 ms. At
+40,000 a minute on the dedicated machine, c9a84ed takes 14.9, 14.8 and 14.3 ms
+([one-machine-figures.md](one-machine-figures.md)).
+
+## Second profile: no change kept
+
+By `py-spy` on one worker at f47e414 (2,360 samples): Ed25519 verification 29%, the TLS handshake 11%,
+the event loop with its reads 11%, X25519 9%, commitments 9%, sending 5%. No other function of ours
+exceeds 2% by itself. The repeated computation of each join ID costs 0.6%. The target needs 18% less,
+which removing Python overhead cannot give.
+
+| Experiment, at 40,000 a minute | Result | Default |
+| --- | --- | --- |
+| 12 workers instead of 18, dedicated machine | 14.0, 14.2, 14.3 ms | 15.3, 14.9, 15.1 ms |
+| Pin each worker to a core | 5.57, 5.69, 5.72 CPU s | 5.53, 5.72, 5.66 CPU s |
+| `SCHED_BATCH` | 5.55, 5.71, 5.65 CPU s | The same |
+
+The trace is `ruvera trace --voters 9000 --seed 21 --return-delay-s 1`. The last two rows are means
+over a third of the workers of the same runs, for 11 s.
+
+With 12 workers the busiest reaches 89 to 93% of a core, driver lateness p99 rises from 0.05 to
+0.12-0.16 s, and p50 from 1.37 to 1.49 s. That leaves no headroom for bursts, so the default stays.
+
+**Wrong guess.** We suspected that migrations and preemption evict the workers' caches. Neither
+scheduler setting changed anything.
+
+By the separate measurements, 12 ms would take both ZIP 215 verification and
+[clusters of 20](cluster-size.md), and only barely. We did not build that combination.
 
 ## What devices in one worker share
 
