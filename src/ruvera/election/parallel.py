@@ -54,12 +54,18 @@ def map_in_processes(
             with _block_interrupts():
                 pending.append(executor.submit(function, task))
             if len(pending) >= process_count * _PENDING_TASKS_PER_PROCESS:
-                yield pending.popleft().result()
+                yield _wait_for_result(pending.popleft())
         while pending:
-            yield pending.popleft().result()
+            yield _wait_for_result(pending.popleft())
     finally:
         with _block_interrupts():
             executor.shutdown(cancel_futures=True)
+
+
+def _wait_for_result(future: Future[ResultT]) -> ResultT:
+    # KeyboardInterrupt inside `result` can leave the future's lock held, which blocks the shutdown.
+    with _block_interrupts():
+        return future.result()
 
 
 @contextmanager
