@@ -47,6 +47,11 @@ At c9a84ed, on 8 local servers started as in the fleet recipe, all 40 slow devic
 The whole run had p50 1.68 s, **p99 25.4 s** and a maximum of 84.7 s. Other jobs shared the machine, and
 the load average was 30 during the worst minute. That is the probable cause; we did not isolate it.
 
+A second run, at 0bd3b16 with `--voters 100000 --seed 46`, met a load average of up to 78 and was
+overloaded: p50 11.1 s, p99 132 s, and 10,334 connected honest devices without a receipt by close.
+Of 18 connected slow devices, 15 got a receipt (longest 88.2 s), two `closed` and one `already_voted`.
+So the p99 target on 8 servers is shown only for 30 s of peak traffic.
+
 ## Eight options
 
 `ruvera trace --voters 20000 --options 8 --seed 45` at c9a84ed **overloaded 8 servers**, with a test suite
