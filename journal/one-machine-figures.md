@@ -56,7 +56,8 @@ So the p99 target on 8 servers is shown only for 30 s of peak traffic.
 
 `ruvera trace --voters 20000 --options 8 --seed 45` at c9a84ed **overloaded 8 servers**, with a test suite
 running on the same machine. They sustained 15,460 ballots a minute, with p50 23.7 s and p99 74.4 s.
-7,456 connected honest devices had no receipt by close.
+7,456 connected honest devices had no receipt by close. A repeat at 0bd3b16, at a load average of
+24 to 35, gave 16,093 a minute, p99 71.4 s and 7,269 without a receipt.
 
 ## Commands
 
