@@ -50,3 +50,26 @@ produced a wrong count.
 At `d797d3b`, a killed leader, a partitioned region or a wiped minority across close cost no receipt.
 Killing every server from 1 s before close to 4 s after it left 100 of 592 voters without one, all of
 whom cast in the last 7 s.
+
+## Full run at `0bd3b16`
+
+A model that wrote none of the product ran this once, with `--jobs 9` on 20 cores. The
+[independent check](independent-check.md) shared those cores for the first 6 minutes, at a load average
+of up to 74. **51 of 55 passed.** No run broke a promise. Limits and traces are unchanged.
+
+| Failed scenario | Result | Judgement |
+| --- | --- | --- |
+| `no-majority-6-minutes`; `-partition` | 6; 2 voters got "vote again" 31 to 44 s after the majority returned. The limit is 30 s. | A regression since `381e489`; open. The outage backoff of `ff0ceff` reaches 20 to 40 s, which alone exceeds the limit. Of 1,114 voters who cast later in the outage, 132; 121 also waited over 30 s after it, and the last 47 s. |
+| `thirty-kill-roster-sealed`; `thirty-pause-roster-sealed` | All 30 got receipts, 10.3; 11.8 s after the fault. The limit is 10 s. | The open lobby hold above: 7 s plus failure detection leaves no margin. The other four cases before the proposal took 9.4 to 9.8 s. |
+
+The causes come from the code and the histories, not from a run with either delay removed.
+
+| Passed scenario | Longest time without a receipt (s) | Honest voters without a receipt |
+| --- | --- | --- |
+| Leader killed, paused or partitioned | 1.5 to 1.6 | 0 |
+| Region killed or partitioned | 3.3 to 3.6 | 0 |
+| Majority paused; every server killed | 1.8; 4.4 to 4.6 | 0 |
+| 3 of 8 wiped or rolled back | 1.7 | 0 |
+| Coordinator killed or paused at 9 steps, under load | 1.2 to 3.1 | 0 |
+| Minority faults across close | 1.7 to 3.9 | 0 |
+| Every server killed across close | 5.2 | 99 of 592, all cast in the last 3 s |

@@ -104,3 +104,30 @@ concurrency limit as low as 1, and a gateway stayed local after its traffic had 
 | 5628804, b0676de, 200b916 | As strict. They follow a shorter handshake and a new message text. |
 | 3db05dd | Still requires the rejection of a changed roll key, but names a block of 8 voters instead of one. |
 | 5ecaca1 | Stricter: the P5 monitor also reads the entries that travel with acknowledgements. |
+
+## Repeat at 0bd3b16
+
+A third model, which wrote neither the product nor the checker, read the checker and ran it unchanged.
+It compares recorded client histories with P1 and P3 to P8. P2 remains unobservable, and P5 is checked
+only at the API. No run had a wrong count, a lost receipt, an early result, a stale answer or a server
+that stopped.
+
+| Scenarios with all required receipts | Driver runs passed | CSV cases passed |
+| --- | --- | --- |
+| 84 of 86 | 8 of 8 | 36 of 36 |
+
+Both failures are open findings: 6 (2 voters with a 3 s round trip) and 7 (12 voters, after 8 of 20
+members vanished). The scenario with 8 dealers of invalid shares now passes.
+
+Running this beside the [fault scenarios](fault-scenarios.md) saturated their 20 cores, and halved the
+drivers' load. The drivers therefore ran a second time, with the same seed and less competing load.
+
+| Driver runs | Casts in each | Honest casts refused at close | Safety violations |
+| --- | --- | --- | --- |
+| First, saturated | 394 to 565 | 31, 75 and 30 with stale servers; 3 with random faults on 9 servers; 0 in the other four | 0 |
+| Second | 845 to 904 | 0 in all eight, including the two that refused 6 and 40 in finding 8 | 0 |
+
+Saturation delayed the faults, so the majority returned 1 to 5 s before close instead of about 12 s.
+**A majority that returns shortly before close does not reach every waiting voter.** Some of those
+refused had cast over 50 s before close. The client's backoff is the likely cause, but the histories
+hold no connection times. This is open.
