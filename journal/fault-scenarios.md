@@ -73,3 +73,15 @@ The causes come from the code and the histories, not from a run with either dela
 | Coordinator killed or paused at 9 steps, under load | 1.2 to 3.1 | 0 |
 | Minority faults across close | 1.7 to 3.9 | 0 |
 | Every server killed across close | 5.2 | 99 of 592, all cast in the last 3 s |
+
+## Candidate fixes, not merged
+
+The required test suites did not finish in time, so the code is unchanged and all four failures stay open.
+
+- **Outage backoff.** In a copy, `Backoff` doubled a retry-after at most 6 times, with one count for each
+  retry-after value. That caps the outage delay at 12.8 s and keeps the overload cap. Both 6-minute
+  scenarios passed, in one run each, and resumed after 8.6 s (kill) and 5.1 s (partition).
+- **Lobby hold.** The two `roster-sealed` failures are intermittent: with unchanged lobby logic, a repeat
+  passed in 9.5 s (kill) and 9.4 s (pause). Its trace shows that a device that fails over counts as a new
+  arrival and restarts the 5 s `ARRIVAL_IDLE_S`. A late one would outlast the 7 s fault hold. That is the
+  suspected cause; no failing run was traced.
