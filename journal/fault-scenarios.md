@@ -76,11 +76,14 @@ The causes come from the code and the histories, not from a run with either dela
 
 ## Candidate fixes, not merged
 
-The required test suites did not finish in time, so the code is unchanged and all four failures stay open.
+The code is unchanged, and all four failures stay open.
 
 - **Outage backoff.** In a copy, `Backoff` doubled a retry-after at most 6 times, with one count for each
   retry-after value. That caps the outage delay at 12.8 s and keeps the overload cap. Both 6-minute
-  scenarios passed, in one run each, and resumed after 8.6 s (kill) and 5.1 s (partition).
+  scenarios passed, in one run each, and resumed after 8.6 s (kill) and 5.1 s (partition). But it fails
+  `test_many_waiting_devices_reconnect_slowly_during_an_outage` (915 connections, limit 800), so it was
+  rejected. A cap near 20 s may satisfy both. The independent check of that copy kept every safety
+  promise, and showed a third refusal at close: one voter in `slow-with-bad-shares`.
 - **Lobby hold.** The two `roster-sealed` failures are intermittent: with unchanged lobby logic, a repeat
   passed in 9.5 s (kill) and 9.4 s (pause). Its trace shows that a device that fails over counts as a new
   arrival and restarts the 5 s `ARRIVAL_IDLE_S`. A late one would outlast the 7 s fault hold. That is the
