@@ -1,0 +1,144 @@
+"""Writes the fixtures of a release: python -m tests.compatibility.generate OUTPUT_DIRECTORY."""
+
+import asyncio
+import csv
+import json
+import shutil
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from ruvera.client.api import ApiClient
+from ruvera.client.state_store import open_file_store
+from ruvera.client.voter import CastProgress, VoterClient
+from ruvera.election.credentials import parse_code
+from ruvera.election.manifest import Manifest
+from ruvera.protocol.device import Stage
+from tests.compatibility.servers import format_server_options, start_servers
+from tests.end_to_end.commands import run_ruvera, wait_until
+
+SERVER_NAMES = ("north", "east", "south")
+CLUSTER_SIZE = 20
+OPTION_COUNT = 3
+ELECTION_FILE = """question = "¿Instalar paneles solares? <b>Test election</b>"
+options = ["Sí", "No"]
+blank_option = "En blanco"
+motion_option = "Sí"
+tie = "pass"
+quorum_percent = 20
+opens_at = 2020-01-01T00:00:00Z
+closes_at = {closes_at}
+"""
+
+
+class DeviceStoppedError(Exception):
+    """Ends a cast once its stored state has the requested stage."""
+
+
+def create_election(directory: Path, member_count: int, port: int, closes_at: datetime) -> None:
+    (directory / "public-keys").mkdir(parents=True)
+    rows = [f"A{index},Muñoz {index}\n" for index in range(member_count)]
+    (directory / "members.csv").write_text("member_id,name\n" + "".join(rows))
+    (directory / "election.toml").write_text(ELECTION_FILE.format(closes_at=closes_at.isoformat()))
+    servers = [
+        f'[[servers]]\nname = "{name}"\nregion = "{name}"\nhost = "127.0.0.1"\n'
+        f"port = {port + index}\npeer_port = {port + 5 + index}\n"
+        for index, name in enumerate(SERVER_NAMES)
+    ]
+    (directory / "inventory.toml").write_text("".join(servers))
+    outputs = "--election election --codes codes.csv"
+    run_ruvera(directory, f"roll import members.csv {outputs} --page-url https://example.org/")
+    for name in SERVER_NAMES:
+        keys = f"test-keys/{name}"
+        run_ruvera(directory, f"keys generate --name {name} --host 127.0.0.1 --keys {keys}")
+        shutil.copy(directory / keys / "public-keys.json", directory / f"public-keys/{name}.json")
+    inputs = "election.toml --inventory inventory.toml --public-keys public-keys"
+    run_ruvera(directory, f"manifest create {inputs} --election election")
+    shutil.rmtree(directory / "public-keys")
+    for name in SERVER_NAMES:
+        run_ruvera(directory, f"init {format_server_options(name)}")
+
+
+async def cast_ballots(
+    directory: Path, manifest: Manifest, first_index: int, final_stage: Stage
+) -> list[dict]:
+    """Run one cluster's devices up to `final_stage`, and return what each has stored."""
+    with (directory / "codes.csv").open(encoding="utf-8-sig") as stream:
+        codes = [row["code"] for row in csv.DictReader(stream)]
+    async with ApiClient(manifest) as api:
+        election_key = await api.get_election_key()
+
+    def stop_at_final_stage(progress: CastProgress) -> None:
+        if progress.stage is final_stage:
+            raise DeviceStoppedError
+
+    async def cast_ballot(row_index: int) -> dict:
+        credential, choice = parse_code(codes[row_index]), row_index % OPTION_COUNT
+        with open_file_store(directory / "devices", manifest, credential.voter_index) as store:
+            client = VoterClient(
+                manifest, election_key, credential, store, on_progress=stop_at_final_stage
+            )
+            with suppress(DeviceStoppedError):
+                await client.cast(choice)
+        assert client.device.stage is final_stage
+        return {
+            "member_id": f"A{row_index}",
+            "code": codes[row_index],
+            "voter_index": credential.voter_index,
+            "choice": choice,
+            "stage": final_stage.value,
+            "commitment": client.device.commitment_digests[-1].hex(),
+        }
+
+    return await asyncio.gather(*map(cast_ballot, range(first_index, first_index + CLUSTER_SIZE)))
+
+
+def write_expected_values(directory: Path, manifest: Manifest, voters: list[dict]) -> None:
+    (directory / "fingerprint.txt").write_text(manifest.digest.hex() + "\n")
+    (directory / "voters.jsonl").write_text("".join(json.dumps(voter) + "\n" for voter in voters))
+    for path in [*directory.glob("*.log"), *directory.glob("data/*/*-shm")]:
+        path.unlink()
+
+
+def wait_for_election_key(directory: Path) -> None:
+    wait_until(lambda: '"open"' in run_ruvera(directory, "status --election election --json"))
+
+
+def generate_closed_election(directory: Path) -> None:
+    closes_at = datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=35)
+    create_election(directory, CLUSTER_SIZE + 5, 21410, closes_at)
+    with start_servers(directory) as manifest:
+        wait_for_election_key(directory)
+        voters = asyncio.run(cast_ballots(directory, manifest, 0, Stage.SAVED))
+        code = voters[0]["code"]
+        run_ruvera(directory, f"receipt --election election --code {code} --output receipt.json")
+        time.sleep(max(0, manifest.closes_at_s - time.time()) + 15)
+        run_ruvera(directory, "export --election election --output record")
+    write_expected_values(directory, manifest, voters)
+
+
+def generate_open_election(directory: Path) -> None:
+    stages = (Stage.SAVED, Stage.RELEASED, Stage.CONFIRMED, Stage.DEALT, Stage.JOINED)
+    create_election(directory, len(stages) * CLUSTER_SIZE, 21420, datetime(2200, 1, 1, tzinfo=UTC))
+    voters: list[dict] = []
+    with start_servers(directory) as manifest:
+        wait_for_election_key(directory)
+        for stage in stages:
+            voters += asyncio.run(cast_ballots(directory, manifest, len(voters), stage))
+    write_expected_values(directory, manifest, voters)
+
+
+def main() -> None:
+    output_directory = Path(sys.argv[1])
+    output_directory.mkdir()
+    for name, generate in (("closed", generate_closed_election), ("open", generate_open_election)):
+        with tempfile.TemporaryDirectory() as directory:
+            generate(Path(directory))
+            shutil.make_archive(str(output_directory / f"{name}-election"), "xztar", directory)
+
+
+if __name__ == "__main__":
+    main()
