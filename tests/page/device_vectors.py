@@ -10,6 +10,7 @@ from ruvera.election.credentials import format_code
 from ruvera.election.entries import ClusterAborted
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
+from ruvera.protocol.confirmation_macs import MAC_SIZE
 from ruvera.protocol.device import Device
 from ruvera.serialization import encode
 from tests.support.clusters import LocalVoter, ScriptedCluster, create_receipt, start_voters
@@ -184,6 +185,35 @@ def record_complete_round(recorder: Recorder) -> None:
     )
 
 
+def record_confirmation_macs(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster()
+    cluster.collect_deals()
+    cluster.certify_set(cluster.members)
+    certificate = cluster.build_certificate(1)
+    macs, own_macs = certificate.macs, recorder.voters[0].traffic[-1].macs
+    signatures = tuple(replace(item, signature=bytes(64)) for item in certificate.signatures)
+    unsigned = replace(certificate, signatures=signatures)
+    recorder.add_valid("certificate with MACs", certificate)
+    recorder.add_valid("certificate with wrong MACs", replace(certificate, macs=macs[::-1]))
+    recorder.add_valid("unsigned certificate with MACs", unsigned)
+    for name, changes in {
+        "a truncated MAC": {"macs": macs[:-8]},
+        "one wrong MAC": {"macs": macs[:-8] + bytes(8)},
+        "reflected MACs": {"macs": own_macs[: len(macs)]},
+        "another receiver's MACs": {"macs": cluster.build_certificate(2).macs},
+        "MACs of another set": {"positions": certificate.positions[:-1]},
+        "too few MACs": {"signatures": signatures[:-1]},
+        "a duplicate MAC": {
+            "signatures": (*signatures[:-1], signatures[0]),
+            "macs": macs[:-MAC_SIZE] + macs[:MAC_SIZE],
+        },
+        "a signer beyond the roster": {
+            "signatures": (*signatures[:-1], replace(signatures[-1], position=MEMBER_COUNT + 1))
+        },
+    }.items():
+        recorder.add_invalid(f"unsigned certificate with {name}", replace(unsigned, **changes))
+
+
 def record_invalid_dealer(recorder: Recorder) -> None:
     cluster = recorder.start_cluster({3: InconsistentDealer})
     cluster.collect_deals()
@@ -242,6 +272,7 @@ def generate_device_vectors(create_ledger: Callable[[], LedgerBuilder]) -> dict:
     record_lobby(recorder)
     record_rosters(recorder)
     record_complete_round(recorder)
+    record_confirmation_macs(recorder)
     record_invalid_dealer(recorder)
     record_exposed_members(recorder)
     record_late_deal(recorder)

@@ -89,7 +89,7 @@ def test_adversary_reads_a_ballot_without_the_freshness_rule(monkeypatch):
 
 def test_adversary_reads_a_ballot_if_devices_confirm_two_sets(monkeypatch):
     def confirm_any_set(member, proposal, confirm_set=Member.confirm_set):
-        member.seat.confirmed_positions = member.seat.certificate = None
+        member.seat.confirmed_positions = member.seat.certified_set = None
         return confirm_set(member, proposal)
 
     monkeypatch.setattr(Member, "confirm_set", confirm_any_set)

@@ -13,7 +13,7 @@ from ruvera.election.identity import generate_identity, save_identity
 from ruvera.errors import VerificationError
 from ruvera.serialization import Record, encode
 from ruvera.server.loop_runtime import LoopRuntime
-from ruvera.server.peer_connection import LENGTH_PREFIX, MAX_PEER_FRAME_BYTES
+from ruvera.server.peer_connection import LENGTH_PREFIX, MAX_PEER_FRAME_BYTES, PEER_PROTOCOL_VERSION
 from ruvera.server.peer_transport import MAX_SEND_BUFFER_BYTES, PeerTransport
 from ruvera.server.sockets import create_listening_socket
 from ruvera.server.tls import create_peer_contexts
@@ -70,7 +70,7 @@ class Mesh:
         context = create_peer_contexts(self.manifest, self.directory / key_name).client
         return await asyncio.open_connection(HOST, self.manifest.servers[0].peer_port, ssl=context)
 
-    def encode_stream(self, version=1):
+    def encode_stream(self, version=PEER_PROTOCOL_VERSION):
         payloads = [version.to_bytes(2) + self.manifest.digest, encode(Payload(b"data"))]
         return b"".join(LENGTH_PREFIX.pack(len(payload)) + payload for payload in payloads)
 
@@ -178,9 +178,9 @@ async def test_server_at_the_address_of_another_is_refused(mesh, caplog):
 async def test_unknown_protocol_version_is_refused(mesh, caplog):
     mesh.start_server(0)
     reader, writer = await mesh.open_stream("1")
-    writer.write(mesh.encode_stream(version=2))
+    writer.write(mesh.encode_stream(version=1))
     await wait_for_disconnect(reader, writer)
-    assert "peer protocol version is 2, expected 1" in caplog.text
+    assert "peer protocol version is 1, expected 2" in caplog.text
     assert mesh.received[0] == []
 
 

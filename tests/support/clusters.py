@@ -113,8 +113,12 @@ class ScriptedCluster:
         for receiver in receivers or self.members:
             proposal = self.deals.build_proposal(self.draft, receiver)
             reply = self.members[receiver].deliver_frame(proposal)
-            confirmations.add_confirmation(receiver, reply.signature)
+            confirmations.add_confirmation(receiver, reply.signature, reply.macs)
+        self.confirmations = confirmations
         self.certificate = confirmations.build_certificate()
+
+    def build_certificate(self, receiver: int) -> frames.Certificate:
+        return self.confirmations.attach_macs(self.certificate, receiver)
 
     def create_release_collector(self) -> ReleaseCollector:
         ledger = self.ledger
@@ -125,7 +129,8 @@ class ScriptedCluster:
     def collect_releases(self, receivers: Iterable[int] | None = None) -> None:
         """Send the certificate, and build `subtotal` and `evidence` from the releases."""
         releases = self.create_release_collector()
-        for position, release in self.broadcast_frame(self.certificate, receivers).items():
+        for position in self.members if receivers is None else receivers:
+            release = self.members[position].deliver_frame(self.build_certificate(position))
             releases.add_release(position, release)
         self.subtotal, self.completion = releases.result
         self.evidence = encode_evidence(encode(self.draft), encode(self.completion))

@@ -1,6 +1,6 @@
 """A cluster's identity, and signatures that its members make with their per-attempt keys."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Annotated
 
 import msgspec
@@ -46,9 +46,16 @@ def compute_dissolve_digest(cluster_id: bytes) -> bytes:
 
 
 def verify_member_signatures(
-    keys: RosterKeys, digest: bytes, signatures: Sequence[MemberSignature], required_count: int
+    keys: RosterKeys,
+    digest: bytes,
+    signatures: Sequence[MemberSignature],
+    required_count: int,
+    authenticated_positions: Container[int] = (),
 ) -> None:
-    """Require at least `required_count` signatures on `digest`, all valid and distinct."""
+    """Require at least `required_count` signatures on `digest`, all valid and distinct.
+
+    The caller has other proof for the signers at `authenticated_positions`, so theirs are skipped.
+    """
     if len(signatures) < required_count:
         raise VerificationError(
             f"{len(signatures)} member signatures are fewer than the required {required_count}"
@@ -58,7 +65,8 @@ def verify_member_signatures(
     for item in signatures:
         if not 1 <= item.position <= len(keys.signing_keys):
             raise VerificationError(f"position {item.position} is not in the roster")
-        verify_signature(keys.signing_keys[item.position - 1], digest, item.signature)
+        if item.position not in authenticated_positions:
+            verify_signature(keys.signing_keys[item.position - 1], digest, item.signature)
 
 
 def verify_dissolve_proof(manifest_digest: bytes, cluster_id: bytes, proof: DissolveProof) -> None:

@@ -58,7 +58,7 @@ class Confirming(Stage):
             return
         match reply:
             case Confirm():
-                self._confirmations.add_confirmation(position, reply.signature)
+                self._confirmations.add_confirmation(position, reply.signature, reply.macs)
             case Complaint() if position not in self._complainers:
                 self._complainers.add(position)
                 self.round.send_request(voter)
@@ -97,8 +97,7 @@ class Confirming(Stage):
     def _certify_set(self) -> None:
         self._verify_draft()
         if self.round.stage is self:
-            certificate = self._confirmations.build_certificate()
-            self.round.enter_stage(Certifying(self.round, self._replication, certificate))
+            self.round.enter_stage(Certifying(self.round, self._replication, self._confirmations))
 
     def _dissolve_cluster(self) -> None:
         report_counts = Counter(self._reports.values()).most_common()

@@ -2,8 +2,8 @@
 
 from ruvera.node.evidence_replication import EvidenceReplication
 from ruvera.node.round import Ending, Round, Stage
-from ruvera.protocol.collectors import ReleaseCollector
-from ruvera.protocol.frames import Certificate, ClusterReply, DissolveRequest, Progress, Release
+from ruvera.protocol.collectors import ConfirmationCollector, ReleaseCollector
+from ruvera.protocol.frames import ClusterReply, DissolveRequest, Progress, Release
 from ruvera.protocol.roster import map_positions
 from ruvera.serialization import encode
 
@@ -12,15 +12,18 @@ class Certifying(Stage):
     """Withholds the certificate until a successor could finish the cluster with it."""
 
     def __init__(
-        self, cluster_round: Round, replication: EvidenceReplication, certificate: Certificate
+        self,
+        cluster_round: Round,
+        replication: EvidenceReplication,
+        confirmations: ConfirmationCollector,
     ) -> None:
         super().__init__(cluster_round)
         self._replication = replication
-        self._certificate = certificate
+        self._confirmations = confirmations
 
     def advance(self) -> None:
         if self._replication.is_draft_replicated:
-            self.round.enter_stage(Releasing(self.round, self._replication, self._certificate))
+            self.round.enter_stage(Releasing(self.round, self._replication, self._confirmations))
         else:
             self._replication.retry_if_overdue()
 
@@ -31,16 +34,23 @@ class Releasing(Stage):
     stall_timeout_s = 15.0
 
     def __init__(
-        self, cluster_round: Round, replication: EvidenceReplication, certificate: Certificate
+        self,
+        cluster_round: Round,
+        replication: EvidenceReplication,
+        confirmations: ConfirmationCollector,
     ) -> None:
         super().__init__(cluster_round)
-        self._request = encode(certificate)
+        self._confirmations = confirmations
+        self._certificate = confirmations.build_certificate()
         self._replication = replication
         self._positions = map_positions(replication.verified_draft.draft.headers)
-        self._releases = ReleaseCollector(replication.verified_draft, certificate)
+        self._releases = ReleaseCollector(replication.verified_draft, self._certificate)
 
     def build_request(self, voter: int) -> bytes | None:
-        return None if self._positions.get(voter) in self._releases.partial_sums else self._request
+        position = self._positions.get(voter)
+        if position is None or position in self._releases.partial_sums:
+            return None
+        return encode(self._confirmations.attach_macs(self._certificate, position))
 
     def handle_reply(self, voter: int, reply: ClusterReply) -> None:
         if isinstance(reply, Release) and voter in self._positions:

@@ -76,8 +76,7 @@ class Polling(Stage):
             if len(confirmations.signatures) >= threshold + spare_count:
                 self.round.replication = replication
                 replication.send_draft()
-                certificate = confirmations.build_certificate()
-                self.round.enter_stage(Certifying(self.round, replication, certificate))
+                self.round.enter_stage(Certifying(self.round, replication, confirmations))
                 return
         if idle_s >= (DRAFT_WAIT_S if self._is_searching else POLL_IDLE_S) and self._can_dissolve():
             self.round.enter_stage(Dissolving(self.round))

@@ -5,6 +5,8 @@ Each `add_` method raises VerificationError for an invalid frame and ignores a r
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from ruvera.crypto.elgamal import Ciphertext, decode_ciphertexts
 from ruvera.crypto.group import Point, decode_points, encode_points, sum_points
 from ruvera.crypto.sharing import evaluate_commitments
@@ -13,6 +15,7 @@ from ruvera.election.cluster import MemberSignature
 from ruvera.election.entries import Subtotal
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
+from ruvera.protocol.confirmation_macs import get_mac
 from ruvera.protocol.digests import compute_coefficients_digest, compute_set_digest
 from ruvera.protocol.evidence import (
     EVIDENCE_VERSION,
@@ -106,25 +109,32 @@ class DealCollector:
 
 
 class ConfirmationCollector:
-    """Holds the signatures on one set."""
+    """Holds the signatures and MACs on one set."""
 
     def __init__(self, cluster: Cluster, positions: tuple[int, ...]) -> None:
         self.signatures: dict[int, bytes] = {}
+        self._macs: dict[int, bytes] = {}
         self._cluster = cluster
         self._positions = positions
         self._digest = compute_set_digest(cluster.cluster_id, positions)
 
-    def add_confirmation(self, position: int, signature: bytes) -> None:
-        """Check and keep the confirmation of the member at `position`."""
+    def add_confirmation(self, position: int, signature: bytes, macs: bytes = b"") -> None:
+        """Check and keep the confirmation of `position`. Only its receivers can check `macs`."""
         if position not in self.signatures:
             verify_signature(self._cluster.keys.signing_keys[position - 1], self._digest, signature)
             self.signatures[position] = signature
+            self._macs[position] = macs
 
     def build_certificate(self) -> Certificate:
-        """Return the certificate. A threshold of members must have confirmed."""
+        """Return the certificate, without MACs. A threshold of members must have confirmed."""
         selected = sorted(self.signatures.items())[: self._cluster.threshold]
         signatures = tuple(MemberSignature(*item) for item in selected)
         return Certificate(self._cluster.cluster_id, self._positions, signatures)
+
+    def attach_macs(self, certificate: Certificate, receiver: int) -> Certificate:
+        """Return `certificate` with each signer's MAC for the member at position `receiver`."""
+        macs = [get_mac(self._macs[item.position], receiver - 1) for item in certificate.signatures]
+        return replace(certificate, macs=b"".join(macs))
 
 
 class ReleaseCollector:

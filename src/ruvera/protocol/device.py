@@ -267,8 +267,8 @@ class Device:
             ):
                 if frame.certificate is not None:
                     verify_certificate(cluster, frame.certificate)
-                certificate = seat.certificate or frame.certificate
-                is_exposed = certificate is None or seat.position in certificate.positions
+                certified_set = seat.certified_set or frame.certificate
+                is_exposed = certified_set is None or seat.position in certified_set.positions
             case _:
                 raise VerificationError("the ledger entry does not exclude this voter")
         state.is_exposed |= is_exposed

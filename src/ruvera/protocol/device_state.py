@@ -4,11 +4,22 @@ from msgspec import Struct
 
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError
-from ruvera.protocol.frames import Certificate, Deal, Join
+from ruvera.protocol.frames import Deal, Join, MemberSignatures
 from ruvera.protocol.roster import Cluster
-from ruvera.serialization import Decoder
+from ruvera.serialization import Decoder, Record
 
 DEVICE_STATE_VERSION = 1
+
+
+class CertifiedSet(Record, frozen=True, tag="certificate"):
+    """A set that, as this device has verified, a threshold of members confirmed.
+
+    `signatures` is part of the stored format, and is written empty and never read.
+    """
+
+    cluster_id: bytes
+    positions: tuple[int, ...]
+    signatures: MemberSignatures = ()
 
 
 class Seat(Struct, array_like=True):
@@ -20,7 +31,7 @@ class Seat(Struct, array_like=True):
     deal: Deal
     confirmed_positions: tuple[int, ...] | None = None
     partial_sum: bytes = b""
-    certificate: Certificate | None = None
+    certified_set: CertifiedSet | None = None
     has_released: bool = False
     has_dissolved: bool = False
 

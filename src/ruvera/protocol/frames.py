@@ -11,7 +11,7 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.receipt import Receipt
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 
 # The largest frames are a Deal (40 KB) and DealerCommitments (780 KB) at 50 members and 8 options.
 MAX_DEVICE_FRAME_BYTES = 64 * 1024
@@ -89,11 +89,12 @@ class Proposal(Record, frozen=True, tag="proposal"):
 
 
 class Certificate(Record, frozen=True, tag="certificate"):
-    """A threshold of confirmations of one set."""
+    """A threshold of confirmations of one set, with each signer's MAC for the receiver, if any."""
 
     cluster_id: Bytes32
     positions: Positions
     signatures: MemberSignatures
+    macs: bytes = b""
 
 
 class DealerCommitments(Record, frozen=True, tag="dealer_commitments"):
@@ -185,10 +186,11 @@ class Deal(Record, frozen=True, tag="deal"):
 
 
 class Confirm(Record, frozen=True, tag="confirm"):
-    """The device's signature on the proposed set."""
+    """The device's signature on the proposed set, and a MAC of the set for each position."""
 
     cluster_id: Bytes32
     signature: Signature
+    macs: bytes
 
 
 class Release(Record, frozen=True, tag="release"):

@@ -8,7 +8,8 @@ from ruvera.crypto.proofs import prove_sealed
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.cluster import MemberSignature, compute_dissolve_digest
 from ruvera.errors import VerificationError
-from ruvera.protocol.device_state import Seat
+from ruvera.protocol.confirmation_macs import authenticate_signers, compute_macs
+from ruvera.protocol.device_state import CertifiedSet, Seat
 from ruvera.protocol.digests import (
     compute_coefficients_digest,
     compute_release_context,
@@ -62,7 +63,8 @@ class Member:
             seat.partial_sum = encode_openings(partial_sum)
         elif seat.confirmed_positions != proposal.positions:
             raise VerificationError("the server proposed a second set for one cluster")
-        return Confirm(proposal.cluster_id, self._sign_set(proposal.positions))
+        macs = compute_macs(seat, proposal.positions)
+        return Confirm(proposal.cluster_id, self._sign_set(proposal.positions), macs)
 
     def report_dealer(self, frame: DealerCommitments) -> Report:
         """Return a dealer whose share contradicts its own signed commitments."""
@@ -89,12 +91,12 @@ class Member:
     def release_sum(self, certificate: Certificate) -> Release | Dissolve | None:
         """Seal the partial sum, if this member confirmed the set and has not dissolved."""
         seat = self.seat
-        verify_certificate(seat.cluster, certificate)
+        verify_certificate(seat.cluster, certificate, authenticate_signers(seat, certificate))
         if seat.confirmed_positions not in (None, certificate.positions) or (
-            seat.certificate is not None and seat.certificate.positions != certificate.positions
+            seat.certified_set is not None and seat.certified_set.positions != certificate.positions
         ):
             raise VerificationError("the server certified a second set for one cluster")
-        seat.certificate = certificate
+        seat.certified_set = CertifiedSet(certificate.cluster_id, certificate.positions)
         if seat.has_dissolved:
             return self._sign_dissolve()
         if seat.confirmed_positions is None:

@@ -1,6 +1,6 @@
 """The rules for a roster, a set and a certificate, which devices, servers and auditors share."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from itertools import pairwise
 
 from ruvera.crypto.hashing import hash_fields
@@ -113,8 +113,13 @@ def verify_freshness(cluster: Cluster, positions: tuple[int, ...]) -> None:
         )
 
 
-def verify_certificate(cluster: Cluster, certificate: Certificate) -> None:
-    """Verify that exactly a threshold of members confirmed the valid set in `certificate`."""
+def verify_certificate(
+    cluster: Cluster, certificate: Certificate, authenticated_positions: Container[int] = ()
+) -> None:
+    """Verify that exactly a threshold of members confirmed the valid set in `certificate`.
+
+    `authenticated_positions` are the signers whose MAC of that set the caller has verified.
+    """
     verify_set(cluster, certificate.positions)
     if len(certificate.signatures) != cluster.threshold:
         raise VerificationError(
@@ -122,4 +127,6 @@ def verify_certificate(cluster: Cluster, certificate: Certificate) -> None:
             f"expected {cluster.threshold}"
         )
     digest = compute_set_digest(cluster.cluster_id, certificate.positions)
-    verify_member_signatures(cluster.keys, digest, certificate.signatures, cluster.threshold)
+    verify_member_signatures(
+        cluster.keys, digest, certificate.signatures, cluster.threshold, authenticated_positions
+    )

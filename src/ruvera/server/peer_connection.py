@@ -10,7 +10,7 @@ from ruvera.server.sockets import HANDSHAKE_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
 
-PEER_PROTOCOL_VERSION = 1
+PEER_PROTOCOL_VERSION = 2
 MAX_PEER_FRAME_BYTES = 8 * 2**20
 
 LENGTH_PREFIX = struct.Struct(">I")

@@ -37,12 +37,16 @@ export function computeDissolveDigest(clusterId: Uint8Array): Uint8Array {
   return hashFields("dissolve", clusterId);
 }
 
-/** Requires at least `requiredCount` signatures on `digest`, all valid and distinct. */
+/**
+ * Requires at least `requiredCount` signatures on `digest`, all valid and distinct.
+ * The caller has other proof for the signers at `authenticatedPositions`, so theirs are skipped.
+ */
 export async function verifyMemberSignatures(
   keys: RosterKeys,
   digest: Uint8Array,
   signatures: readonly MemberSignature[],
   requiredCount: number,
+  authenticatedPositions: readonly number[] = [],
 ): Promise<void> {
   if (signatures.length < requiredCount) {
     throw new VerificationError(
@@ -56,7 +60,7 @@ export async function verifyMemberSignatures(
     signatures.map(async ({ position, signature }) => {
       const key = keys.signingKeys[position - 1];
       if (!key) throw new VerificationError(`position ${position} is not in the roster`);
-      await verifySignature(key, digest, signature);
+      if (!authenticatedPositions.includes(position)) await verifySignature(key, digest, signature);
     }),
   );
 }

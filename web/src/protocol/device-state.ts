@@ -2,6 +2,7 @@
 
 import * as z from "zod/mini";
 import { equalBytes } from "../bytes.ts";
+import { MemberSignature } from "../election/cluster.ts";
 import { Receipt } from "../election/receipt.ts";
 import {
   Bytes,
@@ -11,10 +12,18 @@ import {
   encodeMessage,
   Index,
 } from "../serialization.ts";
-import { Certificate, Deal, Join, Positions } from "./frames.ts";
+import { Deal, Join, Positions } from "./frames.ts";
 import { Cluster } from "./roster.ts";
 
 const DEVICE_STATE_VERSION = 1;
+
+/** A set that a threshold of members confirmed. `signatures` is written empty and never read. */
+const CertifiedSet = defineRecord({
+  tag: z.literal("certificate"),
+  clusterId: Bytes32,
+  positions: Positions,
+  signatures: z.array(MemberSignature),
+});
 
 /** The device's part in the one cluster that it dealt in with its current join. */
 const Seat = defineRecord({
@@ -24,7 +33,7 @@ const Seat = defineRecord({
   deal: Deal,
   confirmedPositions: z.nullable(Positions),
   partialSum: Bytes,
-  certificate: z.nullable(Certificate),
+  certifiedSet: z.nullable(CertifiedSet),
   hasReleased: z.boolean(),
   hasDissolved: z.boolean(),
 });

@@ -210,8 +210,8 @@ export class Device {
       !entry.subtotal.voterIndexes.includes(state.voter_index)
     ) {
       if (frame.certificate) await verifyCertificate(cluster, frame.certificate);
-      const certificate = seat.certificate ?? frame.certificate;
-      isExposed = !certificate || certificate.positions.includes(seat.position);
+      const certifiedSet = seat.certifiedSet ?? frame.certificate;
+      isExposed = !certifiedSet || certifiedSet.positions.includes(seat.position);
     } else if (entry.tag !== "election_closed") {
       throw new VerificationError("the ledger entry does not exclude this voter");
     }

@@ -16,7 +16,7 @@ import {
   Signature,
 } from "../serialization.ts";
 
-export const PROTOCOL_VERSION = 1;
+export const PROTOCOL_VERSION = 2;
 export const DEFAULT_NEXT_FRAME_MS = 2000;
 const MAX_SERVER_FRAME_BYTES = 1024 * 1024;
 
@@ -68,9 +68,10 @@ const Proposal = defineClusterFrame("proposal", {
 });
 export type Proposal = z.output<typeof Proposal>;
 
-export const Certificate = defineClusterFrame("certificate", {
+const Certificate = defineClusterFrame("certificate", {
   positions: Positions,
   signatures: defineMemberArray(MemberSignature),
+  macs: Bytes,
 });
 export type Certificate = z.output<typeof Certificate>;
 
@@ -133,7 +134,7 @@ const DeviceFrame = z.union([
     responseTimeMs: Index,
   }),
   Deal,
-  defineClusterFrame("confirm", { signature: Signature }),
+  defineClusterFrame("confirm", { signature: Signature, macs: Bytes }),
   defineClusterFrame("release", { ciphertexts: Bytes, proof: Bytes }),
   defineClusterFrame("complaint", {}),
   defineClusterFrame("report", { position: Position }),

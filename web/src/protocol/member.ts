@@ -8,6 +8,7 @@ import { sealWithProof } from "../crypto/proofs.ts";
 import { signMessage, verifySignature } from "../crypto/signing.ts";
 import { computeDissolveDigest } from "../election/cluster.ts";
 import { VerificationError } from "../errors.ts";
+import { authenticateSigners, computeMacs } from "./confirmation-macs.ts";
 import type { ElectionContext } from "./context.ts";
 import type { Attempt, Seat } from "./device-state.ts";
 import {
@@ -55,7 +56,7 @@ export async function createSeat(
     deal: { tag: "deal", clusterId: cluster.clusterId, commitments, shares, signature },
     confirmedPositions: null,
     partialSum: EMPTY_BYTES,
-    certificate: null,
+    certifiedSet: null,
     hasReleased: false,
     hasDissolved: false,
   };
@@ -97,7 +98,8 @@ export class Member {
     } else if (!areArraysEqual(seat.confirmedPositions, proposal.positions)) {
       throw new VerificationError("the server proposed a second set for one cluster");
     }
-    return { tag: "confirm", clusterId, signature: await this.#signSet(proposal.positions) };
+    const signature = await this.#signSet(proposal.positions);
+    return { tag: "confirm", clusterId, signature, macs: computeMacs(seat, proposal.positions) };
   }
 
   /** Reports a dealer whose share contradicts its own signed commitments. */
@@ -128,14 +130,14 @@ export class Member {
   /** Seals the partial sum, if this member confirmed the certified set and has not dissolved. */
   async releaseSum(certificate: Certificate): Promise<DeviceFrame | null> {
     const { seat, election } = this;
-    await verifyCertificate(seat.cluster, certificate);
-    const knownSets = [seat.confirmedPositions, seat.certificate?.positions];
+    await verifyCertificate(seat.cluster, certificate, authenticateSigners(seat, certificate));
+    const knownSets = [seat.confirmedPositions, seat.certifiedSet?.positions];
     if (
       knownSets.some((positions) => positions && !areArraysEqual(positions, certificate.positions))
     ) {
       throw new VerificationError("the server certified a second set for one cluster");
     }
-    seat.certificate = certificate;
+    seat.certifiedSet = { ...certificate, signatures: [] };
     if (seat.hasDissolved) return this.#signDissolve();
     if (!seat.confirmedPositions) return null;
     seat.hasReleased = true;

@@ -78,10 +78,14 @@ export function verifySet(cluster: Cluster, positions: readonly number[]): void 
   }
 }
 
-/** Verifies that exactly a threshold of members confirmed the valid set in `certificate`. */
+/**
+ * Verifies that exactly a threshold of members confirmed the valid set in `certificate`.
+ * `authenticatedPositions` are the signers whose MAC of that set the caller has verified.
+ */
 export async function verifyCertificate(
   cluster: Cluster,
   { positions, signatures }: Certificate,
+  authenticatedPositions: readonly number[] = [],
 ): Promise<void> {
   verifySet(cluster, positions);
   const threshold = computeThreshold(getClusterSize(cluster));
@@ -91,7 +95,7 @@ export async function verifyCertificate(
     );
   }
   const digest = computeSetDigest(cluster.clusterId, positions);
-  await verifyMemberSignatures(cluster.keys, digest, signatures, threshold);
+  await verifyMemberSignatures(cluster.keys, digest, signatures, threshold, authenticatedPositions);
 }
 
 /** Returns whether `proof` shows that nobody can assemble a sum of `cluster`. */
