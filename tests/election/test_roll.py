@@ -1,9 +1,13 @@
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
+from ruvera.crypto.merkle import MerkleTree, hash_leaf, verify_multiproof
 from ruvera.election import roll as roll_module
 from ruvera.election.roll import Roll, derive_public_keys, verify_membership, verify_roll
 from ruvera.errors import InputError, VerificationError
 from tests.support.elections import create_test_election
+from tests.support.strategies import reproducible, rngs
 
 ELECTION = create_test_election(3, 21)
 ROLL_DATA = bytes(ELECTION.roll.data)
@@ -19,6 +23,29 @@ def test_mapped_roll_proves_every_member(tmp_path, voter_count):
         public_key = credential.derive_signing_key().public_key
         assert roll.get_public_key(index) == public_key
         verify_membership(election.manifest, index, public_key, roll.prove_membership(index))
+
+
+@reproducible
+@given(st.integers(1, 140), rngs)
+def test_multiproof_binds_every_key_and_every_hash(size, rng):
+    keys = [rng.randbytes(32) for _ in range(size)]
+    root = MerkleTree(map(hash_leaf, keys)).get_root(size)
+    indexes = rng.sample(range(size), rng.randint(1, min(size, 30)))
+    leaves = {index: hash_leaf(keys[index]) for index in indexes}
+    proof = Roll.from_public_keys(keys).prove_members(indexes)
+    verify_multiproof(leaves, size, proof, root)
+    for invalid_leaves, invalid_proof in [
+        ({}, b""),
+        (leaves, proof + root),
+        *((leaves | {index: bytes(32)}, proof) for index in (-1, *indexes, size)),
+        *((leaves, proof[:offset]) for offset in range(0, len(proof), 32)),
+        *(
+            (leaves, proof[:offset] + bytes(32) + proof[offset + 32 :])
+            for offset in range(0, len(proof), 32)
+        ),
+    ]:
+        with pytest.raises(VerificationError):
+            verify_multiproof(invalid_leaves, size, invalid_proof, root)
 
 
 def test_key_is_valid_only_at_its_own_index():

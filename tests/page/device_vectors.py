@@ -6,14 +6,22 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
+from ruvera.crypto.signing import SigningKey
 from ruvera.election.credentials import format_code
 from ruvera.election.entries import ClusterAborted
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.confirmation_macs import MAC_SIZE
 from ruvera.protocol.device import Device
+from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
-from tests.support.clusters import LocalVoter, ScriptedCluster, create_receipt, start_voters
+from tests.support.clusters import (
+    LocalVoter,
+    ScriptedCluster,
+    create_receipt,
+    replace_members,
+    start_voters,
+)
 from tests.support.ledgers import LedgerBuilder
 
 MEMBER_COUNT = 11
@@ -127,15 +135,26 @@ def record_rosters(recorder: Recorder) -> None:
     roster = recorder.start_cluster().roster
     *others, last = roster.members
     recorder.add_valid("roster", roster)
+    recorder.add_valid("roster in descending order", replace(roster, members=roster.members[::-1]))
+    invented_key = SigningKey(bytes(32))
+    invented_header = sign_header(recorder.ledger.manifest, last.header, invented_key)
+    invented_member = frames.RosterMember(invented_header, invented_key.public_key)
     swapped_header = replace(last.header, exchange_key=others[1].header.exchange_key)
     for name, members in {
         "of nine": others[:9],
         "without this device": roster.members[1:],
         "with a duplicate voter": [*others, others[1]],
         "with a swapped key": [*others, replace(last, header=swapped_header)],
-        "with a wrong roll proof": [*others, replace(last, roll_proof=others[1].roll_proof)],
+        "with an invented member": [*others, invented_member],
+        "with an invented member before the real one": [*others, invented_member, last],
     }.items():
-        recorder.add_invalid(f"roster {name}", replace(roster, members=members))
+        recorder.add_invalid(f"roster {name}", replace_members(recorder.ledger, roster, members))
+    for name, proof in {
+        "wrong": roster.roll_proof[::-1],
+        "truncated": roster.roll_proof[:-1],
+        "padded": roster.roll_proof + bytes(32),
+    }.items():
+        recorder.add_invalid(f"roster with a {name} roll proof", replace(roster, roll_proof=proof))
 
 
 def record_complete_round(recorder: Recorder) -> None:

@@ -10,7 +10,7 @@ import pytest
 
 from ruvera.crypto.elgamal import decode_ciphertexts
 from ruvera.crypto.group import VALUE_GENERATOR, Point, decode_points
-from ruvera.crypto.merkle import hash_leaf, verify_inclusion
+from ruvera.crypto.merkle import hash_leaf, verify_inclusion, verify_multiproof
 from ruvera.crypto.proofs import verify_ballot, verify_sealed
 from ruvera.election.credentials import parse_code
 from ruvera.election.manifest import decode_manifest
@@ -59,6 +59,16 @@ def test_merkle_proof_holds_only_for_its_leaf(vector):
                 verify_inclusion(
                     hash_leaf(bytes([index])), claimed_index, size, b64decode(proof), root
                 )
+
+
+@pytest.mark.parametrize("vector", VECTORS["multiproofs"])
+def test_multiproof_binds_every_leaf(vector):
+    leaves = {index: hash_leaf(bytes([index])) for index in vector["indexes"]}
+    arguments = vector["size"], b64decode(vector["proof"]), b64decode(vector["root"])
+    verify_multiproof(leaves, *arguments)
+    for index in range(vector["size"] + 1):
+        with expect_validity(False):
+            verify_multiproof(leaves | {index: bytes(32)}, *arguments)
 
 
 @pytest.mark.parametrize("vector", VECTORS["proofs"])

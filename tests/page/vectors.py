@@ -16,7 +16,7 @@ from ruvera.crypto.group import (
     encode_scalars,
     generate_scalar,
 )
-from ruvera.crypto.merkle import MerkleTree, hash_leaf
+from ruvera.crypto.merkle import MerkleTree, hash_leaf, iterate_proof_nodes
 from ruvera.crypto.proofs import prove_ballot, prove_sealed
 from ruvera.election.credentials import format_code, format_link
 from ruvera.election.files import encode_json_document
@@ -77,6 +77,22 @@ def generate_merkle_vectors() -> list[dict]:
             "proofs": [tree.prove_inclusion(index, size) for index in range(size)],
         }
         for size in (1, 2, 3, 6, 8, 11)
+    ]
+
+
+def generate_multiproof_vectors() -> list[dict]:
+    tree = MerkleTree(hash_leaf(bytes([index])) for index in range(11))
+    return [
+        {
+            "size": tree.size,
+            "root": tree.get_root(tree.size),
+            "indexes": indexes,
+            "proof": b"".join(
+                tree.get_subtree_root(*node, tree.size)
+                for node in iterate_proof_nodes(indexes, tree.size)
+            ),
+        }
+        for indexes in ([10, 0], [4, 5], [9, 3, 10, 6], list(range(11)))
     ]
 
 
@@ -149,6 +165,7 @@ def generate_vectors() -> dict:
         "codes": generate_code_vectors(ledger),
         "points": generate_point_vectors(),
         "merkleTrees": generate_merkle_vectors(),
+        "multiproofs": generate_multiproof_vectors(),
         "proofs": [
             generate_proof_vector(ledger, values) for values in ([0], [1], [0, 1, 0], [1, 1])
         ],

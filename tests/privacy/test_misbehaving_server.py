@@ -129,6 +129,16 @@ def test_invented_member_is_refused(voters):
     invented_member = replace(member, header=header, voter_key=SERVER_KEY.public_key)
     assert_refused(voters[:11], replace_last_member(roster, invented_member), "roll|Merkle")
     assert_refused(voters[:11], replace_last_member(roster, roster.members[0]), "twice")
+    assert_refused(voters, replace(roster, members=(invented_member, *roster.members)), "twice")
+
+
+@pytest.mark.parametrize("voter_index", [12, 59, 60, 64 + 11, 2**31 - 1])
+def test_member_outside_the_multiproof_is_refused(voters, voter_index):
+    roster = ScriptedCluster(voters).roster
+    header = replace(roster.members[-1].header, voter_index=voter_index)
+    header = sign_header(voters[0].ledger.manifest, header, SERVER_KEY)
+    members = (*roster.members, frames.RosterMember(header, SERVER_KEY.public_key))
+    assert_refused(voters[:1], replace(roster, members=members), "not on the roll")
 
 
 @pytest.mark.parametrize(

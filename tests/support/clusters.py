@@ -31,6 +31,14 @@ def create_receipt(ledger: LedgerBuilder, voter_index: int) -> Receipt:
     return Receipt(RECEIPT_VERSION, ledger.manifest.digest, voter_index, entry)
 
 
+def replace_members(
+    ledger: LedgerBuilder, roster: frames.Roster, members: Sequence[frames.RosterMember]
+) -> frames.Roster:
+    """Return `roster` with `members` and the genuine multiproof of their voter indexes."""
+    proof = ledger.election.roll.prove_members([member.header.voter_index for member in members])
+    return frames.Roster(roster.nonce, tuple(members), proof)
+
+
 class LocalVoter:
     """A device that restarts from its persisted state before every frame.
 

@@ -1,9 +1,10 @@
 """Append-only Merkle trees with the shape and hashing of RFC 6962.
 
-An inclusion proof is the concatenation of the sibling hashes, from the leaf upward.
+A proof concatenates the sibling hashes that its leaves do not determine: from the leaves upward,
+and from left to right within a level. An inclusion proof is the multiproof of one leaf.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from hashlib import sha256
 from typing import BinaryIO
 
@@ -19,6 +20,25 @@ _PAIR_SIZE = 2 * DIGEST_SIZE
 def hash_leaf(data: bytes) -> bytes:
     """Return the leaf hash of `data`."""
     return sha256(_LEAF_PREFIX + data).digest()
+
+
+def compute_root(leaf_hashes: Sequence[bytes]) -> bytes:
+    """Return the root of a small tree of one or more `leaf_hashes`."""
+    if len(leaf_hashes) == 1:
+        return leaf_hashes[0]
+    split = 1 << ((len(leaf_hashes) - 1).bit_length() - 1)
+    children = compute_root(leaf_hashes[:split]) + compute_root(leaf_hashes[split:])
+    return sha256(_NODE_PREFIX + children).digest()
+
+
+def iterate_proof_nodes(indexes: Iterable[int], size: int) -> Iterator[tuple[int, int]]:
+    """Yield the height and node index of each hash in the multiproof of the leaves `indexes`."""
+    nodes = dict.fromkeys(sorted(indexes))
+    for height in range((size - 1).bit_length()):
+        for node_index in nodes:
+            if (sibling_index := node_index ^ 1) not in nodes and sibling_index << height < size:
+                yield height, sibling_index
+        nodes = {node_index >> 1: None for node_index in nodes}
 
 
 def compute_levels_size(size: int) -> int:
@@ -92,14 +112,14 @@ class MerkleTree:
         self._check_size(size)
         if not 0 <= index < size:
             raise IndexError(f"leaf index {index} is outside a tree of size {size}")
-        siblings = []
-        for height in range((size - 1).bit_length()):
-            sibling_index = (index >> height) ^ 1
-            if (sibling_index + 1) << height <= size:
-                siblings.append(self._get_node(height, sibling_index))
-            elif sibling_index << height < size:
-                siblings.append(self._hash_range(sibling_index << height, size))
-        return b"".join(siblings)
+        nodes = iterate_proof_nodes([index], size)
+        return b"".join([self.get_subtree_root(*node, size) for node in nodes])
+
+    def get_subtree_root(self, height: int, node_index: int, size: int) -> bytes:
+        """Return the node at `height` and `node_index` in the tree of the first `size` leaves."""
+        if (node_index + 1) << height <= size:
+            return self._get_node(height, node_index)
+        return self._hash_range(node_index << height, size)
 
     def _get_node(self, height: int, node_index: int) -> bytes:
         offset = node_index * DIGEST_SIZE
@@ -127,23 +147,37 @@ class MerkleTree:
 
 def verify_inclusion(leaf_hash: bytes, index: int, size: int, proof: bytes, root: bytes) -> None:
     """Raise VerificationError unless `proof` puts `leaf_hash` at `index` under `root`."""
-    if not 0 <= index < size:
-        raise VerificationError(f"leaf index {index} is outside a tree of size {size}")
-    # Above the node where the paths to `index` and to the last leaf meet, every sibling is a
-    # left one.
-    split_height = (index ^ (size - 1)).bit_length()
-    proof_size = (split_height + (index >> split_height).bit_count()) * DIGEST_SIZE
-    if len(proof) != proof_size:
-        raise VerificationError(f"Merkle proof has {len(proof)} bytes, expected {proof_size}")
-    left_sibling_bits = index | (-1 << split_height)
-    node = leaf_hash
-    for offset in range(0, proof_size, DIGEST_SIZE):
-        sibling = proof[offset : offset + DIGEST_SIZE]
-        pair = sibling + node if left_sibling_bits & 1 else node + sibling
-        node = sha256(_NODE_PREFIX + pair).digest()
-        left_sibling_bits >>= 1
-    if node != root:
-        raise VerificationError(f"Merkle proof of leaf index {index} does not match the root")
+    verify_multiproof({index: leaf_hash}, size, proof, root)
+
+
+def verify_multiproof(
+    leaf_hashes: Mapping[int, bytes], size: int, proof: bytes, root: bytes
+) -> None:
+    """Raise VerificationError unless `proof` puts all `leaf_hashes`, by index, under `root`."""
+    nodes = dict(sorted(leaf_hashes.items()))
+    for index in nodes:
+        if not 0 <= index < size:
+            raise VerificationError(f"leaf index {index} is outside a tree of size {size}")
+    offset = 0
+    for height in range((size - 1).bit_length()):
+        parents: dict[int, bytes] = {}
+        for index, node in nodes.items():
+            if index >> 1 in parents:
+                continue
+            if (index ^ 1) << height < size:
+                if (sibling := nodes.get(index ^ 1)) is None:
+                    sibling = proof[offset : offset + DIGEST_SIZE]
+                    offset += DIGEST_SIZE
+                pair = sibling + node if index & 1 else node + sibling
+                node = sha256(_NODE_PREFIX + pair).digest()
+            parents[index >> 1] = node
+        nodes = parents
+    if len(proof) != offset:
+        raise VerificationError(f"Merkle proof has {len(proof)} bytes, expected {offset}")
+    if nodes != {0: root}:
+        raise VerificationError(
+            f"Merkle proof of leaf indexes {sorted(leaf_hashes)} does not match the root"
+        )
 
 
 def _hash_pairs(level: bytearray) -> bytearray:

@@ -2,16 +2,23 @@
 
 The file is a header (magic, version, size), the keys, then the levels of the tree from the roots
 of blocks of 8 keys upward. A server maps the file and answers at once. Rehashing a block takes
-about 15 hashes for each proof, and storing the three lowest levels would take 56 bytes a voter.
+11 hashes for each proven key, and storing the three lowest levels would take 56 bytes a voter.
 """
 
 import io
 import mmap
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
-from ruvera.crypto.merkle import MerkleTree, compute_levels_size, hash_leaf, verify_inclusion
+from ruvera.crypto.merkle import (
+    MerkleTree,
+    compute_levels_size,
+    compute_root,
+    hash_leaf,
+    iterate_proof_nodes,
+    verify_multiproof,
+)
 from ruvera.crypto.signing import PUBLIC_KEY_SIZE
 from ruvera.election.credentials import Credential
 from ruvera.election.files import create_file
@@ -23,7 +30,8 @@ ROLL_VERSION = 1
 ROLL_FILE = "roll.bin"
 _MAGIC = b"RUVEROLL"
 _HEADER = struct.Struct(">8sII")
-_BLOCK_SIZE = 8
+_BLOCK_HEIGHT = 3
+_BLOCK_SIZE = 1 << _BLOCK_HEIGHT
 KEYS_PER_TASK = 5_000
 _MIN_TASKS_PER_PROCESS = 8
 # Further processes cost memory and save little, because the rest of an import is serial.
@@ -64,7 +72,7 @@ class Roll:
 
         def store_block(block: list[bytes]) -> bytes:
             stream.writelines(block)
-            return MerkleTree(map(hash_leaf, block)).get_root(len(block))
+            return compute_root([hash_leaf(key) for key in block])
 
         tree = MerkleTree(map(store_block, split_into_batches(keys, _BLOCK_SIZE)))
         size = (stream.tell() - _HEADER.size) // PUBLIC_KEY_SIZE
@@ -86,16 +94,20 @@ class Roll:
 
     def prove_membership(self, voter_index: int) -> bytes:
         """Return the Merkle proof for the key of `voter_index`, or raise VerificationError."""
-        self._check_index(voter_index)
-        block_index, offset = divmod(voter_index, _BLOCK_SIZE)
-        block = self._build_block_tree(block_index)
-        return block.prove_inclusion(offset, block.size) + self._tree.prove_inclusion(
-            block_index, self._tree.size
-        )
+        return self.prove_members([voter_index])
 
-    def _build_block_tree(self, block_index: int) -> MerkleTree:
-        indexes = range(self.size)[block_index * _BLOCK_SIZE :][:_BLOCK_SIZE]
-        return MerkleTree([hash_leaf(self.get_public_key(index)) for index in indexes])
+    def prove_members(self, voter_indexes: Collection[int]) -> bytes:
+        """Return one multiproof for the keys of `voter_indexes`, or raise VerificationError."""
+        for voter_index in voter_indexes:
+            self._check_index(voter_index)
+        nodes = iterate_proof_nodes(voter_indexes, self.size)
+        return b"".join([self._get_subtree_root(height, index) for height, index in nodes])
+
+    def _get_subtree_root(self, height: int, node_index: int) -> bytes:
+        if height >= _BLOCK_HEIGHT:
+            return self._tree.get_subtree_root(height - _BLOCK_HEIGHT, node_index, self._tree.size)
+        indexes = range(self.size)[node_index << height : (node_index + 1) << height]
+        return compute_root([hash_leaf(self.get_public_key(index)) for index in indexes])
 
     def _check_index(self, voter_index: int) -> None:
         if not 0 <= voter_index < self.size:
@@ -117,11 +129,17 @@ def verify_membership(
     manifest: Manifest, voter_index: int, public_key: bytes, proof: bytes
 ) -> None:
     """Raise VerificationError unless the manifest's roll has `public_key` at `voter_index`."""
-    leaf_hash = hash_leaf(public_key)
+    verify_voter_keys(manifest, {voter_index: public_key}, proof)
+
+
+def verify_voter_keys(manifest: Manifest, public_keys: Mapping[int, bytes], proof: bytes) -> None:
+    """Raise VerificationError unless the manifest's roll has all `public_keys`, by voter index."""
+    leaf_hashes = {voter_index: hash_leaf(key) for voter_index, key in public_keys.items()}
     try:
-        verify_inclusion(leaf_hash, voter_index, manifest.roll_size, proof, manifest.roll_root)
+        verify_multiproof(leaf_hashes, manifest.roll_size, proof, manifest.roll_root)
     except VerificationError as error:
-        raise VerificationError(f"voter {voter_index} is not on the roll: {error}") from error
+        voters = " or ".join(map(str, public_keys))
+        raise VerificationError(f"voter {voters} is not on the roll: {error}") from error
 
 
 def verify_roll(manifest: Manifest, roll: Roll) -> None:

@@ -54,11 +54,10 @@ class Join(Record, frozen=True):
 
 
 class RosterMember(Record, frozen=True):
-    """A join header with the proof that its voter is on the roll."""
+    """A join header with the roll key of its voter."""
 
     header: JoinHeader
     voter_key: Bytes32
-    roll_proof: bytes
 
 
 class SignedCommitments(Record, frozen=True):
@@ -73,10 +72,11 @@ class SignedCommitments(Record, frozen=True):
 
 
 class Roster(Record, frozen=True, tag="roster"):
-    """The members of a cluster in position order."""
+    """The members of a cluster in position order, with one Merkle multiproof of their keys."""
 
     nonce: Bytes32
     members: Annotated[tuple[RosterMember, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
+    roll_proof: bytes
 
 
 class Proposal(Record, frozen=True, tag="proposal"):

@@ -7,7 +7,7 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.election.cluster import RosterKeys, compute_cluster_id, verify_member_signatures
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
 from ruvera.election.manifest import Manifest
-from ruvera.election.roll import Roll, verify_membership
+from ruvera.election.roll import Roll, verify_voter_keys
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_join_id, compute_set_digest
 from ruvera.protocol.frames import Certificate, JoinHeader, Roster, RosterMember
@@ -68,22 +68,17 @@ def get_voter_key(roll: Roll, voter_index: int) -> bytes:
 
 def build_roster(roll: Roll, nonce: bytes, headers: Sequence[JoinHeader]) -> Roster:
     """Return the roster frame for `headers`."""
-    members = (
-        RosterMember(
-            header,
-            get_voter_key(roll, header.voter_index),
-            roll.prove_membership(header.voter_index),
-        )
-        for header in headers
-    )
-    return Roster(nonce, tuple(members))
+    members = (RosterMember(header, get_voter_key(roll, header.voter_index)) for header in headers)
+    return Roster(nonce, tuple(members), roll.prove_members(map_positions(headers)))
 
 
 def verify_members(manifest: Manifest, roster: Roster) -> None:
     """Verify that every member of `roster` is on the roll and signed its keys and flag."""
+    voter_keys = {member.header.voter_index: member.voter_key for member in roster.members}
+    verify_voter_keys(manifest, voter_keys, roster.roll_proof)
     for member in roster.members:
-        verify_membership(manifest, member.header.voter_index, member.voter_key, member.roll_proof)
-        verify_header(manifest, member.header, member.voter_key)
+        # Not `member.voter_key`: of a repeated voter index, the proof covers only the last key.
+        verify_header(manifest, member.header, voter_keys[member.header.voter_index])
 
 
 def verify_positions(cluster: Cluster, positions: Sequence[int]) -> None:

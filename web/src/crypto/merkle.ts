@@ -1,7 +1,7 @@
-/** Inclusion proofs in a Merkle tree of the shape of RFC 6962. */
+/** Inclusion proofs and multiproofs in a Merkle tree of the shape of RFC 6962. */
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { concatBytes, equalBytes, splitBytes } from "../bytes.ts";
+import { concatBytes, equalBytes } from "../bytes.ts";
 import { VerificationError } from "../errors.ts";
 
 const LEAF_PREFIX = Uint8Array.of(0);
@@ -19,19 +19,42 @@ export function verifyInclusion(
   proof: Uint8Array,
   root: Uint8Array,
 ): void {
-  if (index >= size) {
-    throw new VerificationError(`leaf index ${index} is outside a tree of size ${size}`);
+  verifyMultiproof(new Map([[index, leafHash]]), size, proof, root);
+}
+
+/** Throws VerificationError unless `proof` puts all `leafHashes`, by index, under `root`. */
+export function verifyMultiproof(
+  leafHashes: ReadonlyMap<number, Uint8Array>,
+  size: number,
+  proof: Uint8Array,
+  root: Uint8Array,
+): void {
+  const lastIndex = Math.max(...leafHashes.keys());
+  if (lastIndex >= size) {
+    throw new VerificationError(`leaf index ${lastIndex} is outside a tree of size ${size}`);
   }
-  const isLeftSibling: boolean[] = [];
-  for (let node = index, lastNode = size - 1; lastNode > 0; node >>= 1, lastNode >>= 1) {
-    if (node % 2 === 1 || node < lastNode) isLeftSibling.push(node % 2 === 1);
+  let nodes = new Map([...leafHashes].sort(([left], [right]) => left - right));
+  let offset = 0;
+  const readHash = () => proof.subarray(offset, (offset += sha256.outputLen));
+  for (let lastNode = size - 1; lastNode > 0; lastNode >>= 1) {
+    const parents = new Map<number, Uint8Array>();
+    for (const [index, node] of nodes) {
+      if ((index ^ 1) > lastNode) {
+        parents.set(index >> 1, node);
+      } else if (!parents.has(index >> 1)) {
+        const sibling = nodes.get(index ^ 1) ?? readHash();
+        const pair = index % 2 === 1 ? [sibling, node] : [node, sibling];
+        parents.set(index >> 1, sha256(concatBytes(NODE_PREFIX, ...pair)));
+      }
+    }
+    nodes = parents;
   }
-  const siblings = splitBytes(proof, isLeftSibling.length, sha256.outputLen, "Merkle proof hashes");
-  const computedRoot = siblings.reduce((node, sibling, height) => {
-    const pair = isLeftSibling[height] ? [sibling, node] : [node, sibling];
-    return sha256(concatBytes(NODE_PREFIX, ...pair));
-  }, leafHash);
-  if (!equalBytes(computedRoot, root)) {
-    throw new VerificationError(`Merkle proof of leaf index ${index} does not match the root`);
+  if (proof.length !== offset) {
+    throw new VerificationError(`Merkle proof has ${proof.length} bytes, expected ${offset}`);
+  }
+  const computedRoot = nodes.get(0);
+  if (!computedRoot || !equalBytes(computedRoot, root)) {
+    const indexes = [...leafHashes.keys()].join(", ");
+    throw new VerificationError(`Merkle proof of leaf indexes ${indexes} does not match the root`);
   }
 }

@@ -1,4 +1,4 @@
-import { hashLeaf, verifyInclusion } from "../crypto/merkle.ts";
+import { hashLeaf, verifyMultiproof } from "../crypto/merkle.ts";
 import type { Manifest } from "./manifest.ts";
 
 /** Throws VerificationError unless the manifest's roll has `publicKey` at `voterIndex`. */
@@ -8,5 +8,15 @@ export function verifyMembership(
   publicKey: Uint8Array,
   proof: Uint8Array,
 ): void {
-  verifyInclusion(hashLeaf(publicKey), voterIndex, manifest.rollSize, proof, manifest.rollRoot);
+  verifyVoterKeys(manifest, new Map([[voterIndex, publicKey]]), proof);
+}
+
+/** Throws VerificationError unless the manifest's roll has all `publicKeys`, by voter index. */
+export function verifyVoterKeys(
+  manifest: Manifest,
+  publicKeys: ReadonlyMap<number, Uint8Array>,
+  proof: Uint8Array,
+): void {
+  const leafHashes = new Map([...publicKeys].map(([index, key]) => [index, hashLeaf(key)]));
+  verifyMultiproof(leafHashes, manifest.rollSize, proof, manifest.rollRoot);
 }

@@ -55,9 +55,8 @@ export const Join = defineRecord({ header: JoinHeader, ballot: SealedBallot });
 const Roster = defineRecord({
   tag: z.literal("roster"),
   nonce: Bytes32,
-  members: defineMemberArray(
-    defineRecord({ header: JoinHeader, voterKey: Bytes32, rollProof: Bytes }),
-  ),
+  members: defineMemberArray(defineRecord({ header: JoinHeader, voterKey: Bytes32 })),
+  rollProof: Bytes,
 });
 export type Roster = z.output<typeof Roster>;
 

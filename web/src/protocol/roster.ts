@@ -14,7 +14,7 @@ import {
 } from "../election/cluster.ts";
 import { computeDissolveQuorum, computeThreshold, MIN_SET_SIZE } from "../election/limits.ts";
 import type { Manifest } from "../election/manifest.ts";
-import { verifyMembership } from "../election/roll.ts";
+import { verifyVoterKeys } from "../election/roll.ts";
 import { VerificationError } from "../errors.ts";
 import { Bytes32, defineRecord } from "../serialization.ts";
 import { computeJoinId, computeSetDigest } from "./digests.ts";
@@ -52,11 +52,15 @@ export function deriveCluster(manifest: Manifest, roster: Roster): Cluster {
   return { clusterId: computeClusterId(manifest.digest, keys), keys, exposureFlags };
 }
 
-/** Verifies that every member of `roster` is on the roll and signed its keys and flag. */
+/**
+ * Verifies that every member of `roster` is on the roll and signed its keys and flag.
+ * The voters must be distinct, which `deriveCluster` checks.
+ */
 export async function verifyMembers(manifest: Manifest, roster: Roster): Promise<void> {
+  const voterKeys = new Map(roster.members.map((item) => [item.header.voterIndex, item.voterKey]));
+  verifyVoterKeys(manifest, voterKeys, roster.rollProof);
   await Promise.all(
-    roster.members.map(async ({ header, voterKey, rollProof }) => {
-      verifyMembership(manifest, header.voterIndex, voterKey, rollProof);
+    roster.members.map(async ({ header, voterKey }) => {
       await verifySignature(voterKey, computeJoinId(manifest.digest, header), header.signature);
     }),
   );

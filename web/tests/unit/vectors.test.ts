@@ -5,7 +5,7 @@ import { expect, test, vi } from "vitest";
 import { getItem } from "../../src/arrays.ts";
 import { decodeOpenings } from "../../src/crypto/elgamal.ts";
 import * as group from "../../src/crypto/group.ts";
-import { hashLeaf, verifyInclusion } from "../../src/crypto/merkle.ts";
+import { hashLeaf, verifyInclusion, verifyMultiproof } from "../../src/crypto/merkle.ts";
 import { proveBallot, sealWithProof } from "../../src/crypto/proofs.ts";
 import { parseCode } from "../../src/election/credentials.ts";
 import { decodeReceipt, encodeReceipt, verifyReceipt } from "../../src/election/receipt.ts";
@@ -53,6 +53,17 @@ test.for(vectors.merkleTrees)("Merkle tree of $proofs.length leaves", ({ root, p
       if (claimedIndex === index) expect(verifyProof).not.toThrow();
       else expect(verifyProof).toThrow(VerificationError);
     }
+  }
+});
+
+test.for(vectors.multiproofs)("multiproof of leaves $indexes", ({ size, root, indexes, proof }) => {
+  const leaves = new Map(indexes.map((index) => [index, hashLeaf(Uint8Array.of(index))]));
+  verifyMultiproof(leaves, size, base64.decode(proof), base64.decode(root));
+  for (let index = 0; index <= size; index++) {
+    const changedLeaves = new Map(leaves).set(index, new Uint8Array(32));
+    expect(() => {
+      verifyMultiproof(changedLeaves, size, base64.decode(proof), base64.decode(root));
+    }).toThrow(VerificationError);
   }
 });
 
