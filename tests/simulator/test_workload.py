@@ -8,7 +8,14 @@ import pytest
 
 from ruvera.errors import InputError
 from ruvera.simulator.trace_generator import TrafficProfile, generate_trace, parse_rate_step
-from ruvera.simulator.workload import TraceRow, parse_shard, read_faults, read_trace, write_rows
+from ruvera.simulator.workload import (
+    Fault,
+    TraceRow,
+    parse_shard,
+    read_faults,
+    read_trace,
+    write_rows,
+)
 
 TRACE_HEADER = "arrival_s,voter_index,region,choice,rtt_ms,vanish_at,return_after_s,behavior\n"
 
@@ -41,6 +48,35 @@ def test_trace_accepts_spreadsheet_formatting(tmp_path):
             return_after_s=0,
         )
     }
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "at_s;duration_s;action;target\n1.5;2;Kill;leader\n;;;\n",
+        "AT_S\tDuration S\taction\ttarget\n  \n1.5\t2\tkill\tleader\n",
+        "Rehearsal,,,\ncomment,at_s,duration_s,action,target,\nfirst,1.5,2,kill,leader\n",
+    ],
+)
+def test_faults_saved_by_a_spreadsheet_give_the_same_rows(tmp_path, text):
+    (tmp_path / "faults.csv").write_text(text)
+    assert read_faults(tmp_path / "faults.csv", 5) == [Fault(1.5, 2, "kill", "leader")]
+
+
+@pytest.mark.parametrize(
+    ("data", "expected_message"),
+    [
+        (b"at_s,duration_s,target\n", "the header lacks action"),
+        (b"Title\nat_s;duration_s;action;target\n1,200;2;kill;leader", "line 3: at_s is '1,200'"),
+        (b"at_s,duration_s,action,target\n1,2,stop,leader", "expected one of kill, pause"),
+        ("at_s".encode("utf-16"), "is not UTF-8"),
+        pytest.param(b"x" * 100_000, "line 1 exceeds", id="long-line"),
+    ],
+)
+def test_invalid_fault_file_names_the_cause(tmp_path, data, expected_message):
+    (tmp_path / "faults.csv").write_bytes(data)
+    with pytest.raises(InputError, match=expected_message):
+        read_faults(tmp_path / "faults.csv", 5)
 
 
 @pytest.mark.parametrize(

@@ -6,25 +6,19 @@ import unicodedata
 from collections.abc import Iterator
 from dataclasses import dataclass
 from hashlib import sha256
-from itertools import islice
 from pathlib import Path
-from typing import TextIO
 
+from ruvera.csv_input import Header, find_header, read_bounded_lines
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
 from ruvera.serialization import Decoder, Record, encode
 
 DEFAULT_ENCODING = "utf-8-sig"
-MAX_LINE_LENGTH = 65_536
 MAX_REPORTED_ERRORS = 100
-_MAX_HEADER_LINE_NUMBER = 50
-_DELIMITERS = ",;\t|"
-_COLUMN_NAMES = {"memberid": "member_id", "name": "name", "email": "email"}
 _WORKBOOK_SUFFIXES = (".xlsx", ".xls", ".ods", ".numbers")
 # Excel saves a long numeric ID as 1.23457E+11, which `roll lookup` then cannot find.
 _ROUNDED_ID_PATTERN = re.compile(r"\d[.,]\d+E\+\d+")
-_PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 # A repeated header, or a total, comment or separator row, would otherwise receive a voting code.
 _NON_MEMBER_ID_PATTERN = re.compile(
@@ -61,13 +55,6 @@ class MemberList:
         return digest.digest()
 
 
-@dataclass(frozen=True, slots=True)
-class _Header:
-    line_number: int
-    delimiter: str
-    columns: list[str]
-
-
 def normalize_text(text: str) -> str:
     """Return `text` trimmed, with single spaces, in Unicode normal form C."""
     return unicodedata.normalize("NFC", " ".join(text.split()))
@@ -81,8 +68,9 @@ def read_member_list(
         raise InputError(f'{path} is a spreadsheet workbook; save it as "CSV UTF-8"')
     try:
         with path.open(encoding=encoding, newline="") as stream:
-            lines = _read_bounded_lines(stream)
-            return _RowParser(_find_header(lines), case_sensitive_ids).parse_rows(lines)
+            lines = read_bounded_lines(stream)
+            header = find_header(lines, Member.__struct_fields__)
+            return _RowParser(header, case_sensitive_ids).parse_rows(lines)
     except UnicodeError as error:
         raise InputError(
             f"{path} is not text in the encoding {encoding.removesuffix('-sig').upper()}. Save it "
@@ -95,42 +83,11 @@ def read_member_list(
         raise InputError(f"{path}: {error}") from error
 
 
-def _read_bounded_lines(stream: TextIO) -> Iterator[str]:
-    lines = iter(lambda: stream.readline(MAX_LINE_LENGTH + 1), "")
-    for line_number, line in enumerate(lines, 1):
-        if len(line) > MAX_LINE_LENGTH:
-            raise InputError(f"line {line_number} exceeds {MAX_LINE_LENGTH} characters")
-        yield line
-
-
-def _find_header(lines: Iterator[str]) -> _Header:
-    for line_number, line in enumerate(islice(lines, _MAX_HEADER_LINE_NUMBER), 1):
-        candidates = [_parse_header(line_number, line, delimiter) for delimiter in _DELIMITERS]
-        headers = [header for header in candidates if "member_id" in header.columns]
-        if headers:
-            return max(headers, key=lambda header: len(header.columns))
-    raise InputError(
-        f"no header with a member_id column in the first {_MAX_HEADER_LINE_NUMBER} lines; "
-        "expected a row such as member_id,name,email"
-    )
-
-
-def _parse_header(line_number: int, line: str, delimiter: str) -> _Header:
-    columns = [
-        _COLUMN_NAMES.get(_PUNCTUATION_PATTERN.sub("", cell).casefold(), cell.strip())
-        for cell in next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-    ]
-    return _Header(line_number, delimiter, columns)
-
-
 class _RowParser:
     """Validates the rows below `header`, and collects all errors for one report."""
 
-    def __init__(self, header: _Header, case_sensitive_ids: bool) -> None:
+    def __init__(self, header: Header, case_sensitive_ids: bool) -> None:
         columns = header.columns
-        for name in Member.__struct_fields__:
-            if columns.count(name) > 1:
-                raise InputError(f"line {header.line_number}: the column {name} is duplicated")
         self._header = header
         self._case_sensitive_ids = case_sensitive_ids
         # An absent column reads the empty cell with which `_parse_member` pads each row.

@@ -6,10 +6,11 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
-from typing import Annotated, Literal, TextIO, TypeVar
+from typing import Annotated, Literal, TextIO, TypeVar, get_args
 
 import msgspec
 
+from ruvera.csv_input import find_header, read_bounded_lines
 from ruvera.election.manifest import MAX_OPTION_COUNT, MAX_ROLL_SIZE
 from ruvera.errors import InputError
 
@@ -20,6 +21,9 @@ Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
 Behavior = Literal["honest", "invalid_ballot", "bad_shares", "bad_partial_sum"]
 Action = Literal["kill", "pause", "partition", "wipe", "rollback"]
 RowT = TypeVar("RowT", bound=msgspec.Struct)
+
+_KEYWORDS = {"behavior": get_args(Behavior), "action": get_args(Action)}
+_TEXT_COLUMNS = ("target", "host")
 
 
 class TraceRow(msgspec.Struct, frozen=True, gc=False, kw_only=True):
@@ -108,31 +112,49 @@ def write_rows(file: TextIO, row_type: type[RowT], rows: Iterable[RowT]) -> None
 def read_rows(
     path: Path, row_type: type[RowT], shard: Shard = WHOLE_TRACE
 ) -> Iterator[tuple[int, RowT]]:
-    """Yield (row index, row) from a CSV file whose columns are the fields of `row_type`."""
-    with path.open(newline="", encoding="utf-8-sig") as file:
-        reader = csv.reader(file)
-        try:
-            header = [name.strip() for name in next(reader, [])]
-            if sorted(header) != sorted(row_type.__struct_fields__):
-                raise InputError(
-                    f"{path}: expected the columns {','.join(row_type.__struct_fields__)}, "
-                    f"found {','.join(header)[:200]!r}"
-                )
-            numbered_rows = enumerate(filter(None, reader))
-            for row_index, cells in islice(numbered_rows, shard.index, None, shard.count):
-                if len(cells) != len(header):
-                    raise csv.Error(f"expected {len(header)} values, found {len(cells)}")
-                pairs = zip(header, map(str.strip, cells), strict=True)
-                values = {name: _parse_cell(name, cell) for name, cell in pairs if cell}
-                yield row_index, msgspec.convert(values, row_type, strict=False)
-        except (csv.Error, msgspec.ValidationError, UnicodeDecodeError) as error:
-            raise InputError(f"{path}, line {reader.line_num}: {error}") from error
+    """Yield (row index, row) from a CSV file with a column for each field of `row_type`."""
+    try:
+        with path.open(newline="", encoding="utf-8-sig") as file:
+            yield from _parse_rows(read_bounded_lines(file), row_type, shard)
+    except UnicodeDecodeError as error:
+        raise InputError(f'{path} is not UTF-8 text; save it as "CSV UTF-8"') from error
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def _parse_rows(
+    lines: Iterator[str], row_type: type[RowT], shard: Shard
+) -> Iterator[tuple[int, RowT]]:
+    names = row_type.__struct_fields__
+    header = find_header(lines, names)
+    if missing_names := [name for name in names if name not in header.columns]:
+        raise InputError(f"line {header.line_number}: the header lacks {', '.join(missing_names)}")
+    column_indexes = {name: header.columns.index(name) for name in names}
+    column_count, last_index = len(header.columns), max(column_indexes.values())
+    reader = csv.reader(lines, delimiter=header.delimiter, skipinitialspace=True, strict=True)
+    numbered_rows = enumerate(cells for cells in reader if any(map(str.strip, cells)))
+    try:
+        for row_index, cells in islice(numbered_rows, shard.index, None, shard.count):
+            if len(cells) <= last_index or any(map(str.strip, cells[column_count:])):
+                raise csv.Error(f"expected {column_count} values, found {len(cells)}")
+            values = {
+                name: _parse_cell(name, cell)
+                for name, index in column_indexes.items()
+                if (cell := cells[index].strip())
+            }
+            yield row_index, msgspec.convert(values, row_type, strict=False)
+    except (csv.Error, msgspec.ValidationError) as error:
+        raise InputError(f"line {header.line_number + reader.line_num}: {error}") from error
 
 
 def _parse_cell(column: str, cell: str) -> str | float:
-    if column in ("behavior", "action", "target", "host"):
+    if column in _TEXT_COLUMNS:
         return cell
+    if keywords := _KEYWORDS.get(column):
+        if cell.lower() not in keywords:
+            raise csv.Error(f"{column} is {cell[:40]!r}, expected one of {', '.join(keywords)}")
+        return cell.lower()
     try:
         return float(cell)
     except ValueError:
-        raise csv.Error(f"{column} must be a number, not {cell[:40]!r}") from None
+        raise csv.Error(f"{column} is {cell[:40]!r}, expected a number such as 1200.5") from None
