@@ -19,6 +19,7 @@ from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import Credential, format_code
 from ruvera.election.receipt import encode_receipt
 from ruvera.election.result import build_result
+from ruvera.election.roll import Roll
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import HOST
@@ -84,6 +85,7 @@ async def test_vote_and_receipt_on_real_servers(tmp_path):
         assert "Not saved yet" in vote.stderr and code not in vote.output
         summary = json.loads((await run_in_thread("receipt", path, "--json")).stdout)
         assert (summary["voter_index"], summary["ballot_count"]) == (0, 20)
+        (cluster.election_directory / "roll.bin").unlink()
         foreign = await run_in_thread("receipt", "--code", UNKNOWN_CODE)
         assert foreign.exit_code == 1 and "not on the roll" in foreign.stderr
         name = manifest.servers[2].name
@@ -110,9 +112,23 @@ async def test_status_without_a_leader_omits_the_live_counts(tmp_path, monkeypat
             status = await api.get_status()
     status = replace(status, phase="open", leader_index=None, has_quorum=False)
     monkeypatch.setattr("ruvera.cli.status.query_api", lambda *_arguments: status)
-    output = run_command(cluster.election_directory, "status").stdout
+    output = (await asyncio.to_thread(run_command, cluster.election_directory, "status")).stdout
     assert "no ballot can be saved" in output and "2 of 3 servers are required" in output
     assert "are live" not in output
+
+
+async def test_status_prefers_a_server_with_a_quorum(tmp_path, monkeypatch):
+    async with LocalCluster(tmp_path, server_count=3, roll_size=30) as cluster:
+        await cluster.start(time.time(), time.time() + 3600)
+        await cluster.wait_until_open()
+        async with ApiClient(cluster.manifest) as api:
+            isolated_status = replace(await api.get_status(), leader_index=None, has_quorum=False)
+        monkeypatch.setattr("ruvera.cli.status.query_api", lambda *_arguments: isolated_status)
+        for options, expected_line in (([], "Quorum:   yes"), (["--server", 0], "Quorum:   no")):
+            result = await asyncio.to_thread(
+                run_command, cluster.election_directory, "status", *options
+            )
+            assert expected_line in result.stdout
 
 
 @pytest.mark.parametrize(
@@ -144,6 +160,25 @@ def test_receipt_file_is_checked_offline(ledger, tmp_path):
     assert "expected 4" in run_command(tmp_path, "receipt", path, "--voter", 4).stderr
     path.write_bytes(encode_receipt(replace(receipt, voter_index=20)))
     assert "not valid: voter 20" in run_command(tmp_path, "receipt", path).stderr
+
+
+def test_code_of_a_receipt_file_is_checked_against_the_roll(ledger, tmp_path):
+    path = tmp_path / "receipt.json"
+    path.write_bytes(encode_receipt(create_receipt(ledger, 0)))
+    own_code, other_code = map(format_code, ledger.election.credentials[:2])
+
+    def check_receipt(code, expected_exit_code):
+        result = run_command(tmp_path, "receipt", path, "--code", code)
+        assert result.exit_code == expected_exit_code
+        return result.stderr
+
+    assert check_receipt(own_code, 0) == ""
+    assert "receipt of voter 0, expected 1" in check_receipt(other_code, 1)
+    assert "not on the roll" in check_receipt(UNKNOWN_CODE, 1)
+    (tmp_path / "roll.bin").write_bytes(Roll.from_public_keys([bytes(32)] * 60).data)
+    assert "belongs to another election" in check_receipt(own_code, 1)
+    (tmp_path / "roll.bin").unlink()
+    assert "Only the code's voter index is compared" in check_receipt(own_code, 0)
 
 
 @pytest.mark.parametrize(

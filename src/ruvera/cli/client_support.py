@@ -7,7 +7,17 @@ import click
 
 from ruvera.client.text import remove_control_characters
 from ruvera.election.files import encode_json_document
-from ruvera.election.manifest import load_manifest
+from ruvera.election.manifest import Manifest, load_manifest
+
+_ELECTION_DIRECTORY_KEY = "ruvera.election_directory"
+
+
+def _load_manifest_option(
+    context: click.Context, _parameter: click.Parameter, path: Path
+) -> Manifest:
+    context.meta[_ELECTION_DIRECTORY_KEY] = path if path.is_dir() else path.parent
+    return load_manifest(path)
+
 
 manifest_option = click.option(
     "--election",
@@ -15,7 +25,7 @@ manifest_option = click.option(
     required=True,
     type=click.Path(exists=True, path_type=Path),
     is_eager=True,  # The callback of --server reads the manifest.
-    callback=lambda _context, _parameter, path: load_manifest(path),
+    callback=_load_manifest_option,
     help="Election directory, or the path of its manifest.json.",
 )
 code_option = click.option(
@@ -26,6 +36,11 @@ code_option = click.option(
     "the shell history and the process list.",
 )
 json_option = click.option("--json", "use_json", is_flag=True, help="Print JSON.")
+
+
+def get_election_directory() -> Path:
+    """Return the directory of the manifest that the running command's --election names."""
+    return Path(click.get_current_context().meta[_ELECTION_DIRECTORY_KEY])
 
 
 def prompt_code() -> str:

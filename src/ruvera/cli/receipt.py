@@ -8,16 +8,19 @@ import click
 from ruvera.cli.api_query import query_api, server_option
 from ruvera.cli.client_support import (
     code_option,
+    get_election_directory,
     json_option,
     manifest_option,
     print_json,
     print_line,
     prompt_code,
 )
-from ruvera.election.credentials import parse_code
+from ruvera.client.api import UnreachableError
+from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.files import write_new_file
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt, encode_receipt, load_receipt, verify_receipt
+from ruvera.election.roll import ROLL_FILE, Roll, verify_membership
 from ruvera.errors import InputError, RuveraError, VerificationError
 
 
@@ -51,7 +54,7 @@ output_option = click.option(
 )
 
 
-@click.command()
+@click.command(short_help="Fetch and verify a receipt, or check a saved one.")
 @manifest_option
 @click.argument(
     "receipt_file", required=False, type=click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -72,15 +75,18 @@ def show_receipt(
 ) -> None:
     """Fetch and verify a voter's receipt, or check RECEIPT_FILE offline.
 
-    With both a file and a voter, the file must have that voter's index.
+    With both a file and a voter, the file must be that voter's receipt. A code is checked against
+    roll.bin beside the manifest or, without that file, against a server's roll.
     """
     if receipt_file is not None:
         if voter_index is None and code is not None:
-            voter_index = parse_code(code).voter_index
+            voter_index = _identify_file_owner(manifest, server_index, parse_code(code))
         receipt = _load_voter_receipt(receipt_file, voter_index)
     else:
         if voter_index is None:
-            voter_index = _find_voter_index(manifest, server_index, code)
+            credential = parse_code(prompt_code() if code is None else code)
+            _check_credential(manifest, server_index, credential)
+            voter_index = credential.voter_index
         receipt = _fetch_receipt(manifest, server_index, voter_index)
     summary = summarize_receipt(manifest, receipt)
     if use_json:
@@ -130,12 +136,41 @@ def _load_voter_receipt(path: Path, expected_voter_index: int | None) -> Receipt
     return receipt
 
 
-def _find_voter_index(manifest: Manifest, server_index: int | None, code: str | None) -> int:
-    credential = parse_code(prompt_code() if code is None else code)
-    # The index in a code of another election would select a different member's receipt.
-    if not query_api(manifest, server_index, lambda api: api.is_on_roll(credential)):
-        raise InputError("this voting code is not on the roll of this election")
+def _identify_file_owner(
+    manifest: Manifest, server_index: int | None, credential: Credential
+) -> int:
+    try:
+        _check_credential(manifest, server_index, credential)
+    except UnreachableError:
+        print_line(
+            f"Only the code's voter index is compared: {ROLL_FILE} is not beside the manifest, "
+            "and no server answers.",
+            err=True,
+        )
     return credential.voter_index
+
+
+def _check_credential(manifest: Manifest, server_index: int | None, credential: Credential) -> None:
+    # The index in a code of another election would select a different member's receipt.
+    roll_path = get_election_directory() / ROLL_FILE
+    if roll_path.is_file():
+        is_on_roll = _is_on_local_roll(manifest, roll_path, credential)
+    else:
+        is_on_roll = query_api(manifest, server_index, lambda api: api.is_on_roll(credential))
+    if not is_on_roll:
+        raise InputError("this voting code is not on the roll of this election")
+
+
+def _is_on_local_roll(manifest: Manifest, roll_path: Path, credential: Credential) -> bool:
+    roll, voter_index = Roll.open(roll_path), credential.voter_index
+    if voter_index >= manifest.roll_size:
+        return False
+    try:
+        public_key = roll.get_public_key(voter_index)
+        verify_membership(manifest, voter_index, public_key, roll.prove_membership(voter_index))
+    except VerificationError as error:
+        raise InputError(f"{roll_path} is damaged or belongs to another election") from error
+    return public_key == credential.derive_signing_key().public_key
 
 
 def _fetch_receipt(manifest: Manifest, server_index: int | None, voter_index: int) -> Receipt:

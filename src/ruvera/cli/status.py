@@ -1,5 +1,9 @@
 """`ruvera status`: phase, turnout, quorum and blockers."""
 
+import asyncio
+from contextlib import suppress
+from random import SystemRandom
+
 import click
 
 from ruvera.cli.api_query import query_api, server_option
@@ -11,9 +15,11 @@ from ruvera.cli.client_support import (
     print_line,
 )
 from ruvera.client.api import ApiClient
-from ruvera.election.manifest import Manifest
+from ruvera.client.failover import UnreachableError, run_hedged
+from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.server.api_types import StatusResponse
 
+_QUORUM_SEARCH_TIMEOUT_S = 5.0
 _PHASE_DESCRIPTIONS = {
     None: "unknown, because this server is not ready",
     "key_generation": "not open; the servers are generating the election key",
@@ -30,6 +36,8 @@ _PHASE_DESCRIPTIONS = {
 def show_status(manifest: Manifest, server_index: int | None, use_json: bool) -> None:
     """Print the phase, turnout and quorum of an election, and anything that blocks it."""
     status = query_api(manifest, server_index, ApiClient.get_status)
+    if server_index is None and not status.has_quorum:
+        status = asyncio.run(_find_quorum_status(manifest)) or status
     if use_json:
         print_json(status)
         return
@@ -44,6 +52,23 @@ def show_status(manifest: Manifest, server_index: int | None, use_json: bool) ->
     _print_servers(manifest, status)
     for blocker in status.blockers:
         print_line(f"Blocked:  {blocker}")
+
+
+async def _find_quorum_status(manifest: Manifest) -> StatusResponse | None:
+    """Return the status of a server that has a quorum. An isolated one reports a false outage."""
+
+    async def fetch_quorum_status(server: ServerInfo) -> StatusResponse:
+        async with ApiClient(manifest, manifest.servers.index(server)) as api:
+            with suppress(UnreachableError):
+                if (status := await api.get_status()).has_quorum:
+                    return status
+        raise ConnectionError(f"server {server.name} is unreachable or has no quorum")
+
+    servers = SystemRandom().sample(manifest.servers, manifest.server_count)
+    with suppress(UnreachableError, TimeoutError):
+        async with asyncio.timeout(_QUORUM_SEARCH_TIMEOUT_S):
+            return await run_hedged(servers, fetch_quorum_status)
+    return None
 
 
 def _describe_phase(status: StatusResponse) -> str:
