@@ -16,6 +16,7 @@ from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.election.credentials import parse_code
 from ruvera.election.manifest import Manifest
+from ruvera.page.translation import ENGLISH_FILE
 from ruvera.protocol.device import Stage
 from tests.compatibility.servers import format_server_options, start_servers
 from tests.end_to_end.commands import run_ruvera, wait_until
@@ -134,6 +135,7 @@ def generate_open_election(directory: Path) -> None:
 def main() -> None:
     output_directory = Path(sys.argv[1])
     output_directory.mkdir()
+    (output_directory / "translation.json").write_bytes(ENGLISH_FILE.read_bytes())
     for name, generate in (("closed", generate_closed_election), ("open", generate_open_election)):
         with tempfile.TemporaryDirectory() as directory:
             generate(Path(directory))

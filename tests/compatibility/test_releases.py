@@ -51,6 +51,13 @@ def test_manifest_roll_and_codes_keep_their_contents(release, tmp_path):
     assert voters[7]["code"] in output
 
 
+def test_translation_file_builds_a_page(release, tmp_path):
+    extract_election(release, "closed", tmp_path)
+    shutil.copy(release / "translation.json", tmp_path)
+    options = "--server-url https://{name}.example.org --translation translation.json"
+    run_ruvera(tmp_path, f"page build --election election --output site {options}")
+
+
 def test_record_and_receipt_verify_offline(release, tmp_path):
     voters = extract_election(release, "closed", tmp_path)
     fingerprint = (tmp_path / "fingerprint.txt").read_text()
