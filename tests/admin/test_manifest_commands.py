@@ -8,6 +8,7 @@ import pytest
 
 from ruvera.election.identity import find_server_index, load_identity
 from ruvera.election.manifest import MajorityRule, Rules, load_manifest
+from tests.end_to_end.commands import run_ruvera
 
 CREATE_COMMAND = (
     "manifest create election.toml --inventory inventory.toml --public-keys public "
@@ -88,6 +89,15 @@ def test_region_with_a_majority_causes_a_warning(run_command):
         pytest.param("election.toml", '"No"', f'"{"x" * 501}"', "at most 500", id="long-option"),
         ("election.toml", "2030-03-02T08:00:00+01", "9999-12-31T23:00:00-05", "the year 9999"),
         ("election.toml", "question", "version = 2\nquestion", "version is 2"),
+        ("election.toml", "question", "Question", "the keys are question, options, opens_at"),
+        ("election.toml", "percent = 20", "percent = 5%", "example is quorum_percent = 20"),
+        ("election.toml", "percent = 20", 'percent = "5%"', "example is quorum_percent = 20"),
+        ("election.toml", '"Blank vote"', "true", 'example is blank_option = "Blank vote"'),
+        ("election.toml", '"Yes", "No"', "1, 2", "example is options = ["),
+        ("election.toml", "closes_at", "# closes_at", "example is closes_at = 2030"),
+        pytest.param("election.toml", "tie", " " * 2**20 + "tie", "exceeds", id="large-file"),
+        ("inventory.toml", 'region = "east"', "region = 1", 'example is region = "north"'),
+        ("inventory.toml", 'region = "east"', 'region = "North "', "use one spelling"),
         ("inventory.toml", "north-2.example", "north-1.example", "is used by north-1 and"),
         ("inventory.toml", "west-1.example", "west-9.example", "generated for the host"),
         ("inventory.toml", '"west-1"', '"west-2"', "west-2.json is missing"),
@@ -119,3 +129,26 @@ def test_missing_file_is_named(run_command):
     Path("election/roll.bin").unlink()
     expected_error = "Error: election/roll.bin: No such file or directory\n"
     assert run_command(CREATE_COMMAND, 1).stderr == expected_error
+
+
+def test_public_keys_saved_on_windows_give_the_same_fingerprint(run_command, key_fingerprints):
+    path = Path("public/east-1.json")
+    path.write_text(path.read_text(), encoding="utf-8-sig", newline="\r\n")
+    assert key_fingerprints[2] in run_command(CREATE_COMMAND).stdout
+
+
+def test_secret_key_file_is_reported_as_disclosed(run_command):
+    shutil.copy("east-1/secret-keys.json", "public/east-1.json")
+    assert "operator of east-1 to generate new keys" in run_command(CREATE_COMMAND, 1).stderr
+
+
+def test_mistyped_ip_address_is_refused(run_command):
+    result = run_command("keys generate --name a --host 192.0.2.300 --keys a", 1)
+    assert "not a DNS name or an IP address" in result.stderr
+
+
+def test_question_is_escaped_for_a_terminal_that_lacks_its_characters(run_command, monkeypatch):
+    edit_file("election.toml", "Should", r"\u0141ukasz: should")
+    run_command(CREATE_COMMAND)
+    monkeypatch.setenv("PYTHONIOENCODING", "latin-1")
+    assert r"\u0141ukasz" in run_ruvera(Path(), "manifest show --election election")

@@ -3,8 +3,8 @@
 from collections import Counter
 from pathlib import Path
 
-from ruvera.admin.election_file import ElectionFile
-from ruvera.admin.inventory import Inventory
+from ruvera.admin.election_file import ELECTION_EXAMPLE_VALUES, ElectionFile
+from ruvera.admin.inventory import INVENTORY_EXAMPLE_VALUES, Inventory
 from ruvera.admin.toml_file import load_toml
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
@@ -18,8 +18,8 @@ def assemble_manifest(
     election_path: Path, inventory_path: Path, public_key_directory: Path, roll: Roll, now_s: float
 ) -> Manifest:
     """Return the manifest, or raise InputError. `now_s` is the current Unix time."""
-    election = load_toml(election_path, ElectionFile)
-    inventory = load_toml(inventory_path, Inventory)
+    election = load_toml(election_path, ElectionFile, ELECTION_EXAMPLE_VALUES)
+    inventory = load_toml(inventory_path, Inventory, INVENTORY_EXAMPLE_VALUES)
     if election.closes_at.timestamp() <= now_s:
         raise InputError(f"{election_path}: closes_at ({election.closes_at}) is in the past")
     if roll.size < MIN_SET_SIZE:

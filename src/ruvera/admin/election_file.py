@@ -20,6 +20,18 @@ _YEARS = range(2000, 3000)
 # Control characters other than a tab or line feed, and the overrides that reverse displayed text.
 _FORBIDDEN_CHARACTER_PATTERN = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\u202d\u202e]")
 
+ELECTION_EXAMPLE_VALUES = {
+    "question": '"Should the federation install solar panels?"',
+    "options": '["Yes", "No"]',
+    "opens_at": "2030-03-01T08:00:00+01:00",
+    "closes_at": "2030-03-02T20:00:00+01:00",
+    "blank_option": '"Blank vote"',
+    "majority": '"simple"',
+    "motion_option": '"Yes"',
+    "tie": '"reject"',
+    "quorum_percent": "20",
+}
+
 
 class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The keys of the TOML file; docs/officer-guide.md describes each."""

@@ -7,17 +7,26 @@ import msgspec
 from cryptography import x509
 
 from ruvera.crypto.group import IDENTITY, Point
-from ruvera.election.files import decode_versioned_json
+from ruvera.election.files import decode_versioned_json, read_bounded_file
 from ruvera.election.identity import (
     IDENTITY_VERSION,
     PUBLIC_KEYS_FILE,
+    SECRET_KEYS_FILE,
     PublicIdentity,
     encode_host_name,
 )
-from ruvera.election.manifest import ServerInfo, validate_server_name
+from ruvera.election.manifest import ServerInfo, normalize_label, validate_server_name
 from ruvera.errors import InputError, RuveraError
 
 MIN_SERVER_COUNT = 3
+INVENTORY_EXAMPLE_VALUES = {
+    "servers": '[{ name = "north-1", region = "north", host = "north-1.example.org" }]',
+    "name": '"north-1"',
+    "region": '"north"',
+    "host": '"north-1.example.org"',
+    "port": "8443",
+    "peer_port": "9443",
+}
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
@@ -43,8 +52,16 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 f"an election needs at least {MIN_SERVER_COUNT} servers, got {len(self.servers)}"
             )
         owner_names: dict[str, str] = {}
+        regions_by_label: dict[str, str] = {}
         for server in self.servers:
             validate_server_name(server.name)
+            # As separate regions, two spellings would hide a region that holds a majority.
+            region = regions_by_label.setdefault(normalize_label(server.region), server.region)
+            if region != server.region:
+                raise InputError(
+                    f"region of {server.name} is {server.region!r}, but an earlier server has "
+                    f"{region!r}; use one spelling"
+                )
             for port in (server.port, server.peer_port):
                 address = f"{server.host.lower()}:{port}"
                 if address in owner_names:
@@ -73,7 +90,13 @@ def _load_public_identity(server: InventoryServer, public_key_directory: Path) -
     path = public_key_directory / f"{server.name}.json"
     if not path.is_file():
         raise InputError(f"{path} is missing; copy {PUBLIC_KEYS_FILE} of {server.name} to it")
-    identity = decode_versioned_json(path.read_bytes(), PublicIdentity, IDENTITY_VERSION, str(path))
+    data = read_bounded_file(path, "public key file")
+    if b'"signing_seed"' in data:
+        raise InputError(
+            f"{path} is {SECRET_KEYS_FILE}, which must never leave its server; delete it, and ask "
+            f"the operator of {server.name} to generate new keys and send {PUBLIC_KEYS_FILE}"
+        )
+    identity = decode_versioned_json(data, PublicIdentity, IDENTITY_VERSION, str(path))
     try:
         _check_public_identity(server, identity)
     except (RuveraError, ValueError, x509.ExtensionNotFound) as error:

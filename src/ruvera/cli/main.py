@@ -1,5 +1,7 @@
 """Entry point of the `ruvera` command."""
 
+import sys
+from io import TextIOWrapper
 from pkgutil import resolve_name
 from typing import Any
 
@@ -60,3 +62,6 @@ def _describe_error(error: Exception) -> str:
 @click.version_option(package_name="ruvera-tally")
 def main() -> None:
     """Ruvera Tally: a referendum system in which no server ever sees a ballot."""
+    if isinstance(sys.stdout, TextIOWrapper):
+        # A question or a name may have characters that the terminal's encoding lacks.
+        sys.stdout.reconfigure(errors="backslashreplace")

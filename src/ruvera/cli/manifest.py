@@ -83,7 +83,8 @@ def _print_manifest(manifest: Manifest) -> None:
     click.echo(f"Closes: {format_time(manifest.closes_at_s)}")
     click.echo(f"Majority: {_describe_majority(manifest)}")
     quorum = manifest.rules.quorum_ballot_count
-    click.echo(f"Quorum: {quorum:,} ballots of {manifest.roll_size:,} members")
+    fraction = quorum / manifest.roll_size
+    click.echo(f"Quorum: {quorum:,} ballots of {manifest.roll_size:,} members ({fraction:.1%})")
     click.echo(f"Servers: {manifest.server_count}, of which {manifest.majority} are a majority")
     for server in manifest.servers:
         print_line(

@@ -36,7 +36,7 @@ _data_option = click.option(
 )
 
 
-@click.command("init")
+@click.command("init", short_help="Prepare a server's data directory for its first start.")
 @_election_option
 @_keys_option
 @_data_option

@@ -3,6 +3,7 @@
 import os
 import shutil
 import tempfile
+from codecs import BOM_UTF8
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -14,6 +15,8 @@ from ruvera.errors import InputError
 
 T = TypeVar("T")
 
+MAX_SMALL_FILE_BYTES = 2**20
+
 
 class _VersionedDocument(msgspec.Struct):
     version: int
@@ -24,10 +27,20 @@ def encode_json_document(document: object) -> bytes:
     return msgspec.json.format(msgspec.json.encode(document), indent=2) + b"\n"
 
 
+def read_bounded_file(path: Path, description: str, max_bytes: int = MAX_SMALL_FILE_BYTES) -> bytes:
+    """Return the content of `path`, or raise InputError if it exceeds `max_bytes`."""
+    with path.open("rb") as stream:
+        data = stream.read(max_bytes + 1)
+    if len(data) > max_bytes:
+        raise InputError(f"{path} is not a {description}: it exceeds {max_bytes} bytes")
+    return data
+
+
 def decode_versioned_json(
     data: bytes, document_type: type[T], expected_version: int, description: str
 ) -> T:
     """Return the document in `data`, or raise an InputError that names `description`."""
+    data = data.removeprefix(BOM_UTF8)
     try:
         version = msgspec.json.decode(data, type=_VersionedDocument).version
         if version != expected_version:

@@ -141,7 +141,8 @@ def encode_host_name(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
-        if not _HOST_NAME_PATTERN.fullmatch(host):
+        # A numeric last label makes the host a mistyped IPv4 address, not a DNS name.
+        if not _HOST_NAME_PATTERN.fullmatch(host) or host.rpartition(".")[2].isdigit():
             raise InputError(f"host {host!r} is not a DNS name or an IP address") from None
         return x509.DNSName(host.lower())
 

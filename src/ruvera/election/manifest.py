@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from ruvera.election.files import decode_versioned_json, encode_json_document
+from ruvera.election.files import decode_versioned_json, encode_json_document, read_bounded_file
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
 
@@ -19,6 +19,7 @@ MIN_OPTION_COUNT = 2
 MAX_OPTION_COUNT = 8
 MAX_SERVER_COUNT = 1000
 MAX_ROLL_SIZE = 2**24
+MAX_MANIFEST_BYTES = 4 * 2**20
 _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
 
@@ -124,8 +125,9 @@ def decode_manifest(data: bytes) -> Manifest:
 def load_manifest(path: Path) -> Manifest:
     """Read the manifest from `path`, which is the file or the election directory."""
     manifest_path = path / MANIFEST_FILE if path.is_dir() else path
+    data = read_bounded_file(manifest_path, "manifest", MAX_MANIFEST_BYTES)
     try:
-        return decode_manifest(manifest_path.read_bytes())
+        return decode_manifest(data)
     except InputError as error:
         raise InputError(f"{manifest_path}: {error}") from error
 

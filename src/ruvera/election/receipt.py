@@ -13,13 +13,12 @@ from ruvera.election.entries import (
     decode_entry,
     decode_verdict,
 )
-from ruvera.election.files import decode_versioned_json, encode_json_document
+from ruvera.election.files import decode_versioned_json, encode_json_document, read_bounded_file
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Bytes32, Index, Record
 
 RECEIPT_VERSION = 1
-MAX_RECEIPT_FILE_BYTES = 1024 * 1024
 
 
 class Receipt(Record, frozen=True, array_like=False):
@@ -98,10 +97,7 @@ def decode_receipt(data: bytes) -> Receipt:
 
 def load_receipt(path: Path) -> Receipt:
     """Read the receipt file `path` without verifying it, or raise InputError."""
-    with path.open("rb") as stream:
-        data = stream.read(MAX_RECEIPT_FILE_BYTES + 1)
-    if len(data) > MAX_RECEIPT_FILE_BYTES:
-        raise InputError(f"{path} is not a receipt: it exceeds {MAX_RECEIPT_FILE_BYTES} bytes")
+    data = read_bounded_file(path, "receipt")
     try:
         return decode_receipt(data)
     except InputError as error:

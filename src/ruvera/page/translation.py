@@ -1,14 +1,13 @@
 """Translation files, which hold every text of the pages."""
 
 import re
-from codecs import BOM_UTF8
 from importlib.resources import files
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
-from ruvera.election.files import decode_versioned_json
+from ruvera.election.files import decode_versioned_json, read_bounded_file
 from ruvera.errors import InputError
 
 TRANSLATION_VERSION = 1
@@ -41,7 +40,7 @@ def load_translation(path: Path) -> Translation:
     """Read `path`. Raise InputError unless it has the English file's keys and placeholders."""
     description = f"translation {path}"
     translation = decode_versioned_json(
-        path.read_bytes().removeprefix(BOM_UTF8), Translation, TRANSLATION_VERSION, description
+        read_bounded_file(path, "translation"), Translation, TRANSLATION_VERSION, description
     )
     messages, english_messages = translation.messages, load_english().messages
     if missing_keys := sorted(english_messages.keys() - messages.keys()):
