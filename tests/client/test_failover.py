@@ -202,7 +202,7 @@ def test_outage_is_polled_with_bounded_jittered_backoff(network):
 def test_overload_backoff_honours_retry_after_and_grows(network):
     network.cast_ballot(lambda _: MockConnection([frames.RetryAfter(2000)]))
     for interval_s, minimum_s in zip(
-        network.compute_intervals_s()[:6], [2, 4, 8, 16, 20, 20], strict=True
+        network.compute_intervals_s()[:6], [2, 4, 8, 10, 10, 10], strict=True
     ):
         assert minimum_s < interval_s < 2 * minimum_s + 1
 
@@ -210,6 +210,26 @@ def test_overload_backoff_honours_retry_after_and_grows(network):
 def test_reset_before_tls_causes_overload_backoff(network):
     network.cast_ballot(lambda _: MockConnection([], connect_error=ConnectionResetError()))
     assert 2 < sum(connection.start_s < 10 for connection in network.connections) <= 5
+
+
+def test_hedging_does_not_shorten_the_backoff_after_a_reset(network):
+    network.cast_ballot(lambda _: MockConnection([], connect_error=ConnectionResetError()))
+    for interval_s, minimum_s in zip(
+        network.compute_intervals_s()[:5], [0.5, 2, 8, 20, 20], strict=True
+    ):
+        assert minimum_s < interval_s < 2 * minimum_s
+
+
+def test_reset_of_a_hedge_does_not_delay_a_slow_connection(network):
+    result = network.cast_ballot(
+        lambda server: (
+            MockConnection([], connect_error=ConnectionResetError())
+            if server.region
+            else MockConnection([network.counted], 3.0)
+        )
+    )
+    assert result.receipt
+    assert network.clock.now_s == pytest.approx(9.0)
 
 
 def test_lagging_event_loop_delays_the_hedge(network):

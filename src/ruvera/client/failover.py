@@ -19,7 +19,13 @@ REQUEST_ITERATION_COUNT = 10
 IMMEDIATE_RETRY_COUNT = 3
 INITIAL_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 3.0
-MAX_OVERLOAD_BACKOFF_S = 20.0
+# With its jitter, this returns every waiting device within 20 s of the end of an outage.
+MAX_RETRY_AFTER_BACKOFF_S = 10.0
+# The first retry moves a burst to another region. Later ones must be rare, because the packets of
+# a refused connection cost a server about a tenth of a ballot. See journal/overload-control.md.
+INITIAL_RESET_BACKOFF_S = 0.5
+RESET_BACKOFF_FACTOR = 4.0
+MAX_RESET_BACKOFF_S = 20.0
 _MAX_EXPONENT = 16
 
 
@@ -54,7 +60,8 @@ class Backoff:
     def reset(self) -> None:
         """Forget earlier failures."""
         self._failure_count = 0
-        self._overload_count = 0
+        self._retry_after_count = 0
+        self._reset_delay_s = INITIAL_RESET_BACKOFF_S
 
     def skip_immediate_retries(self) -> None:
         """Delay the next connection, because several servers have just failed."""
@@ -66,9 +73,20 @@ class Backoff:
         self._failure_count += 1
         delay_s = 0.0 if exponent < 0 else min(INITIAL_BACKOFF_S * 2.0**exponent, MAX_BACKOFF_S)
         if retry_after_s > 0:
-            overload_delay_s = retry_after_s * 2.0 ** min(self._overload_count, _MAX_EXPONENT)
-            self._overload_count += 1
-            delay_s = max(delay_s, retry_after_s, min(overload_delay_s, MAX_OVERLOAD_BACKOFF_S))
+            doubled_s = retry_after_s * 2.0 ** min(self._retry_after_count, _MAX_EXPONENT)
+            self._retry_after_count += 1
+            delay_s = max(delay_s, retry_after_s, min(doubled_s, MAX_RETRY_AFTER_BACKOFF_S))
+        return delay_s * self._rng.uniform(1, 2)
+
+    def record_connect_error(self, error: OSError) -> float:
+        """Return the delay before the next connection, after one failed with `error` before TLS.
+
+        An overloaded server resets a connection at that point, where it cannot send a frame.
+        """
+        if not isinstance(error, ConnectionResetError):
+            return 0.0
+        delay_s = self._reset_delay_s
+        self._reset_delay_s = min(RESET_BACKOFF_FACTOR * delay_s, MAX_RESET_BACKOFF_S)
         return delay_s * self._rng.uniform(1, 2)
 
 
@@ -76,12 +94,13 @@ async def run_hedged(
     servers: Iterable[ServerInfo],
     request: Callable[[ServerInfo], Awaitable[T]],
     discard: Callable[[T], Awaitable[None]] | None = None,
+    record_error: Callable[[OSError], float] = lambda _: 0.0,
 ) -> T:
     """Return the first result of `request` on any of `servers`, or raise UnreachableError.
 
-    The next request starts when one raises OSError, or after a growing hedge delay. A slow
-    request is not cancelled by its hedge, since the slow link may be the client's own. `discard`
-    releases each result that is not returned.
+    The next request starts after a growing hedge delay or, if one raises OSError, after the delay
+    that `record_error` returns. A slow request is not cancelled by its hedge, since the slow link
+    may be the client's own. `discard` releases each result that is not returned.
     """
     remaining_servers = iter(servers)
     tasks: list[asyncio.Future[T]] = []
@@ -101,6 +120,8 @@ async def run_hedged(
             except OSError as error:
                 tasks.remove(finished)
                 last_failure = str(error) or type(error).__name__
+                if delay_s := record_error(error):
+                    await (_wait_for_first(tasks, delay_s) if tasks else asyncio.sleep(delay_s))
                 continue
             # `finished` stays in `tasks` across this await, so a cancellation discards its result.
             await _cancel_tasks(tasks, discard, finished)

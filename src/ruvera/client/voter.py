@@ -32,7 +32,6 @@ DEAL_COMPUTE_TIME_S = 0.02
 FRAME_SLACK_S = 0.75
 MAX_FRAME_SLACK_S = 12.0
 READ_GRACE_S = 0.05
-RESET_RETRY_AFTER_S = 2.0
 
 DeviceFactory = Callable[[Manifest, Point, Credential, bytes | None, Random], Device]
 
@@ -115,6 +114,7 @@ class VoterClient:
                 islice(servers, MAX_CONCURRENT_CONNECTS),
                 self._connect_gateway,
                 lambda unused: unused.connection.close(),
+                self._backoff.record_connect_error,
             )
         except UnreachableError as error:
             logger.info("%s", error)
@@ -137,13 +137,8 @@ class VoterClient:
     async def _connect_gateway(self, server: ServerInfo) -> _Gateway:
         loop = asyncio.get_running_loop()
         start_s = loop.time()
-        try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                connection = await self._connector(server)
-        except ConnectionResetError:
-            # An overloaded server resets a connection before TLS, where it cannot send a frame.
-            await asyncio.sleep(self._backoff.record_failure(RESET_RETRY_AFTER_S))
-            raise
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            connection = await self._connector(server)
         return _Gateway(server, connection, (loop.time() - start_s) / CONNECT_ROUND_TRIP_COUNT)
 
     async def _exchange_frames(self, gateway: _Gateway) -> Step:

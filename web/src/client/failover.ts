@@ -11,7 +11,10 @@ const MAX_HEDGED_REQUESTS = 8;
 const IMMEDIATE_RETRY_COUNT = 3;
 const INITIAL_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 3000;
-const MAX_OVERLOAD_BACKOFF_MS = 20_000;
+const MAX_RETRY_AFTER_BACKOFF_MS = 10_000;
+// A browser cannot tell an overloaded server's reset from a server that is down. It therefore
+// tries a second region at once, and treats further failures in a row as overload.
+const CONNECT_BACKOFF_MS = [0, 250, 1000, 4000, 10_000];
 
 /** Every server that was tried failed to answer. */
 export class UnreachableError extends Error {}
@@ -43,17 +46,20 @@ export class ServerRotation {
   /**
    * Returns the first result of `request`, starting at the server that answered last.
    *
-   * The next request starts after a failure and its backoff, or after a hedge delay. A hedge does
-   * not cancel a slow request, since the slow link may be the client's own. The signal of every
-   * request but the returned one is aborted. Throws UnreachableError once `signal` aborts.
+   * The next request starts after a hedge delay or, if one fails, after the delay that
+   * `recordFailure` returns. A hedge does not cancel a slow request, since the slow link may be the
+   * client's own. The signal of every request but the returned one is aborted. Throws
+   * UnreachableError once `signal` aborts.
    */
   async runHedged<T>(
     request: (server: Server, signal: AbortSignal) => Promise<T>,
     signal: AbortSignal,
+    recordFailure?: () => number,
   ): Promise<T> {
     const controllers = new Set<AbortController>();
     const requests: Promise<{ value: T; index: number; controller: AbortController }>[] = [];
     const backoff = new Backoff();
+    let retryDelay = Promise.resolve();
     const finished = new AbortController();
     const abortRequests = () => {
       for (const controller of controllers) controller.abort();
@@ -72,9 +78,13 @@ export class ServerRotation {
         });
         requests.push(pending);
         const hedgeDelay = sleep(Math.min(delayMs, MAX_HEDGE_DELAY_MS), stopSignal);
-        // A browser cannot tell an overloaded server's reset from any other failure.
-        const retryDelay = pending.catch(() => sleep(backoff.recordFailure(0), stopSignal));
-        if (requests.length < MAX_HEDGED_REQUESTS) await Promise.race([retryDelay, hedgeDelay]);
+        const failure = pending.catch(() => {
+          if (stopSignal.aborted) return;
+          retryDelay = sleep(recordFailure?.() ?? backoff.recordFailure(0), stopSignal);
+        });
+        if (requests.length === MAX_HEDGED_REQUESTS) break;
+        await Promise.race([failure, hedgeDelay]);
+        await retryDelay;
       }
       const { value, index, controller } = await Promise.any(requests);
       this.#index = index;
@@ -97,10 +107,21 @@ export class ServerRotation {
 /** Jittered exponential delays between the connections of one cast. */
 export class Backoff {
   #failureCount = 0;
-  #overloadCount = 0;
+  #retryAfterCount = 0;
+  #connectFailureCount = 0;
 
   reset(): void {
-    this.#failureCount = this.#overloadCount = 0;
+    this.#failureCount = this.#retryAfterCount = 0;
+  }
+
+  recordConnection(): void {
+    this.#connectFailureCount = 0;
+  }
+
+  /** Returns the delay before the next connection, after one failed to open. */
+  recordConnectFailure(): number {
+    const index = Math.min(this.#connectFailureCount++, CONNECT_BACKOFF_MS.length - 1);
+    return getItem(CONNECT_BACKOFF_MS, index) * (1 + Math.random());
   }
 
   /** Returns the delay before the next connection, at least the server's `retryAfterMs`. */
@@ -108,8 +129,8 @@ export class Backoff {
     const exponent = this.#failureCount++ - IMMEDIATE_RETRY_COUNT;
     let delayMs = exponent < 0 ? 0 : Math.min(INITIAL_BACKOFF_MS * 2 ** exponent, MAX_BACKOFF_MS);
     if (retryAfterMs > 0) {
-      const overloadDelayMs = retryAfterMs * 2 ** this.#overloadCount++;
-      delayMs = Math.max(delayMs, retryAfterMs, Math.min(overloadDelayMs, MAX_OVERLOAD_BACKOFF_MS));
+      const doubledMs = retryAfterMs * 2 ** this.#retryAfterCount++;
+      delayMs = Math.max(delayMs, retryAfterMs, Math.min(doubledMs, MAX_RETRY_AFTER_BACKOFF_MS));
     }
     return delayMs * (1 + Math.random());
   }

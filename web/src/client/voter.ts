@@ -84,7 +84,10 @@ export class VoterClient {
     let connection: Connection | undefined;
     try {
       const connectSignal = AbortSignal.any([signal, AbortSignal.timeout(CONNECT_TIMEOUT_MS)]);
-      connection = await this.lookup.rotation.runHedged(Connection.open, connectSignal);
+      connection = await this.lookup.rotation.runHedged(Connection.open, connectSignal, () =>
+        this.#backoff.recordConnectFailure(),
+      );
+      this.#backoff.recordConnection();
       return await this.#exchangeFrames(connection, signal);
     } catch (error) {
       const serverFaults = [UnreachableError, ConnectionError, VerificationError];

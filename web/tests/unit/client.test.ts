@@ -142,6 +142,11 @@ describe("VoterClient", () => {
     expect(await castWithoutGateway()).toEqual({ reason: "no_receipt" });
   });
 
+  test("connects rarely while every server refuses, as under overload", async () => {
+    await castWithoutGateway();
+    expect(vi.mocked(Connection.open).mock.calls.length).toBeLessThan(40);
+  });
+
   test("looks up the receipt at the deadline, and skips a server with an invalid one", async () => {
     const files = [vectors.receipts.at(-1)?.file, vectors.receipts[0]?.file];
     vi.stubGlobal("fetch", () => Promise.resolve(new Response(files.shift())));
