@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from functools import lru_cache
-from math import prod
+from math import gcd, lcm, prod
 from random import Random
 
 from ruvera.crypto.group import IDENTITY, ORDER, Point, generate_scalar, sum_points
@@ -48,8 +48,21 @@ def compute_inverse_lagrange_weights(positions: tuple[int, ...]) -> tuple[int, .
 
 def interpolate_points(positions: tuple[int, ...], points: Sequence[Point]) -> Point:
     """Return the value at 0 of the polynomial that has `points` at `positions`."""
-    weights = compute_lagrange_weights(positions)
-    return sum_points(point * weight for point, weight in zip(points, weights, strict=True))
+    weights, scale = _compute_integer_weights(positions)
+    return sum_points(point * weight for point, weight in zip(points, weights, strict=True)) * scale
+
+
+@lru_cache(maxsize=8)
+def _compute_integer_weights(positions: tuple[int, ...]) -> tuple[tuple[int, ...], int]:
+    """Return the smallest integers, and the scalar that scales them to the Lagrange weights.
+
+    In a cluster of 25 they have about 30 bits, which makes a multiplication three times as fast.
+    """
+    fractions = _compute_weight_fractions(positions)
+    multiple = lcm(*(denominator for _, denominator in fractions))
+    weights = [numerator * multiple // denominator for numerator, denominator in fractions]
+    divisor = gcd(*weights)
+    return tuple(weight // divisor for weight in weights), _divide(divisor, multiple)
 
 
 def _compute_weight_fractions(positions: tuple[int, ...]) -> list[tuple[int, int]]:
