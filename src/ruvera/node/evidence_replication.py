@@ -42,6 +42,7 @@ class EvidenceReplication:
         self._add_targets(self._holder_count - len(self._targets))
         self._draft_holders: set[int] = set()
         self._complete_holders: set[int] = set()
+        self._attesters: set[int] = set()
         self._attestations: dict[int, bytes] = {}
         self._retry_delay_s = FIRST_RETRY_DELAY_S
         self._last_send_s = context.runtime.get_monotonic_s()
@@ -58,13 +59,13 @@ class EvidenceReplication:
 
     def send_draft(self) -> None:
         """Send the draft, which attesters verify while the members confirm and release."""
-        self._send_parts(self._targets, self._draft, None, self._attester_count)
+        self._send_parts(self._targets, self._draft, None)
 
     def send_completion(self, subtotal: Subtotal, completion: bytes) -> None:
         """Attest `subtotal` and send the `completion` that yields it."""
         self._subtotal, self._completion = subtotal, completion
         self._attestations[self._own_index] = attest_subtotal(self._context, subtotal)
-        self._send_parts(self._targets, None, completion, self._attester_count)
+        self._send_parts(self._targets, None, completion)
 
     def handle_acknowledgement(self, sender: int, message: EvidenceStored) -> None:
         """Count a durable copy."""
@@ -105,12 +106,14 @@ class EvidenceReplication:
         self._targets = [item for item in self._targets if item in live_servers or item in holders]
         if len(self._targets) < 3 * self._holder_count:
             self._add_targets(max(1, self._holder_count - len(holders)))
+        if self._completion is not None:
+            self._add_attesters(self._attester_count - len(self._attestations))
         pending = [
             server
             for server in self._targets
             if server not in holders or server not in self._attestations
         ]
-        self._send_parts(pending, self._draft, self._completion, len(pending))
+        self._send_parts(pending, self._draft, self._completion)
 
     def _has_enough_copies(self, holders: set[int], required_count: int) -> bool:
         """Also require a copy in another region, unless this one is a majority by itself."""
@@ -129,11 +132,23 @@ class EvidenceReplication:
         if count > 0:
             self._targets += self._placement.select_holders(count, self._targets)
 
+    def _add_attesters(self, count: int) -> None:
+        """Select `count` more attesters, first among the holders that have acknowledged.
+
+        Asking every target would multiply the verification work of servers that are overloaded.
+        """
+        candidates = sorted(
+            (server for server in self._targets if server not in self._attesters),
+            key=lambda server: server not in self._complete_holders,
+        )
+        self._attesters.update(candidates[: max(0, count)])
+
     def _send_parts(
-        self, servers: list[int], draft: bytes | None, completion: bytes | None, attester_count: int
+        self, servers: list[int], draft: bytes | None, completion: bytes | None
     ) -> None:
         self._last_send_s = self._context.runtime.get_monotonic_s()
-        for index, server in enumerate(servers):
-            should_attest = index < attester_count and server != self._own_index
+        self._attesters.update(self._targets[: self._attester_count])
+        for server in servers:
+            should_attest = server in self._attesters and server != self._own_index
             message = StoreEvidence(self._cluster_id, draft, completion, should_attest)
             self._context.runtime.send(server, message)

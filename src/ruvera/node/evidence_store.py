@@ -55,10 +55,12 @@ def attest_subtotal(context: NodeContext, subtotal: Subtotal) -> bytes:
 
 @dataclass(slots=True)
 class PendingDraft:
-    """The draft of an open cluster, verified at most once."""
+    """The draft of an open cluster and its latest completion, each verified at most once."""
 
     data: bytes
     verified: VerifiedDraft | None = None
+    attested_completion: bytes | None = None
+    attestation: bytes | None = None
 
 
 class EvidenceStore:
@@ -86,8 +88,11 @@ class EvidenceStore:
         if message.should_attest:
             draft.verified = draft.verified or verify_cluster_draft(context, cluster_id, draft.data)
             if message.completion is not None:
-                subtotal = draft.verified.verify_completion(message.completion)
-                attestation = attest_subtotal(context, subtotal)
+                if message.completion != draft.attested_completion:
+                    subtotal = draft.verified.verify_completion(message.completion)
+                    draft.attestation = attest_subtotal(context, subtotal)
+                    draft.attested_completion = message.completion
+                attestation = draft.attestation
         reply = EvidenceStored(cluster_id, message.completion is not None, attestation)
         context.storage.write(
             build_evidence_writes(cluster_id, message.draft, message.completion),
