@@ -1,6 +1,7 @@
 /** Pedersen commitments and exponential ElGamal under the election key. */
 
 import { getItem } from "../arrays.ts";
+import { combineGenerators, getWindowTable, type Term } from "./fixed-base.ts";
 import {
   BASE,
   decodeScalars,
@@ -11,32 +12,36 @@ import {
 } from "./group.ts";
 
 export type Opening = readonly [value: bigint, blinding: bigint];
-export type Ciphertext = readonly [ephemeral: Point, commitment: Point];
 
-// A larger table takes longer to build than it saves on one ballot.
-const BASE_WINDOW_BITS = 3;
-const COMMITMENT_WINDOW_BITS = 6;
-
-/**
- * Builds the multiplication tables of all three generators.
- *
- * With a table, noble's `multiplyUnsafe` runs the same fixed sequence of additions as `multiply`,
- * without its scalar blinding. See journal/browser-computation.md.
- */
+/** Builds the multiplication tables of all three generators. */
 export function precomputeGenerators(electionKey: Point): void {
-  BASE.precompute(BASE_WINDOW_BITS);
-  VALUE_GENERATOR.precompute(COMMITMENT_WINDOW_BITS);
-  electionKey.precompute(COMMITMENT_WINDOW_BITS);
-  // A table is built lazily, by the first multiplication.
-  for (const generator of [BASE, VALUE_GENERATOR, electionKey]) generator.multiplyUnsafe(2n);
+  for (const generator of [BASE, VALUE_GENERATOR, electionKey]) getWindowTable(generator);
 }
 
-export function commit(key: Point, [value, blinding]: Opening): Point {
-  return VALUE_GENERATOR.multiplyUnsafe(value).add(key.multiplyUnsafe(blinding));
+export function commit(key: Point, opening: Opening): Point {
+  return getItem(commitOpenings(key, [opening]), 0);
 }
 
-export function seal(key: Point, opening: Opening): Ciphertext {
-  return [BASE.multiplyUnsafe(opening[1]), commit(key, opening)];
+/** Returns a commitment to each of `openings`. One call shares its field inversions among them. */
+export function commitOpenings(key: Point, openings: readonly Opening[]): Point[] {
+  return combineGenerators(openings.map((opening) => getCommitmentTerms(key, opening)));
+}
+
+/** Returns the ephemeral point and then the commitment of each of `openings`. */
+export function sealOpenings(key: Point, openings: readonly Opening[]): Point[] {
+  return combineGenerators(
+    openings.flatMap((opening): Term[][] => [
+      [[BASE, opening[1]]],
+      getCommitmentTerms(key, opening),
+    ]),
+  );
+}
+
+function getCommitmentTerms(key: Point, [value, blinding]: Opening): Term[] {
+  return [
+    [VALUE_GENERATOR, value],
+    [key, blinding],
+  ];
 }
 
 export function generateOpening(): Opening {

@@ -5,15 +5,16 @@ import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { concatBytes, splitBytes } from "../bytes.ts";
 import { VerificationError } from "../errors.ts";
 
-export type Point = typeof secp256k1.Point.BASE;
+export const Point = secp256k1.Point;
+export type Point = typeof Point.BASE;
 
 const POINT_SIZE = 65;
 export const SCALAR_SIZE = 32;
-export const Scalar = secp256k1.Point.Fn;
-export const IDENTITY = secp256k1.Point.ZERO;
-export const BASE = secp256k1.Point.BASE;
+export const Scalar = Point.Fn;
+export const IDENTITY = Point.ZERO;
+export const BASE = Point.BASE;
 /** Derived by hashing in `ruvera.crypto.group`. A test vector compares the two. */
-export const VALUE_GENERATOR = secp256k1.Point.fromHex(
+export const VALUE_GENERATOR = Point.fromHex(
   "02f5af2c095f8da6ce632eafdf09a5ce0f7c46467bc67a16e622f12830b4dfb8ce",
 );
 
@@ -24,7 +25,7 @@ export function decodePoint(data: Uint8Array): Point {
   }
   if (data.every((byte) => byte === 0)) return IDENTITY;
   try {
-    return secp256k1.Point.fromBytes(data);
+    return Point.fromBytes(data);
   } catch (error) {
     throw new VerificationError("point is not an uncompressed secp256k1 point", { cause: error });
   }

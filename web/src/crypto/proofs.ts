@@ -2,7 +2,13 @@
 
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { zipArrays } from "../arrays.ts";
-import { addOpenings, generateOpening, type Opening, seal } from "./elgamal.ts";
+import {
+  addOpenings,
+  commitOpenings,
+  generateOpening,
+  type Opening,
+  sealOpenings,
+} from "./elgamal.ts";
 import {
   encodePoint,
   encodePoints,
@@ -10,7 +16,6 @@ import {
   generateScalar,
   type Point,
   Scalar,
-  VALUE_GENERATOR,
 } from "./group.ts";
 import { hashFields } from "./hashing.ts";
 
@@ -32,14 +37,13 @@ export function proveBallot(
     blindingNonce: generateScalar(),
     productNonce: generateScalar(),
   }));
-  const announcements = witnesses.flatMap(({ value, valueNonce, blindingNonce, productNonce }) => {
-    // Multiplying the point by `value`, instead of the nonce, takes the same time for 0 and 1.
-    const noncePoint = VALUE_GENERATOR.multiplyUnsafe(valueNonce);
-    return [
-      noncePoint.add(key.multiplyUnsafe(blindingNonce)),
-      noncePoint.multiplyUnsafe(value).add(key.multiplyUnsafe(productNonce)),
-    ];
-  });
+  const announcements = commitOpenings(
+    key,
+    witnesses.flatMap(({ value, valueNonce, blindingNonce, productNonce }): Opening[] => [
+      [valueNonce, blindingNonce],
+      [valueNonce * value, productNonce],
+    ]),
+  );
   const challenge = computeChallenge("ballot-proof", key, context, commitments, announcements);
   const responses = witnesses.flatMap((witness) => {
     const valueResponse = witness.valueNonce + challenge * witness.value;
@@ -58,9 +62,9 @@ export function sealWithProof(
   context: Uint8Array,
   openings: readonly Opening[],
 ): { ciphertexts: Uint8Array; proof: Uint8Array } {
-  const ciphertexts = encodePoints(openings.flatMap((opening) => seal(key, opening)));
+  const ciphertexts = encodePoints(sealOpenings(key, openings));
   const nonces = openings.map(generateOpening);
-  const announcements = nonces.flatMap((nonce) => seal(key, nonce));
+  const announcements = sealOpenings(key, nonces);
   const challenge = computeChallenge("sealed-proof", key, context, ciphertexts, announcements);
   const responses = zipArrays(nonces.flat(), openings.flat()).map(
     ([nonce, secret]) => nonce + challenge * secret,
