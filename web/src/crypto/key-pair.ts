@@ -1,3 +1,4 @@
+import { ed25519, x25519 } from "@noble/curves/ed25519.js";
 import { base64urlnopad, hex } from "@scure/base";
 import { concatBytes } from "../bytes.ts";
 
@@ -8,8 +9,8 @@ export interface KeyPair {
 
 // WebCrypto imports a private key only in a container. These are the PKCS #8 headers of RFC 8410.
 const ALGORITHMS = {
-  Ed25519: { header: "302e020100300506032b657004220420", usage: "sign" },
-  X25519: { header: "302e020100300506032b656e04220420", usage: "deriveBits" },
+  Ed25519: { header: "302e020100300506032b657004220420", usage: "sign", curve: ed25519 },
+  X25519: { header: "302e020100300506032b656e04220420", usage: "deriveBits", curve: x25519 },
 } as const;
 
 /** Returns the key pair whose private key is the 32-byte `seed`. */
@@ -17,7 +18,15 @@ export async function importKeyPair(
   algorithm: keyof typeof ALGORITHMS,
   seed: Uint8Array,
 ): Promise<KeyPair> {
-  const { header, usage } = ALGORITHMS[algorithm];
+  const { header, usage, curve } = ALGORITHMS[algorithm];
+  if (seed[0] === 0) {
+    // WebKitGTK rejects such a seed in PKCS #8. It accepts a JWK, which needs the public key.
+    const publicKey = curve.getPublicKey(seed);
+    const [d, x] = [base64urlnopad.encode(seed), base64urlnopad.encode(publicKey)];
+    const jwk = { kty: "OKP", crv: algorithm, d, x };
+    const privateKey = await crypto.subtle.importKey("jwk", jwk, algorithm, true, [usage]);
+    return { privateKey, publicKey };
+  }
   const container = concatBytes(hex.decode(header), seed);
   const privateKey = await crypto.subtle.importKey("pkcs8", container, algorithm, true, [usage]);
   const { x } = await crypto.subtle.exportKey("jwk", privateKey);

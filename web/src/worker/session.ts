@@ -40,8 +40,8 @@ export class VoterSession {
   /** Returns whether this browser has every API that a cast needs. */
   async isSupported(): Promise<boolean> {
     try {
-      await importKeyPair("Ed25519", new Uint8Array(32));
-      await importKeyPair("X25519", new Uint8Array(32));
+      await importKeyPair("Ed25519", new Uint8Array(32).fill(1));
+      await importKeyPair("X25519", new Uint8Array(32).fill(1));
       return "locks" in navigator && "any" in AbortSignal;
     } catch {
       return false;
