@@ -1,8 +1,11 @@
 """The client's WebSocket against a loopback server that fails or misbehaves."""
 
 import asyncio
+import gc
 import socket
-from contextlib import AsyncExitStack
+import struct
+from contextlib import AsyncExitStack, suppress
+from itertools import product
 
 import pytest
 import uvloop
@@ -18,7 +21,7 @@ TIMEOUT_S = 60
 
 
 @pytest.fixture(params=[asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
-def collect_frames(request, tmp_path):
+def collect_frames(request, tmp_path, caplog):
     """Return a function that lists the frames from a request handler, up to the client's error."""
 
     async def receive_until_error(handle_request, frames_to_send):
@@ -39,7 +42,13 @@ def collect_frames(request, tmp_path):
             except ConnectionError:
                 return received_frames
 
-    return lambda handler, *frames: request.param(receive_until_error(handler, [b"hello", *frames]))
+    def run_client(handle_request, *frames):
+        received_frames = request.param(receive_until_error(handle_request, [b"hello", *frames]))
+        gc.collect()
+        assert "never retrieved" not in caplog.text
+        return received_frames
+
+    return run_client
 
 
 def create_sender(messages):
@@ -103,3 +112,30 @@ def test_disconnect_during_the_upgrade_ends_the_connection(collect_frames):
         return web.Response()
 
     assert collect_frames(abort_connection) == []
+
+
+@pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+def test_cancellation_during_a_reset_logs_no_exception(run_loop, caplog):
+    """An overloaded server resets connections while hedging cancels them, in any order."""
+
+    async def reset_and_cancel(listener, server, reset_iteration, cancel_iteration):
+        task = asyncio.create_task(open_websocket(server))
+        for iteration in range(12):
+            await asyncio.sleep(0)
+            if iteration >= reset_iteration:
+                with suppress(BlockingIOError), listener.accept()[0] as accepted:
+                    accepted.setsockopt(
+                        socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+                    )
+            if iteration == cancel_iteration:
+                task.cancel()
+        with pytest.raises((OSError, asyncio.CancelledError)):
+            await task
+
+    with socket.create_server((HOST, 0)) as listener:
+        listener.setblocking(False)
+        election = create_test_election(1, 10, ports=[(listener.getsockname()[1], 0)])
+        for iterations in product(range(8), repeat=2):
+            run_loop(reset_and_cancel(listener, election.manifest.servers[0], *iterations))
+    gc.collect()
+    assert "never retrieved" not in caplog.text

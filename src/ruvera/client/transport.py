@@ -1,20 +1,17 @@
 """The connection between a device and its gateway."""
 
 import asyncio
-import logging
 from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
-from picows import WSAutoPingStrategy, WSFrame, WSListener, WSMsgType, WSTransport
-
-# picows's ws_connect cannot pause between TLS and the upgrade. pyproject.toml pins the version.
-from picows.picows import WSProtocol  # type: ignore[attr-defined]
+from picows import WSFrame, WSListener, WSMsgType, WSTransport
 
 from ruvera.client.tls import format_authority, get_pinned_context
 from ruvera.election.manifest import ServerInfo
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import HELLO_HEADER, encode_hello_header
+from ruvera.websocket import WebSocketProtocol
 
 VOTE_PATH = "/v1/vote"
 # TCP and TLS 1.3 take one round trip each. The upgrade shares the round trip of the Hello.
@@ -23,9 +20,6 @@ MAX_QUEUED_FRAME_COUNT = 32
 MAX_SEND_BUFFER_BYTES = 2**20
 # Holds a typical roster, and grows on demand.
 _READ_BUFFER_BYTES = 32 * 2**10
-
-# The caller reports a lost connection.
-_library_logger = logging.LoggerAdapter(logging.Logger("picows", logging.CRITICAL))
 
 
 class Connection(Protocol):
@@ -71,32 +65,26 @@ class _Receiver(WSListener, asyncio.Protocol):
         self.readable.set()
 
 
-class _ClientProtocol(WSProtocol):  # type: ignore[misc]
+class _ClientProtocol(WebSocketProtocol):
     """Also reports a failed upgrade, for which picows never calls its listener."""
 
     def __init__(self, server: ServerInfo, hello: bytes, receiver: _Receiver) -> None:
         super().__init__(
-            host_port=format_authority(server),
-            ws_path=VOTE_PATH,
-            is_client_side=True,
-            ws_listener_factory=lambda _request, _response: receiver,
-            logger=_library_logger,
-            disconnect_on_exception=True,
-            websocket_handshake_timeout=None,
-            enable_auto_ping=False,
-            auto_ping_idle_timeout=0,
-            auto_ping_reply_timeout=0,
-            auto_ping_strategy=WSAutoPingStrategy.PING_WHEN_IDLE,
-            enable_auto_pong=False,
-            max_frame_size=MAX_SERVER_FRAME_BYTES,
-            extra_headers={HELLO_HEADER: encode_hello_header(hello)},
-            read_buffer_init_size=_READ_BUFFER_BYTES,
+            lambda _request, _response: receiver,
+            MAX_SERVER_FRAME_BYTES,
+            _READ_BUFFER_BYTES,
+            format_authority(server),
+            VOTE_PATH,
+            {HELLO_HEADER: encode_hello_header(hello)},
         )
         self._receiver = receiver
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
         self._receiver.connection_lost(exc)
+        if self.transport.is_close_frame_sent:
+            # picows keeps the protocol error in a future, which asyncio logs unless it is awaited.
+            asyncio.gather(self.transport.wait_disconnected(), return_exceptions=True)
 
 
 class WebSocketConnection:
@@ -147,7 +135,14 @@ async def open_websocket(server: ServerInfo) -> Connection:
     The server learns nothing about the voter until the first `send` requests the upgrade.
     """
     # Not aiofastnet: it writes each verified certificate to a temporary file in order to decode it.
-    transport, receiver = await asyncio.get_running_loop().create_connection(
-        _Receiver, server.host, server.port, ssl=get_pinned_context(server.certificate)
-    )
+    loop = asyncio.get_running_loop()
+    # With `ssl` here, uvloop would log the handshake's future if the connection fails before it.
+    tcp_transport, receiver = await loop.create_connection(_Receiver, server.host, server.port)
+    context, transport = get_pinned_context(server.certificate), None
+    if not tcp_transport.is_closing():
+        transport = await loop.start_tls(
+            tcp_transport, receiver, context, server_hostname=server.host
+        )
+    if transport is None:
+        raise ConnectionResetError("the server closed the connection before TLS was established")
     return WebSocketConnection(server, transport, receiver)

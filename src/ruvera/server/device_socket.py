@@ -1,12 +1,10 @@
 """The WebSocket endpoint that connects a device to its gateway session."""
 
 import asyncio
-import logging
 from functools import partial
 from http import HTTPStatus
 
 from picows import (
-    WSAutoPingStrategy,
     WSCloseCode,
     WSFrame,
     WSListener,
@@ -17,15 +15,12 @@ from picows import (
     WSUpgradeResponseWithListener,
 )
 
-# picows offers its protocol only behind its own listening socket, which could not share a port
-# with the HTTP API or refuse connections before TLS. pyproject.toml pins the version for this.
-from picows.picows import WSProtocol  # type: ignore[attr-defined]
-
 from ruvera.errors import VerificationError
 from ruvera.node.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import HELLO_HEADER, decode_hello_header
 from ruvera.server.fatal import call_or_abort
+from ruvera.websocket import WebSocketProtocol
 
 MAX_SEND_BUFFER_BYTES = MAX_SERVER_FRAME_BYTES
 # The session limits whole messages. This limits the pings and fragments between two of them.
@@ -33,31 +28,13 @@ MAX_FRAMES_PER_MESSAGE = 128
 # Closing at once would answer a slow device's late frame with a reset, which can discard the
 # receipt that it has not read yet.
 CLOSE_TIMEOUT_S = 10.0
-
-# picows reports a client's malformed frames as errors, which are no concern of the operator.
-_library_logger = logging.LoggerAdapter(logging.Logger("picows", logging.CRITICAL))
+_READ_BUFFER_BYTES = 8 * 2**10
 
 
 def create_device_protocol(gateway: Gateway) -> asyncio.BufferedProtocol:
     """Return the protocol for one connection that requests the WebSocket upgrade."""
-    protocol: asyncio.BufferedProtocol = WSProtocol(
-        host_port=None,
-        ws_path=None,
-        is_client_side=False,
-        ws_listener_factory=partial(_accept_request, gateway),
-        logger=_library_logger,
-        disconnect_on_exception=True,
-        websocket_handshake_timeout=None,
-        enable_auto_ping=False,
-        auto_ping_idle_timeout=0,
-        auto_ping_reply_timeout=0,
-        auto_ping_strategy=WSAutoPingStrategy.PING_WHEN_IDLE,
-        enable_auto_pong=False,
-        max_frame_size=MAX_DEVICE_FRAME_BYTES,
-        extra_headers=None,
-        read_buffer_init_size=8192,
-    )
-    return protocol
+    create_listener = partial(_accept_request, gateway)
+    return WebSocketProtocol(create_listener, MAX_DEVICE_FRAME_BYTES, _READ_BUFFER_BYTES)
 
 
 def _accept_request(
