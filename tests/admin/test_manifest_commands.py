@@ -152,3 +152,10 @@ def test_question_is_escaped_for_a_terminal_that_lacks_its_characters(run_comman
     run_command(CREATE_COMMAND)
     monkeypatch.setenv("PYTHONIOENCODING", "latin-1")
     assert r"\u0141ukasz" in run_ruvera(Path(), "manifest show --election election")
+
+
+def test_keys_are_generated_in_the_root_of_an_empty_volume(run_command):
+    Path("volume/lost+found").mkdir(parents=True)
+    command = "keys generate --name a --host a.example.org --keys volume"
+    run_command(command)
+    assert "is not empty" in run_command(command, 1).stderr

@@ -81,7 +81,8 @@ def stage_directory(output_directory: Path) -> Iterator[Path]:
     `output_directory` must be missing or empty. After a failure it holds no partial output.
     """
     is_new = not output_directory.exists()
-    if not is_new and any(output_directory.iterdir()):
+    # The root of an empty ext4 volume holds lost+found.
+    if not is_new and any(path.name != "lost+found" for path in output_directory.iterdir()):
         raise InputError(f"output directory {output_directory} is not empty; nothing was written")
     output_directory.mkdir(parents=True, exist_ok=True)
     # Staging inside the output works for a mount point and for a read-only parent.
