@@ -2,6 +2,7 @@ import { useEffect, useState } from "preact/hooks";
 import { ServerRotation } from "../client/failover.ts";
 import { sleep } from "../client/timers.ts";
 import { Notice, renderPage, type Tone } from "../ui/layout.tsx";
+import { QuestionDetails, questionHeading } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, formatTime, translate } from "../ui/translation.ts";
 import { ResultCard } from "./result-card.tsx";
@@ -30,8 +31,8 @@ async function pollServers(onSnapshot: (snapshot: Snapshot | null) => void): Pro
   const scaledIntervalMs =
     (POLL_INTERVAL_MS_PER_MEMBER_AND_SERVER * manifest.rollSize) / manifest.servers.length;
   const intervalMs = Math.min(Math.max(POLL_INTERVAL_MS, scaledIntervalMs), MAX_POLL_INTERVAL_MS);
-  for (;;) {
-    const snapshot = await fetchSnapshot(manifest, rotation);
+  for (let isFirstPoll = true; ; isFirstPoll = false) {
+    const snapshot = await fetchSnapshot(manifest, rotation, isFirstPoll ? onSnapshot : undefined);
     onSnapshot(snapshot);
     if (snapshot?.result) return;
     await sleep(intervalMs);
@@ -62,8 +63,9 @@ function StatusApp() {
       <section class="card full-width">
         <div>
           <p class="label">{translate("status.title")}</p>
-          <h1>{manifest.question}</h1>
+          <h1>{questionHeading}</h1>
         </div>
+        <QuestionDetails />
         <div class="summary">
           <p
             role="status"

@@ -19,7 +19,7 @@ export function ResultCard({ result, server }: { result: Result; server: Server 
         {result.counts.map((count, index) => (
           <li key={index}>
             <p class="row">
-              <strong>{manifest.options[index]}</strong>
+              <strong dir="auto">{manifest.options[index]}</strong>
               <span>
                 <strong>{formatCount(count)}</strong>{" "}
                 <span class="hint">({formatPercent(count, result.ballot_count)})</span>

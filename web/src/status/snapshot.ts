@@ -9,6 +9,8 @@ import { VerificationError } from "../errors.ts";
 import { Index } from "../serialization.ts";
 
 const FETCH_TIMEOUT_MS = 20_000;
+// Long enough to reach another server, so that one isolated server shows no false outage.
+const PROVISIONAL_DELAY_MS = 1000;
 
 const Region = z.object({
   name: z.string(),
@@ -67,21 +69,34 @@ async function fetchServerSnapshot(
   return { server, status, turnout, result };
 }
 
-/** Prefers a server that is in contact with a majority. Returns null if no server answers. */
+/**
+ * Prefers a server that is in contact with a majority. Returns null if no server answers.
+ *
+ * If that search is slow, `onProvisional` receives the snapshot of a server without a majority.
+ */
 export async function fetchSnapshot(
   manifest: Manifest,
   rotation: ServerRotation,
+  onProvisional?: (snapshot: Snapshot | null) => void,
 ): Promise<Snapshot | null> {
   const minoritySnapshots: Snapshot[] = [];
+  const selectMinoritySnapshot = () =>
+    minoritySnapshots.find(({ status }) => status.phase) ?? minoritySnapshots[0] ?? null;
+  let isSearching = true;
   try {
     return await rotation.runHedged(async (server, signal) => {
       const snapshot = await fetchServerSnapshot(manifest, server, signal);
       if (snapshot.status.has_quorum) return snapshot;
       minoritySnapshots.push(snapshot);
+      setTimeout(() => {
+        if (isSearching) onProvisional?.(selectMinoritySnapshot());
+      }, PROVISIONAL_DELAY_MS);
       throw new Error(`server ${server.name} has no contact with a majority`);
     }, AbortSignal.timeout(FETCH_TIMEOUT_MS));
   } catch {
-    return minoritySnapshots.find(({ status }) => status.phase) ?? minoritySnapshots[0] ?? null;
+    return selectMinoritySnapshot();
+  } finally {
+    isSearching = false;
   }
 }
 

@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import { Fact, Notice } from "../ui/layout.tsx";
+import { QuestionDetails, questionHeading } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, translate } from "../ui/translation.ts";
 import { Screen } from "./screen.tsx";
@@ -36,7 +37,8 @@ export function BallotScreen({
     setChoice(index);
   };
   return (
-    <Screen step={2} title={manifest.question}>
+    <Screen step={2} title={questionHeading}>
+      <QuestionDetails />
       <ScheduleNotice />
       {/* autocomplete="off" keeps the selection out of the browser's session history. */}
       <form autocomplete="off" onSubmit={submitChoice}>
@@ -53,7 +55,7 @@ export function BallotScreen({
                   selectOption(index);
                 }}
               />
-              {option}
+              <bdi>{option}</bdi>
             </label>
           ))}
           <p class="error" role="alert">

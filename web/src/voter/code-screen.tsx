@@ -1,5 +1,6 @@
 import { useRef, useState } from "preact/hooks";
 import { Notice } from "../ui/layout.tsx";
+import { questionHeading } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, translate } from "../ui/translation.ts";
 import type { SessionView } from "../worker/views.ts";
@@ -23,7 +24,7 @@ export function CodeScreen({ initialCode, defect, onSubmit, onCheckReceipt }: Co
   return (
     <Screen step={1} title={translate("code.title")}>
       <div class="panel">
-        <p class="question">{manifest.question}</p>
+        <p class="question">{questionHeading}</p>
         <p class="hint">
           {translate("site.closing_time", { time: formatDateTime(manifest.closesAtS) })}
         </p>

@@ -216,6 +216,56 @@ describe("voter page", () => {
     await checkScreen(page, "unsupported");
   });
 
+  test.for([
+    { api: "Ed25519", heading: "This browser cannot encrypt a ballot" },
+    { api: "X25519", heading: "This browser cannot encrypt a ballot" },
+    { api: "subtle", heading: "This browser cannot encrypt a ballot" },
+    { api: "locks", heading: "This browser cannot encrypt a ballot" },
+    { api: "indexedDB", heading: "This browser cannot store data" },
+  ])("a browser without $api is told so before the ballot", async ({ api, heading }) => {
+    const workerPrefix = `
+      for (const owner of [WorkerGlobalScope, Crypto, WorkerNavigator]) delete owner.prototype.${api};
+      SubtleCrypto.prototype.importKey = new Proxy(SubtleCrypto.prototype.importKey, {
+        apply: (importKey, subtle, parameters) => parameters[2] === "${api}"
+          ? Promise.reject(new DOMException("", "NotSupportedError"))
+          : importKey.apply(subtle, parameters),
+      });`;
+    const page = await openDevice(browser);
+    await page.addInitScript(`Blob = class extends Blob {
+      constructor(parts, options) { super([${JSON.stringify(workerPrefix)}, ...parts], options); }
+    }`);
+    await page.goto(election.allocateVoter().link);
+    await waitForHeading(page, heading);
+  });
+
+  test("a long question keeps its paragraphs, and long options with markup fit as text", async () => {
+    const heading = "¿Amend <b>article 7</b>?";
+    const details = "The amendment:\n1. Fees rise by 5 € & stay fixed.\n\n2. هل توافق على التعديل؟";
+    const options = ["<img src=x> Yes", `No, see https://example.org/${"a".repeat(80)}`];
+    const page = await openDevice(browser);
+    await page.route(/\/(status\.html)?$/, async (route) => {
+      const response = await route.fetch();
+      const body = (await response.text())
+        .replace(JSON.stringify(QUESTION), JSON.stringify(`${heading}\n\n${details}\n`))
+        .replace('["No", "Yes"]', JSON.stringify(options));
+      await route.fulfill({ response, body });
+    });
+    await page.route("**/v1/**", async (route) => route.fulfill({ response: await route.fetch() }));
+    await page.goto(election.allocateVoter().link);
+    await page.getByRole("radio").last().check();
+    await checkScreen(page, "long-ballot");
+    expect(await page.locator(".option").allInnerTexts()).toEqual(options);
+    expect(await page.locator("h1, .details").allInnerTexts()).toEqual([heading, details]);
+    await clickButton(page, "Review my choice");
+    expect(await page.locator("dd").first().innerText()).toContain(details);
+    await checkScreen(page, "long-review");
+    await page.goto(`${election.siteUrl}status.html`);
+    await page.getByText("Voting is open").waitFor();
+    expect(await page.locator("h1, .details").allInnerTexts()).toEqual([heading, details]);
+    await checkScreen(page, "long-status");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
   test("unreachable servers are reported, and a retry keeps the code", async () => {
     const page = await openDevice(browser);
     const loadingChecked = waitForHeading(page, "Opening your ballot").then(() =>
@@ -266,6 +316,19 @@ describe("status page", () => {
     await page.getByText("No tally server answers.").waitFor();
     expect(await page.getByRole("img", { name: "Turnout over time" }).count()).toBe(1);
     await checkScreen(page, "status-unreachable");
+  });
+
+  test("shows a minority's status while it still searches for a server with a quorum", async () => {
+    const response = await fetch(`${election.siteUrl}servers/0/v1/status`);
+    const json = { ...((await response.json()) as object), has_quorum: false };
+    const page = await openDevice(browser);
+    const minorityShown = page.getByText("Voting is interrupted").waitFor();
+    await page.route("**/v1/status", (route) => minorityShown.then(() => route.continue()));
+    await page.route("**/v1/status", (route) => route.fulfill({ json }), { times: 1 });
+    await page.addInitScript("AbortSignal.timeout = () => new AbortController().signal");
+    await page.goto(`${election.siteUrl}status.html`);
+    await minorityShown;
+    await page.getByText("Voting is open").waitFor();
   });
 
   test.for([
