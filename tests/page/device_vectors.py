@@ -170,6 +170,8 @@ def record_complete_round(recorder: Recorder) -> None:
     recorder.add_valid("poll after the deal", poll)
     recorder.add_valid("proposal", proposal)
     recorder.add_valid("proposal after a dissolve", dissolve, proposal)
+    recorder.add_valid("wrong challenge", replace(proposal, challenge=bytes(16)))
+    recorder.add_invalid("short challenge", replace(proposal, challenge=proposal.challenge[1:]))
     recorder.add_invalid("set of nine", cluster.build_proposal(positions[:9], 1))
     recorder.add_invalid("unsorted set", replace(proposal, positions=positions[::-1]))
     recorder.add_invalid("set beyond the roster", replace(proposal, positions=(*positions[1:], 12)))

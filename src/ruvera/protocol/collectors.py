@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from ruvera.crypto.elgamal import Ciphertext, decode_ciphertexts
 from ruvera.crypto.group import Point, decode_points, encode_points, sum_points
+from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.sharing import evaluate_commitments
 from ruvera.crypto.signing import verify_signature
 from ruvera.election.cluster import MemberSignature
@@ -26,6 +27,7 @@ from ruvera.protocol.evidence import (
     VerifiedDraft,
 )
 from ruvera.protocol.frames import (
+    CHALLENGE_SIZE,
     Certificate,
     Deal,
     DealerCommitments,
@@ -56,6 +58,7 @@ class DealCollector:
         self._joins = joins
         self._dealers: dict[int, Dealer] = {}
         self._coefficients: dict[int, list[Point]] = {}
+        self._combinations: dict[tuple[int, ...], tuple[bytes, bytes]] = {}
 
     def add_deal(self, position: int, deal: Deal) -> None:
         """Check that `deal` is signed and shares exactly the ballot of the join at `position`."""
@@ -94,7 +97,9 @@ class DealCollector:
             get_share(self.deals[position].shares, receiver - 1, self._slot_count)
             for position in positions
         )
-        return Proposal(self.cluster.cluster_id, positions, shares, draft.commitments)
+        if positions not in self._combinations:
+            self._combinations[positions] = self._combine_slots(draft)
+        return Proposal(self.cluster.cluster_id, positions, shares, *self._combinations[positions])
 
     def build_dealer_commitments(self, draft: Draft, receiver: int) -> DealerCommitments:
         """Return what the member at position `receiver` needs to find an invalid share."""
@@ -106,6 +111,18 @@ class DealCollector:
         )
         proposal = self.build_proposal(draft, receiver)
         return DealerCommitments(self.cluster.cluster_id, proposal, dealers)
+
+    def _combine_slots(self, draft: Draft) -> tuple[bytes, bytes]:
+        """Return the challenge and the commitments of the proposals of `draft`."""
+        # The challenge covers the shares, so no dealer can choose errors that cancel across slots.
+        shares = (self.deals[position].shares for position in draft.positions)
+        digest = hash_fields("slot-challenge", self.cluster.cluster_id, draft.commitments, *shares)
+        challenge = digest[:CHALLENGE_SIZE]
+        slots = decode_coefficients(draft.commitments, self.cluster, self._slot_count)
+        return challenge, encode_points(
+            evaluate_commitments(points, int.from_bytes(challenge))
+            for points in zip(*slots, strict=True)
+        )
 
 
 class ConfirmationCollector:

@@ -20,6 +20,8 @@ MAX_SERVER_FRAME_BYTES = 1024 * 1024
 # A gateway sends its next frame within this time, unless a Waiting frame announces a longer one.
 DEFAULT_NEXT_FRAME_S = 2.0
 
+CHALLENGE_SIZE = 16
+
 Position = Annotated[int, Meta(ge=1, le=MAX_CLUSTER_SIZE)]
 Positions = Annotated[tuple[Position, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 MemberSignatures = Annotated[tuple[MemberSignature, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
@@ -80,11 +82,15 @@ class Roster(Record, frozen=True, tag="roster"):
 
 
 class Proposal(Record, frozen=True, tag="proposal"):
-    """The proposed set, its encrypted shares for the receiver, and its summed commitments."""
+    """The proposed set, its encrypted shares for the receiver, and its summed commitments.
+
+    `commitments` is one polynomial for all slots, in which slot i has the weight `challenge**i`.
+    """
 
     cluster_id: Bytes32
     positions: Positions
     shares: bytes
+    challenge: Annotated[bytes, Meta(min_length=CHALLENGE_SIZE, max_length=CHALLENGE_SIZE)]
     commitments: bytes
 
 

@@ -57,7 +57,7 @@ class Member:
             except InvalidShareError as error:
                 return Report(proposal.cluster_id, error.position)
             partial_sum = self.exchange.sum_shares(shares)
-            if not self.exchange.matches_commitments(partial_sum, proposal.commitments):
+            if not self.exchange.matches_proposal(partial_sum, proposal):
                 return Complaint(proposal.cluster_id)
             seat.confirmed_positions = proposal.positions
             seat.partial_sum = encode_openings(partial_sum)

@@ -158,9 +158,16 @@ class ShareExchange:
             for slot_shares in zip(*shares, strict=True)
         ]
 
+    def matches_proposal(self, partial_sum: Sequence[Opening], proposal: Proposal) -> bool:
+        """Return whether the slots of `partial_sum`, combined as in `proposal`, match it."""
+        challenge = int.from_bytes(proposal.challenge)
+        values, blindings = zip(*partial_sum, strict=True)
+        opening = evaluate_polynomial(values, challenge), evaluate_polynomial(blindings, challenge)
+        return self.matches_commitments([opening], proposal.commitments)
+
     def matches_commitments(self, partial_sum: Sequence[Opening], commitments: bytes) -> bool:
         """Return whether `partial_sum` opens the committed polynomials at this position."""
-        coefficients = decode_coefficients(commitments, self.cluster, self.slot_count)
+        coefficients = decode_coefficients(commitments, self.cluster, len(partial_sum))
         return all(
             commit(self.election_key, *opening) == evaluate_commitments(points, self.position)
             for opening, points in zip(partial_sum, coefficients, strict=True)

@@ -63,6 +63,7 @@ export type Roster = z.output<typeof Roster>;
 const Proposal = defineClusterFrame("proposal", {
   positions: Positions,
   shares: Bytes,
+  challenge: Bytes.check(z.length(16)),
   commitments: Bytes,
 });
 export type Proposal = z.output<typeof Proposal>;

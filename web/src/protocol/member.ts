@@ -90,7 +90,7 @@ export class Member {
         if (!(error instanceof InvalidShareError)) throw error;
         return { tag: "report", clusterId, position: error.position };
       }
-      if (!this.#exchange.matchesCommitments(partialSum, proposal.commitments)) {
+      if (!this.#exchange.matchesProposal(partialSum, proposal)) {
         return { tag: "complaint", clusterId };
       }
       seat.confirmedPositions = proposal.positions;

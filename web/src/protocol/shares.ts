@@ -1,5 +1,6 @@
 /** A member's side of the share exchange: dealing, decrypting and checking shares. */
 
+import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { getItem, zipArrays } from "../arrays.ts";
 import { concatBytes, splitBytes } from "../bytes.ts";
 import { decryptOnce, deriveSecret, encryptOnce, TAG_SIZE } from "../crypto/channel.ts";
@@ -109,6 +110,15 @@ export class ShareExchange {
       zipArrays(sum, share).map(([left, right]) => addOpenings(left, right)),
     );
     return total.map((opening) => scaleOpening(opening, inverse));
+  }
+
+  /** Returns whether the slots of `partialSum`, combined as in `proposal`, match it. */
+  matchesProposal(partialSum: Share, proposal: Proposal): boolean {
+    const challenge = bytesToNumberBE(proposal.challenge);
+    const opening = partialSum.reduceRight((sum, slot) =>
+      addOpenings(scaleOpening(sum, challenge), slot),
+    );
+    return this.matchesCommitments([opening], proposal.commitments);
   }
 
   /** Returns whether `partialSum` opens the committed polynomials at this position. */
