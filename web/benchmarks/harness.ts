@@ -26,7 +26,7 @@ export async function openBallot(
 }
 
 export function precomputeCoefficients(): void {
-  while (election.precomputeCoefficient());
+  while (election.precomputeCoefficients());
 }
 
 export async function castBallot(): Promise<string> {

@@ -18,10 +18,6 @@ export function precomputeGenerators(electionKey: Point): void {
   for (const generator of [BASE, VALUE_GENERATOR, electionKey]) getWindowTable(generator);
 }
 
-export function commit(key: Point, opening: Opening): Point {
-  return getItem(commitOpenings(key, [opening]), 0);
-}
-
 /** Returns a commitment to each of `openings`. One call shares its field inversions among them. */
 export function commitOpenings(key: Point, openings: readonly Opening[]): Point[] {
   return combineGenerators(openings.map((opening) => getCommitmentTerms(key, opening)));

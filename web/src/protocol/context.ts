@@ -1,4 +1,10 @@
-import { commit, generateOpening, type Opening, precomputeGenerators } from "../crypto/elgamal.ts";
+import { zipArrays } from "../arrays.ts";
+import {
+  commitOpenings,
+  generateOpening,
+  type Opening,
+  precomputeGenerators,
+} from "../crypto/elgamal.ts";
 import { encodePoint, type Point } from "../crypto/group.ts";
 import { computeThreshold, MAX_CLUSTER_SIZE } from "../election/limits.ts";
 import type { Manifest } from "../election/manifest.ts";
@@ -20,20 +26,27 @@ export class ElectionContext {
     precomputeGenerators(electionKey);
   }
 
-  /** Precomputes one coefficient. Returns false instead if the largest roster needs no more. */
-  precomputeCoefficient(): boolean {
-    const capacity = (computeThreshold(MAX_CLUSTER_SIZE) - 1) * this.manifest.slotCount;
-    if (this.#unusedCoefficients.length >= capacity) return false;
-    this.#unusedCoefficients.push(this.commitCoefficient(generateOpening()));
+  /** Precomputes one slot's coefficients. Returns false if the largest roster needs no more. */
+  precomputeCoefficients(): boolean {
+    const count = computeThreshold(MAX_CLUSTER_SIZE) - 1;
+    if (this.#unusedCoefficients.length >= count * this.manifest.slotCount) return false;
+    this.#unusedCoefficients.push(...this.#generateCoefficients(count));
     return true;
   }
 
-  /** Returns a random coefficient that no other call returns. */
-  takeRandomCoefficient(): Coefficient {
-    return this.#unusedCoefficients.pop() ?? this.commitCoefficient(generateOpening());
+  /** Returns `count` random coefficients that no other call returns. */
+  takeRandomCoefficients(count: number): Coefficient[] {
+    const precomputed = this.#unusedCoefficients.splice(0, count);
+    return [...precomputed, ...this.#generateCoefficients(count - precomputed.length)];
   }
 
-  commitCoefficient(opening: Opening): Coefficient {
-    return { opening, commitment: encodePoint(commit(this.electionKey, opening)) };
+  commitCoefficients(openings: readonly Opening[]): Coefficient[] {
+    return zipArrays(openings, commitOpenings(this.electionKey, openings)).map(
+      ([opening, point]) => ({ opening, commitment: encodePoint(point) }),
+    );
+  }
+
+  #generateCoefficients(count: number): Coefficient[] {
+    return this.commitCoefficients(Array.from({ length: count }, generateOpening));
   }
 }

@@ -2,7 +2,7 @@
 
 import { zipArrays } from "../arrays.ts";
 import { randomBytes } from "../bytes.ts";
-import { commit, generateOpening, type Opening } from "../crypto/elgamal.ts";
+import { commitOpenings, generateOpening, type Opening } from "../crypto/elgamal.ts";
 import { encodePoints, encodeScalars, generateScalar } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
 import { proveBallot, sealWithProof } from "../crypto/proofs.ts";
@@ -51,7 +51,7 @@ function sealBallot(
     generateScalar(),
   ]);
   const masks = openings.map(generateOpening);
-  const commitments = encodePoints(openings.map((opening) => commit(electionKey, opening)));
+  const commitments = encodePoints(commitOpenings(electionKey, openings));
   const validityProof = proveBallot(electionKey, proofContext, commitments, openings);
   const { ciphertexts, proof } = sealWithProof(electionKey, proofContext, masks);
   const remainders = zipArrays(openings.flat(), masks.flat()).map(

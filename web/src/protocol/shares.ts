@@ -6,7 +6,7 @@ import { concatBytes, splitBytes } from "../bytes.ts";
 import { decryptOnce, deriveSecret, encryptOnce, TAG_SIZE } from "../crypto/channel.ts";
 import {
   addOpenings,
-  commit,
+  commitOpenings,
   decodeOpenings,
   encodeOpenings,
   type Opening,
@@ -63,10 +63,9 @@ export class ShareExchange {
 
   /** Returns coefficient commitments, and encrypted additive shares that sum to `remainders`. */
   async dealShares(remainders: Share): Promise<{ commitments: Uint8Array; shares: Uint8Array }> {
-    const polynomials = remainders.map((remainder) => [
-      this.election.commitCoefficient(remainder),
-      ...Array.from({ length: this.#threshold - 1 }, () => this.election.takeRandomCoefficient()),
-    ]);
+    const polynomials = this.election
+      .commitCoefficients(remainders)
+      .map((constant) => [constant, ...this.election.takeRandomCoefficients(this.#threshold - 1)]);
     const openings = polynomials.map((coefficients) => coefficients.map((item) => item.opening));
     const shares = this.seat.pairSecrets.map((secret, index) => {
       const receiver = index + 1;
@@ -125,10 +124,9 @@ export class ShareExchange {
   matchesCommitments(partialSum: Share, commitments: Uint8Array): boolean {
     const threshold = this.#threshold;
     const points = decodePoints(commitments, threshold * partialSum.length);
-    return partialSum.every((opening, slot) => {
+    return commitOpenings(this.election.electionKey, partialSum).every((commitment, slot) => {
       const coefficients = points.slice(slot * threshold, (slot + 1) * threshold);
-      const expected = evaluateCommitments(coefficients, this.seat.position);
-      return commit(this.election.electionKey, opening).equals(expected);
+      return commitment.equals(evaluateCommitments(coefficients, this.seat.position));
     });
   }
 

@@ -154,7 +154,7 @@ function createResumeTask(fetchedReceipt: Receipt | null, idleView: SessionView)
 /** Computes the commitments of the deal while the voter reads, since clustermates wait for it. */
 async function precomputeCoefficients(election: ElectionContext): Promise<void> {
   do await sleep(0);
-  while (election.precomputeCoefficient());
+  while (election.precomputeCoefficients());
 }
 
 function describeError(error: unknown): SessionView {

@@ -69,9 +69,11 @@ test("StateStore refuses a write from a superseded tab", async () => {
 });
 
 test("ElectionContext never returns a coefficient twice", () => {
-  for (let count = 0; count < 3; count++) election.precomputeCoefficient();
-  const scalars = Array.from({ length: 6 }, () => election.takeRandomCoefficient().opening).flat();
-  expect(new Set(scalars).size).toBe(12);
+  election.precomputeCoefficients();
+  const scalars = [20, 20, 20]
+    .flatMap((count) => election.takeRandomCoefficients(count))
+    .flatMap(({ opening }) => opening);
+  expect(new Set(scalars).size).toBe(120);
 });
 
 describe("VoterClient", () => {

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { addOpenings, commit, generateOpening } from "../../src/crypto/elgamal.ts";
+import { addOpenings, commitOpenings, generateOpening } from "../../src/crypto/elgamal.ts";
 import {
   computeLagrangeWeight,
   evaluateCommitments,
@@ -13,13 +13,12 @@ test.for([10, 25, 50])(
   "each of %i shares matches the commitments, and they sum to the secret",
   (size) => {
     const coefficients = Array.from({ length: computeThreshold(size) }, generateOpening);
-    const commitments = coefficients.map((opening) => commit(election.electionKey, opening));
+    const commitments = commitOpenings(election.electionKey, coefficients);
     const shares = Array.from({ length: size }, (_, index) => {
       const position = index + 1;
       const opening = scaleOpening(evaluatePolynomial(coefficients, position), 1n);
-      expect(
-        evaluateCommitments(commitments, position).equals(commit(election.electionKey, opening)),
-      ).toBe(true);
+      const [commitment] = commitOpenings(election.electionKey, [opening]);
+      expect(commitment?.equals(evaluateCommitments(commitments, position))).toBe(true);
       return scaleOpening(opening, computeLagrangeWeight(position, size));
     });
     expect(scaleOpening(shares.reduce(addOpenings), 1n)).toEqual(coefficients[0]);
