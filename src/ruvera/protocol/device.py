@@ -201,9 +201,11 @@ class Device:
             return Step(frames=(encode(attempt.seat.deal),))
         if attempt.join.header not in headers:
             raise VerificationError("the roster does not contain this device's join")
-        verify_members(self._manifest, roster)
         position = headers.index(attempt.join.header) + 1
-        pair_secrets = derive_pair_secrets(self._get_exchange_key(attempt.exchange_seed), headers)
+        verify_members(self._manifest, roster, position)
+        pair_secrets = derive_pair_secrets(
+            self._get_exchange_key(attempt.exchange_seed), headers, position, self._rng
+        )
         exchange = self._create_exchange(cluster, position, pair_secrets)
         remainders = decode_openings(attempt.remainders, self._manifest.slot_count)
         commitments, shares = self._split_ballot(exchange, remainders)

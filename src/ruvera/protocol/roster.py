@@ -72,11 +72,14 @@ def build_roster(roll: Roll, nonce: bytes, headers: Sequence[JoinHeader]) -> Ros
     return Roster(nonce, tuple(members), roll.prove_members(map_positions(headers)))
 
 
-def verify_members(manifest: Manifest, roster: Roster) -> None:
-    """Verify that every member of `roster` is on the roll and signed its keys and flag."""
+def verify_members(manifest: Manifest, roster: Roster, own_position: int) -> None:
+    """Verify that every member of `roster` is on the roll and signed its keys and flag.
+
+    The caller has compared the header at `own_position` with the one that it signed itself.
+    """
     voter_keys = {member.header.voter_index: member.voter_key for member in roster.members}
     verify_voter_keys(manifest, voter_keys, roster.roll_proof)
-    for member in roster.members:
+    for member in roster.members[: own_position - 1] + roster.members[own_position:]:
         # Not `member.voter_key`: of a repeated voter index, the proof covers only the last key.
         verify_header(manifest, member.header, voter_keys[member.header.voter_index])
 

@@ -79,10 +79,15 @@ def verify_deal_signature(
 
 
 def derive_pair_secrets(
-    exchange_key: ExchangeKey, headers: Sequence[JoinHeader]
+    exchange_key: ExchangeKey, headers: Sequence[JoinHeader], own_position: int, rng: Random
 ) -> tuple[bytes, ...]:
-    """Return the secret shared with each member, the caller included."""
-    return tuple(exchange_key.derive_secret(header.exchange_key) for header in headers)
+    """Return the secret shared with each member. The one at `own_position` is random."""
+    return tuple(
+        rng.randbytes(32)
+        if position == own_position
+        else exchange_key.derive_secret(header.exchange_key)
+        for position, header in enumerate(headers, 1)
+    )
 
 
 @dataclass(frozen=True, slots=True)
