@@ -6,6 +6,7 @@ and from left to right within a level. An inclusion proof is the multiproof of o
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from hashlib import sha256
+from io import BytesIO
 from typing import BinaryIO
 
 from ruvera.crypto.hashing import DIGEST_SIZE
@@ -158,22 +159,25 @@ def verify_multiproof(
     for index in nodes:
         if not 0 <= index < size:
             raise VerificationError(f"leaf index {index} is outside a tree of size {size}")
-    offset = 0
-    for height in range((size - 1).bit_length()):
+    # A truncated proof gives a node a shorter preimage than any in the tree, and so a wrong root.
+    read_proof = BytesIO(proof).read
+    last_index = size - 1
+    while last_index > 0:
         parents: dict[int, bytes] = {}
         for index, node in nodes.items():
-            if index >> 1 in parents:
-                continue
-            if (index ^ 1) << height < size:
-                if (sibling := nodes.get(index ^ 1)) is None:
-                    sibling = proof[offset : offset + DIGEST_SIZE]
-                    offset += DIGEST_SIZE
-                pair = sibling + node if index & 1 else node + sibling
-                node = sha256(_NODE_PREFIX + pair).digest()
+            if index & 1:
+                if index - 1 in nodes:
+                    continue
+                node = sha256(_NODE_PREFIX + read_proof(DIGEST_SIZE) + node).digest()
+            elif index < last_index:
+                sibling = nodes[index + 1] if index + 1 in nodes else read_proof(DIGEST_SIZE)
+                node = sha256(_NODE_PREFIX + node + sibling).digest()
             parents[index >> 1] = node
-        nodes = parents
-    if len(proof) != offset:
-        raise VerificationError(f"Merkle proof has {len(proof)} bytes, expected {offset}")
+        nodes, last_index = parents, last_index >> 1
+    if surplus := read_proof():
+        raise VerificationError(
+            f"Merkle proof has {len(proof)} bytes, expected {len(proof) - len(surplus)}"
+        )
     if nodes != {0: root}:
         raise VerificationError(
             f"Merkle proof of leaf indexes {sorted(leaf_hashes)} does not match the root"
