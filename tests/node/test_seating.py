@@ -49,12 +49,12 @@ def count_standings(voters: list[WaitingVoter]) -> Counter[Standing]:
     return Counter(voter.standing for voter in voters)
 
 
-def assert_roster_can_finish(roster: list[WaitingVoter]) -> None:
+def assert_roster_can_finish(roster: list[WaitingVoter], is_closing: bool = False) -> None:
     counts = count_standings(roster)
     assert len(roster) <= MAX_CLUSTER_SIZE
     assert counts[Standing.FRESH] >= MIN_SET_SIZE
     assert counts[Standing.FRESH] + counts[Standing.EXPOSED] > compute_threshold(len(roster))
-    assert counts[Standing.REPORTED] <= 1
+    assert counts[Standing.REPORTED] <= (len(roster) // 6 if is_closing else 1)
 
 
 @pytest.mark.parametrize(
@@ -141,13 +141,15 @@ def test_remainder_minimum_falls_with_the_wait(
 def test_last_resort_needs_ten_fresh_voters(standings: list[Standing], is_closing: bool) -> None:
     roster = select_remainder(map(create_voter, standings[::-1]), LAST_RESORT_WAIT_S, is_closing)
     if standings.count(Standing.FRESH) >= MIN_SET_SIZE:
-        assert_roster_can_finish(roster)
+        assert_roster_can_finish(roster, is_closing)
     else:
         assert roster == []
 
 
-@pytest.mark.parametrize(("is_closing", "expected_count"), [(False, 1), (True, 0)])
-def test_remainder_omits_reported_voters_after_close(is_closing: bool, expected_count: int) -> None:
+@pytest.mark.parametrize(("is_closing", "expected_count"), [(False, 1), (True, 2)])
+def test_only_the_last_remainder_has_several_reported_voters(
+    is_closing: bool, expected_count: int
+) -> None:
     voters = create_voters(2, Standing.REPORTED) + create_voters(20)
     roster = select_remainder(voters, 0, is_closing)
     assert count_standings(roster)[Standing.REPORTED] == expected_count

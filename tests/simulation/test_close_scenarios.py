@@ -1,10 +1,17 @@
 """Faults shortly before close, when a voter of a failed cluster has little time to retry."""
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted
+from ruvera.node.concurrency_limit import ConcurrencyLimit
 from ruvera.node.messages import StartCluster
-from ruvera.serialization import Record
+from ruvera.protocol.device import Device
+from ruvera.protocol.frames import ClusterReply, Proposal, Report, decode_device_frame
+from ruvera.protocol.member import Member
+from ruvera.protocol.outcome import Outcome
+from ruvera.serialization import Record, encode
+from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 
@@ -40,4 +47,204 @@ def test_eight_dealers_of_invalid_shares_do_not_exhaust_the_drain(
     wait_for_receipts(election, election.add_devices(24))
     aborts = [item for _, item, _ in election.ledger.entries if isinstance(item, ClusterAborted)]
     assert len(aborts[0].reported_voters) > 1
+    finish_election(election)
+
+
+@pytest.mark.parametrize("close_delay_s", [12, 600])
+def test_slow_members_join_the_replacement_of_a_dissolved_remainder(
+    election: SimulatedElection, close_delay_s: float
+) -> None:
+    election.schedule_close(close_delay_s)
+    devices = election.add_devices(2, rtt_ms=3000)
+    election.world.run_for(8)
+    election.add_devices(1, behavior="bad_shares")
+    wait_for_receipts(election, devices + election.add_devices(22), timeout_s=60)
+    finish_election(election)
+
+
+def test_survivors_of_a_stalled_cluster_join_the_last_one(election: SimulatedElection) -> None:
+    election.add_devices(8, vanish_at=6 / 8, rtt_ms=70)  # They never release.
+    survivors = election.add_devices(12, rtt_ms=70)
+    election.wait_until(lambda: election.get_state().open_clusters, 30, "open cluster")
+    election.schedule_close(delay_s=4)
+    wait_for_receipts(election, survivors + election.add_devices(10))
+    finish_election(election)
+
+
+@pytest.mark.parametrize(("return_after_s", "expected_count"), [(25, 20), (None, 0)])
+def test_stalled_last_cluster_is_counted_only_if_its_members_return(
+    election: SimulatedElection, return_after_s: float | None, expected_count: int
+) -> None:
+    election.schedule_close(delay_s=3)
+    election.add_devices(8, vanish_at=6 / 8, return_after_s=return_after_s, rtt_ms=70)
+    election.add_devices(12, rtt_ms=70)
+    election.wait_for_devices(election.devices)
+    finish_election(election)
+    assert election.get_state().ballot_count == expected_count
+
+
+def start_outage(election: SimulatedElection, action: str) -> None:
+    """Leave five servers without a majority."""
+    world = election.world
+    if action == "partition":
+        world.isolate_servers([0, 1])
+        world.isolate_servers([2, 3])
+        return
+    for host in world.hosts if action == "power_loss" else world.hosts[:3]:
+        if action == "pause":
+            host.pause()
+        else:
+            election.crash_server(host.index, is_power_loss=action == "power_loss")
+
+
+def end_outage(election: SimulatedElection) -> None:
+    election.world.heal_partitions()
+    for host in election.world.hosts:
+        host.resume()
+        host.start()
+
+
+@pytest.mark.parametrize("outage_s", [15, 90])
+@pytest.mark.parametrize("action", ["kill", "pause", "partition", "power_loss"])
+def test_outage_across_close_refuses_only_late_voters(
+    election: SimulatedElection, action: str, outage_s: float
+) -> None:
+    election.schedule_close(delay_s=12)
+    devices = election.add_devices(60, spread_s=3, rtt_ms=70)
+    election.world.run_for(4)
+    start_outage(election, action)
+    if action != "power_loss":
+        devices += election.add_devices(20, region=3)  # Server 3 runs, but is unavailable.
+    election.world.run_for(8)
+    late_devices = election.add_devices(20, spread_s=outage_s)
+    election.world.run_for(outage_s - 8)
+    end_outage(election)
+    wait_for_receipts(election, devices)
+    finish_election(election)
+    assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
+
+
+@pytest.mark.parametrize("after_close_s", [-2, 20])
+def test_devices_in_their_longest_backoff_get_receipts_after_close(
+    election: SimulatedElection, after_close_s: float
+) -> None:
+    election.schedule_close(delay_s=90)
+    start_outage(election, "partition")
+    devices = election.add_devices(300, spread_s=10)
+    election.world.run_for(90 + after_close_s)
+    end_outage(election)
+    wait_for_receipts(election, devices)
+    finish_election(election)
+
+
+def test_voters_redirected_under_overload_get_receipts_after_close(
+    election: SimulatedElection, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    election.schedule_close(delay_s=20)
+    devices = election.add_devices(12)
+    election.world.run_for(3)
+    monkeypatch.setattr(
+        ConcurrencyLimit, "admits_voter", lambda *_: election.world.now_s >= election.close_s
+    )
+    wait_for_receipts(election, devices + election.add_devices(8))
+    finish_election(election)
+
+
+@pytest.mark.parametrize("rtt_ms", [1200, 3000])
+@pytest.mark.parametrize("region", [0, 2])
+def test_last_lobby_waits_for_a_slow_device_whose_gateway_failed(
+    election: SimulatedElection, region: int, rtt_ms: float
+) -> None:
+    election.schedule_close(delay_s=11)
+    devices = election.add_devices(1, region=region, rtt_ms=rtt_ms)
+    election.world.run_for(10)
+    [gateway] = [socket.host for socket in election.sockets if socket.hello]
+    devices += election.add_devices(12, region=3, rtt_ms=70)
+    gateway.pause()
+    wait_for_receipts(election, devices)
+    gateway.resume()
+    finish_election(election)
+
+
+def test_server_failure_admits_no_voter_five_seconds_after_close(
+    election: SimulatedElection,
+) -> None:
+    election.schedule_close(delay_s=5)
+    devices = election.add_devices(20)
+    election.world.run_for(5)
+    election.crash_server(2)
+    election.world.run_for(5)
+    late_devices = election.add_devices(12, rtt_ms=20)
+    wait_for_receipts(election, devices)
+    election.world.hosts[2].start()
+    finish_election(election)
+    assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
+
+
+def test_slow_clocks_of_a_minority_admit_no_late_voter(election: SimulatedElection) -> None:
+    for host in election.world.hosts[:2]:
+        host.clock_offset_s = -200
+    election.schedule_close(delay_s=5)
+    devices = election.add_devices(12)
+    election.world.run_for(6)
+    late_devices = election.add_devices(30)
+    wait_for_receipts(election, devices)
+    finish_election(election)
+    assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
+
+
+def test_falsely_reported_voter_joins_the_last_cluster(
+    election: SimulatedElection, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    confirm_set = Member.confirm_set
+
+    def report_falsely(member: Member, proposal: Proposal) -> ClusterReply:
+        if member.seat.position == proposal.positions[0]:
+            return Report(proposal.cluster_id, proposal.positions[1])
+        return confirm_set(member, proposal)
+
+    monkeypatch.setattr(Member, "confirm_set", report_falsely)
+    election.schedule_close(delay_s=5)
+    election.add_devices(4, vanish_at=2 / 8)  # Without spare members, one report dissolves.
+    devices = election.add_devices(14)
+    wait_for_receipts(election, devices)
+    state = election.get_state()
+    assert sum(state.get_report_count(device.row.voter_index) for device in devices) == 1
+    finish_election(election)
+
+
+def test_voter_who_invents_clusters_delays_neither_receipts_nor_close_without_bound(
+    election: SimulatedElection,
+) -> None:
+    credential = election.configuration.credentials[-1]
+    device = Device(
+        election.manifest, election.fetch_election_key(), credential, None, election.rng
+    )
+    device.cast(0)
+    hello = decode_device_frame(device.build_hello(60_000))
+
+    def send_hello() -> None:
+        socket = DeviceSocket(election.rng.choice(election.world.hosts), lambda *_: None)
+        socket.deliver_to_server(encode(replace(hello, cluster_id=election.rng.randbytes(32))))
+
+    for delay_s in range(200):
+        election.world.schedule(delay_s, send_hello)
+    election.schedule_close(delay_s=5)
+    wait_for_receipts(election, election.add_devices(12), timeout_s=5 + 50)
+    election.wait_until(
+        lambda: election.get_state().counts, election.close_s + 153 - election.world.now_s, "result"
+    )
+
+
+@pytest.mark.parametrize(("dropout_count", "malicious_count"), [(9, 0), (30, 3)])
+def test_ordinary_traffic_has_its_result_within_thirty_seconds(
+    election: SimulatedElection, dropout_count: int, malicious_count: int
+) -> None:
+    election.schedule_close(delay_s=8)
+    for index in range(dropout_count):
+        election.add_devices(1, spread_s=6, vanish_at=index % 8 / 8)
+    election.add_devices(malicious_count, spread_s=6, behavior="bad_shares")
+    devices = election.add_devices(300 - dropout_count - malicious_count, spread_s=6)
+    election.wait_until(lambda: election.get_state().counts, 8 + 30, "result")
+    wait_for_receipts(election, devices)
     finish_election(election)

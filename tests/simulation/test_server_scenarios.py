@@ -83,6 +83,19 @@ def test_thirty_voters_get_receipts_unexposed_when_their_coordinator_fails(
     finish_election(election)
 
 
+@pytest.mark.parametrize("step", STEPS[:3], ids=str)
+@pytest.mark.parametrize("server_count", [8])
+def test_devices_that_fail_over_do_not_delay_receipts_beyond_ten_seconds(
+    election: SimulatedElection, step: tuple[str, int]
+) -> None:
+    hosts = election.world.hosts
+    devices = election.add_devices(22, rtt_ms=70) + election.add_devices(8, region=0, rtt_ms=500)
+    coordinator = hosts[inject_fault_at_step(election, step, lambda index: hosts[index].pause())]
+    wait_for_receipts(election, devices, timeout_s=10)
+    coordinator.resume()
+    finish_election(election)
+
+
 @pytest.mark.parametrize("is_opened", [True, False])
 def test_thirty_voters_get_receipts_when_only_one_gateway_got_their_roster(
     election: SimulatedElection, is_opened: bool

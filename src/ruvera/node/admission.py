@@ -3,21 +3,16 @@
 from ruvera.crypto.channel import verify_exchange_key
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
-from ruvera.node.failover_window import FAULT_DETECTION_S
-from ruvera.node.majority_clock import MAX_BOUNDS_LAG_S, ClockBounds
 from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.frames import PROTOCOL_VERSION, Hello, RefusalReason
 from ruvera.protocol.join import verify_header, verify_sealed_ballot
 from ruvera.protocol.roster import get_voter_key
 
-MAX_FAILOVER_GRACE_S = 8.0
+MAX_VERIFIED_JOIN_COUNT = 1024
 
 
 class UndecidedError(Exception):
     """This server's clock or ledger cannot decide on a join, but another server's may."""
-
-
-MAX_VERIFIED_JOIN_COUNT = 1024
 
 
 class RefusalError(VerificationError):
@@ -43,27 +38,6 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
         return verify_header(context.manifest, header, voter_key)
     except VerificationError as error:
         raise RefusalError(RefusalReason.WRONG_CODE) from error
-
-
-def verify_voting_period(
-    context: NodeContext, bounds: ClockBounds, voter_index: int, is_failing_over: bool
-) -> None:
-    """Verify that voting is open. A refusal needs this server's clock and those of a majority."""
-    manifest, state = context.manifest, context.state
-    wall_time_s = context.runtime.get_wall_time_s()
-    if state.closed_index is not None:
-        raise RefusalError(RefusalReason.CLOSED)
-    if max(wall_time_s, bounds.latest_s) < manifest.opens_at_s:
-        raise RefusalError(RefusalReason.NOT_OPEN)
-    if min(wall_time_s, bounds.latest_s + MAX_BOUNDS_LAG_S) < manifest.opens_at_s:
-        raise UndecidedError
-    # While the clusters drain, a voter who had a seat may retry. So may one whose gateway failed,
-    # and no other server can tell that voter from a late one.
-    admission_end_s = manifest.closes_at_s + (MAX_FAILOVER_GRACE_S if is_failing_over else 0.0)
-    if wall_time_s >= admission_end_s and not state.was_reserved(voter_index):
-        if bounds.earliest_s < manifest.closes_at_s + FAULT_DETECTION_S:
-            raise UndecidedError
-        raise RefusalError(RefusalReason.CLOSED)
 
 
 def verify_new_join(context: NodeContext, hello: Hello) -> None:

@@ -15,6 +15,7 @@ from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.failover_window import FailoverWindow
 from ruvera.node.live_clock import LiveClock
+from ruvera.node.messages import ExtendDrain
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.serialization import Record, Signature
 
@@ -25,7 +26,8 @@ STATEMENT_TIMEOUT_S = 5.0
 # Voters who cast before the closing time may still be in a lobby, or between two attempts.
 MIN_DRAIN_S = 6.0
 MIN_IDLE_S = 4.0
-MAX_DRAIN_S = 20.0
+# No voter can extend the drain beyond this.
+MAX_DRAIN_S = 150.0
 
 
 class CloseStatement(Record, frozen=True, tag="close_statement"):
@@ -50,6 +52,7 @@ class Closing:
         self._drain_duration_s = 0.0
         self._idle_duration_s = 0.0
         context.runtime.subscribe(CloseStatement, self._handle_statement)
+        context.runtime.subscribe(ExtendDrain, self._handle_extension)
         context.machine.subscribe(self._handle_entry)
 
     def start(self) -> None:
@@ -68,7 +71,7 @@ class Closing:
                 "time has passed; check the servers' clocks"
             )
         return (
-            f"closing waits for the clocks of {majority} servers and for "
+            f"closing waits for the clocks of {majority} servers, for returning voters and for "
             f"{len(state.open_clusters)} open clusters"
         )
 
@@ -125,6 +128,9 @@ class Closing:
             verify_server_signature(manifest, sender_index, self._digest, statement.signature)
             self._signatures[sender_index] = statement.signature
         self._receive_times_s[sender_index] = self._context.runtime.get_monotonic_s()
+
+    def _handle_extension(self, _sender_index: int, _message: ExtendDrain) -> None:
+        self._idle_duration_s = 0.0
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         # A cluster can open and commit between two polls.

@@ -1,30 +1,24 @@
 """The gateway: it admits devices, relays their frames, and reads their outcome from its ledger."""
 
-from collections import deque
 from dataclasses import dataclass
 
 from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
-from ruvera.node.admission import (
-    RefusalError,
-    UndecidedError,
-    authenticate_hello,
-    verify_new_join,
-    verify_voting_period,
-)
+from ruvera.node.admission import RefusalError, UndecidedError, authenticate_hello, verify_new_join
 from ruvera.node.concurrency_limit import ConcurrencyLimit
 from ruvera.node.context import NodeContext
 from ruvera.node.dissolve_outbox import DissolveOutbox
 from ruvera.node.evidence_fetcher import EvidenceFetcher
-from ruvera.node.failover_window import FailoverWindow
+from ruvera.node.expected_voters import ExpectedVoters
 from ruvera.node.live_clock import LiveClock
-from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.member_relay import MemberRelay
 from ruvera.node.messages import ForwardRequest
 from ruvera.node.placement import Placement
 from ruvera.node.receipts import build_receipt
+from ruvera.node.redirector import Redirector
 from ruvera.node.roster_cache import RosterCache
 from ruvera.node.session import Connection, Session
 from ruvera.node.ticket_sender import TicketSender
+from ruvera.node.voting_period import VotingPeriod
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import extract_certificate
 from ruvera.runtime import call_periodically
@@ -35,15 +29,6 @@ TICK_INTERVAL_S = 0.2
 OUTAGE_TOLERANCE_S = 1.5
 OUTAGE_DISSOLVE_S = 120.0
 LOBBY_TIMEOUT_S = 240.0
-# Clients double any nonzero retry delay each time. An unavailable gateway sends this one above
-# MAX_REDIRECT_COUNT connections in REDIRECT_WINDOW_S: it barely delays a failover, and slows down
-# many devices that find no live server. A few devices keep retrying quickly, to return together.
-OUTAGE_RETRY_MS = 100
-MAX_REDIRECT_COUNT = 20
-REDIRECT_WINDOW_S = 5.0
-OUTAGE_BACKOFF_AFTER_S = 20.0
-# One voter in this many never backs off, so that clusters form as soon as the ledger is live.
-EXEMPT_VOTER_STRIDE = 10
 
 MAX_SESSION_COUNT = 4000
 MAX_SESSIONS_PER_VOTER = 3
@@ -51,7 +36,6 @@ CONGESTED_LAG_S = 0.08
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = 0.02
 MAX_EVENT_LOOP_LAG_S = 0.2
-OVERLOAD_RETRY_MS = 2000
 
 
 @dataclass(slots=True, eq=False)
@@ -59,6 +43,7 @@ class AdmittedJoin:
     """The join that a session serves."""
 
     session: Session
+    hello: frames.Hello
     relay: MemberRelay
     tickets: TicketSender
     admitted_s: float
@@ -74,7 +59,7 @@ class Gateway:
         placement: Placement,
         evidence: EvidenceFetcher,
         rosters: RosterCache,
-        majority_clock: MajorityClock,
+        period: VotingPeriod,
     ) -> None:
         self.event_loop_lag_s = 0.0
         self._context = context
@@ -82,14 +67,14 @@ class Gateway:
         self._evidence = evidence
         self._rosters = rosters
         self._clock = LiveClock(context)
-        self._majority_clock = majority_clock
-        self._failover = FailoverWindow(context)
+        self._period = period
+        self._expected_voters = ExpectedVoters(context, placement, period)
+        self._redirector = Redirector(context.runtime, self._expected_voters)
         self._limit = ConcurrencyLimit()
-        self._redirect_times_s: deque[float] = deque(maxlen=MAX_REDIRECT_COUNT)
         self._outbox = DissolveOutbox(context)
         self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
         self._sessions: dict[Session, AdmittedJoin | None] = {}
-        self._dissolving_voters: dict[Session, int] = {}
+        self._dissolving_hellos: dict[Session, frames.Hello] = {}
         self._joins_by_id: dict[bytes, AdmittedJoin] = {}
         self._joins_by_voter: dict[int, list[AdmittedJoin]] = {}
         context.runtime.subscribe(ForwardRequest, self._handle_request)
@@ -112,6 +97,7 @@ class Gateway:
     def start(self) -> None:
         """Start the timers."""
         self._outbox.start()
+        self._expected_voters.start()
         call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
 
     def open_session(self, connection: Connection) -> Session:
@@ -142,20 +128,21 @@ class Gateway:
         elif join := self._sessions[session]:
             if frame.cluster_id == join.relay.cluster_id:
                 join.relay.forward_reply(data)
-        elif session in self._dissolving_voters:
+        elif hello := self._dissolving_hellos.get(session):
             if isinstance(frame, frames.Dissolve):
-                self._outbox.add_statement(self._dissolving_voters[session], frame.cluster_id, data)
-            self._redirect_session(session, self._dissolving_voters[session])
+                self._outbox.add_statement(hello.join.header.voter_index, frame.cluster_id, data)
+            self._redirector.redirect_in_outage(session, hello, self._get_outage_s())
 
     def _handle_hello(self, session: Session, hello: frames.Hello) -> None:
         context, voter = self._context, hello.join.header.voter_index
         join_id = authenticate_hello(context, hello)
+        self._period.record_arrival(hello)
         if self._is_unavailable():
             if hello.cluster_id is not None and self._get_outage_s() >= OUTAGE_DISSOLVE_S:
-                self._dissolving_voters[session] = voter
+                self._dissolving_hellos[session] = hello
                 session.send_frame(encode(frames.DissolveRequest(hello.cluster_id)))
             else:
-                self._redirect_session(session, voter)
+                self._redirector.redirect_in_outage(session, hello, self._get_outage_s())
             return
         if receipt := build_receipt(context, voter):
             session.finish(frames.Counted(receipt))
@@ -166,28 +153,19 @@ class Gateway:
         voter_session_count = len(self._joins_by_voter.get(voter, ()))
         is_full = is_new_voter and not self._limit.admits_voter(len(self._joins_by_id))
         if is_full or voter_session_count >= MAX_SESSIONS_PER_VOTER:
-            session.finish(frames.RetryAfter(OVERLOAD_RETRY_MS))
+            self._redirector.redirect_in_overload(session, hello)
             return
         if hello.cluster_id is None:
-            bounds = self._majority_clock.get_bounds()
-            verify_voting_period(context, bounds, voter, self._failover.is_open)
+            self._period.verify_admission(voter)
             verify_new_join(context, hello)
         self._admit_join(session, hello, join_id)
-
-    def _redirect_session(self, session: Session, voter: int) -> None:
-        now_s, times_s = self._context.runtime.get_monotonic_s(), self._redirect_times_s
-        times_s.append(now_s)
-        is_busy = len(times_s) == MAX_REDIRECT_COUNT and now_s - times_s[0] < REDIRECT_WINDOW_S
-        is_long_outage = self._get_outage_s() >= OUTAGE_BACKOFF_AFTER_S
-        should_back_off = is_busy and is_long_outage and voter % EXEMPT_VOTER_STRIDE != 0
-        session.finish(frames.RetryAfter(OUTAGE_RETRY_MS if should_back_off else 0))
 
     def _admit_join(self, session: Session, hello: frames.Hello, join_id: bytes) -> None:
         context, voter = self._context, hello.join.header.voter_index
         now_s = self._clock.get_time_s()
         relay = MemberRelay(context, self._clock, voter, join_id, hello.cluster_id)
         tickets = TicketSender(context, self._placement, hello, join_id)
-        join = AdmittedJoin(session, relay, tickets, now_s)
+        join = AdmittedJoin(session, hello, relay, tickets, now_s)
         self._sessions[session] = self._joins_by_id[join_id] = join
         self._joins_by_voter.setdefault(voter, []).append(join)
         if context.replica.is_live:
@@ -212,6 +190,7 @@ class Gateway:
 
     def _exclude_join(self, join: AdmittedJoin, cluster_id: bytes, end_index: int) -> None:
         join.is_ending = True
+        self._expected_voters.add_voter(join.hello, round_trip_count=1)
         proven = self._context.replica.prove_entry(end_index)
 
         def send_exclusion(evidence: bytes | None) -> None:
@@ -248,13 +227,12 @@ class Gateway:
     def _handle_tick(self) -> None:
         live_time_s, now_s = self._clock.get_time_s(), self._context.runtime.get_monotonic_s()
         is_live, is_unavailable = self._context.replica.is_live, self._is_unavailable()
-        self._failover.detect_fault()
         self._adjust_limit()
         # Near close, a device must notice a silent gateway in time to join the last cluster.
         until_close_s = self._context.manifest.closes_at_s - self._context.runtime.get_wall_time_s()
         for session, join in list(self._sessions.items()):
             if join is not None and is_unavailable:
-                session.finish(frames.RetryAfter(0))
+                self._redirector.redirect_session(session, join.hello)
                 continue
             if join is not None and is_live:
                 self._advance_join(join, live_time_s)
@@ -283,4 +261,4 @@ class Gateway:
         if join := self._sessions[session]:
             self._release_join(join)
         del self._sessions[session]
-        self._dissolving_voters.pop(session, None)
+        self._dissolving_hellos.pop(session, None)

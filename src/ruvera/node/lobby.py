@@ -5,17 +5,18 @@ hands its tickets to the root lobby, and only the root seals a remainder, once a
 """
 
 from collections import deque
-from math import inf
 
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterAborted, ClusterOpened, Entry, Verdict
+from ruvera.election.entries import ClusterOpened, Entry, Verdict
+from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.node.arrival_log import ArrivalLog
 from ruvera.node.context import NodeContext
-from ruvera.node.failover_window import FAILOVER_DURATION_S, FAULT_DETECTION_S, FailoverWindow
-from ruvera.node.majority_clock import MAX_BOUNDS_LAG_S, MajorityClock
-from ruvera.node.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
+from ruvera.node.majority_clock import MajorityClock
+from ruvera.node.messages import ExtendDrain, StartCluster, SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.pause_detector import PauseDetector
 from ruvera.node.placement import Placement
+from ruvera.node.remainder_hold import RemainderHold
 from ruvera.node.seating import (
     CLUSTER_SIZE,
     MIN_SIZE_WITH_SPARE,
@@ -25,37 +26,26 @@ from ruvera.node.seating import (
     select_full_clusters,
     select_remainder,
 )
-from ruvera.node.session import compute_heartbeat_interval_s
 from ruvera.node.ticket_sender import REFRESH_INTERVAL_S
 from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = 0.1
 LINGER_S = 0.7
 LOCAL_LINGER_S = 2.3
-IDLE_S = 1.0
-# A device with a 500 ms round trip needs 2 s for each connection, and may be redirected once.
-ARRIVAL_IDLE_S = 5.0
-# The members of an aborted cluster return within one round trip and LINGER_S.
-RETRY_HOLD_S = 3.0
-# An open cluster may still return voters, so the remainder waits this long for it to end.
-OPEN_CLUSTER_WAIT_S = 15.0
-HOLD_BEFORE_CLOSE_S = 20.0
-DRAIN_WAIT_S = 6.0
-# Voters who arrive after a slowly filled cluster may be too few for another one. Such a cluster
-# waits for close if its oldest member still gets a receipt before the gateway's lobby timeout.
-SLOW_FILL_S = 45.0
-MAX_WAIT_FOR_CLOSE_S = 215.0
-# The time from a missed heartbeat until the device's ticket is here again.
-RECONNECT_S = 3.5
 TICKET_LIFETIME_S = 8.0
 SEALED_LIFETIME_S = 2.5
 MAX_TICKET_COUNT = 10_000
+# A report may be false, so this many remainders after close include voters with a single report.
+# The limit bounds the dissolves that real dealers of invalid shares can cause.
+MAX_REPORTED_ROSTER_COUNT = 2
 
 
 class Lobby:
     """The tickets that wait on this server, at most one for each voter."""
 
-    def __init__(self, context: NodeContext, placement: Placement, clock: MajorityClock) -> None:
+    def __init__(
+        self, context: NodeContext, placement: Placement, clock: MajorityClock, arrivals: ArrivalLog
+    ) -> None:
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
@@ -65,9 +55,8 @@ class Lobby:
         self._sealed: dict[int, float] = {}
         # These voters' returns are no arrivals, or one voter could hold the remainder forever.
         self._withdrawn: deque[int] = deque(maxlen=64)
-        self._last_arrival_s = self._last_open_cluster_s = self._last_fault_s = -inf
-        self._last_retry_s = self._refresh_end_s = -inf
-        self._failover = FailoverWindow(context)
+        self._reported_roster_count = 0
+        self._hold = RemainderHold(context, clock, arrivals)
         self._pause_detector = PauseDetector(context)
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
@@ -95,7 +84,7 @@ class Lobby:
             return False
         self._waiting = {}
         # The remainder waits until the gateways have refreshed the tickets that are still valid.
-        self._refresh_end_s = now_s + REFRESH_INTERVAL_S + LINGER_S
+        self._hold.hold_until(now_s + REFRESH_INTERVAL_S + LINGER_S)
         return True
 
     def _get_reserve_count(self) -> int:
@@ -126,13 +115,7 @@ class Lobby:
             self._waiting[voter] = WaitingVoter(ticket, standing, joined_s, now_s, expires_s)
             if standing is Standing.FRESH and voter not in self._withdrawn:
                 # A ticket that is submitted again after a lost seal is no new arrival.
-                self._record_arrival(voter, min(now_s, joined_s + LINGER_S))
-
-    def _record_arrival(self, voter: int, arrival_s: float) -> None:
-        if self._context.state.was_reserved(voter) and self._get_time_after_close_s() < 0:
-            self._last_retry_s = max(self._last_retry_s, arrival_s)
-        else:
-            self._last_arrival_s = max(self._last_arrival_s, arrival_s)
+                self._hold.record_arrival(voter, min(now_s, joined_s + LINGER_S))
 
     def _handle_withdrawal(self, sender: int, message: WithdrawTicket) -> None:
         current = self._waiting.get(message.voter_index)
@@ -147,26 +130,25 @@ class Lobby:
         if self._sealed and isinstance(entry, ClusterOpened):
             for voter in entry.voter_indexes:
                 self._sealed.pop(voter, None)
-        elif isinstance(entry, ClusterAborted):
-            self._last_retry_s = self._runtime.get_monotonic_s()
 
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
         self._discard_backlog(now_s)
-        self._detect_faults(now_s)
-        if self._context.state.open_clusters or self._sealed:
-            self._last_open_cluster_s = now_s
+        self._expire_seals(now_s)
+        self._hold.observe_ledger(has_unopened_roster=bool(self._sealed))
         if not self._context.replica.is_live:
             return
         self._remove_stale_tickets(now_s)
+        is_closing = self._clock.get_time_after_close_s() >= 0
+        if is_closing:
+            self._extend_drain()
         if not self._waiting:
             return
         root = self._placement.get_root_lobby()
-        is_filling = self._placement.is_local and self._get_time_after_close_s() < 0
-        linger_s = LOCAL_LINGER_S if is_filling else LINGER_S
+        linger_s = LOCAL_LINGER_S if self._placement.is_local and not is_closing else LINGER_S
         if root == self._runtime.server_index:
-            if self._have_arrivals_stopped(now_s):
-                self._seal_remainder(now_s)
+            if not self._hold.is_held(self._waiting):
+                self._seal_remainder(now_s, is_closing)
         elif now_s - next(iter(self._waiting.values())).arrived_s >= linger_s:
             tickets = tuple(
                 replace(item.ticket, waited_ms=int((now_s - item.joined_s) * 1000))
@@ -175,16 +157,12 @@ class Lobby:
             self._waiting = {}
             self._runtime.send(root, SubmitTickets(tickets))
 
-    def _detect_faults(self, now_s: float) -> None:
-        """Note a ledger outage, a lost server, or a roster that no coordinator opened."""
-        self._failover.detect_fault()
-        lost_seal_times_s = [
-            end_s - SEALED_LIFETIME_S for end_s in self._sealed.values() if end_s <= now_s
-        ]
-        self._last_fault_s = max(
-            self._last_fault_s, self._failover.last_fault_s, *lost_seal_times_s
-        )
-        self._sealed = {voter: end_s for voter, end_s in self._sealed.items() if end_s > now_s}
+    def _expire_seals(self, now_s: float) -> None:
+        """Treat a roster that no coordinator opened as a fault."""
+        for voter, expires_s in list(self._sealed.items()):
+            if expires_s <= now_s:
+                del self._sealed[voter]
+                self._hold.record_fault(expires_s - SEALED_LIFETIME_S)
 
     def _remove_stale_tickets(self, now_s: float) -> None:
         state = self._context.state
@@ -196,38 +174,25 @@ class Lobby:
             and state.get_receipt_index(voter) is None
         }
 
-    def _get_time_after_close_s(self) -> float:
-        latest_s = self._clock.get_bounds().latest_s + MAX_BOUNDS_LAG_S
-        return min(self._runtime.get_wall_time_s(), latest_s) - self._context.manifest.closes_at_s
+    def _extend_drain(self) -> None:
+        """Keep the election open while the waiting and expected voters suffice for a cluster."""
+        leader = self._context.replica.leader_index
+        voter_count = sum(item.standing is Standing.FRESH for item in self._waiting.values())
+        voter_count += self._hold.count_missing_voters(self._waiting)
+        if leader is not None and (self._sealed or voter_count >= MIN_SET_SIZE):
+            self._runtime.send(leader, ExtendDrain())
 
-    def _have_arrivals_stopped(self, now_s: float) -> bool:
-        after_close_s = self._get_time_after_close_s()
-        if -HOLD_BEFORE_CLOSE_S <= after_close_s < FAULT_DETECTION_S or now_s < self._refresh_end_s:
-            return False
-        if now_s < self._get_hold_end_s() and after_close_s < DRAIN_WAIT_S:
-            return False
-        idle_s = now_s - self._last_arrival_s
-        return idle_s >= (ARRIVAL_IDLE_S if after_close_s < 0 else IDLE_S) and (
-            now_s - self._last_open_cluster_s >= IDLE_S
-            or idle_s >= OPEN_CLUSTER_WAIT_S
-            or after_close_s >= DRAIN_WAIT_S
-        )
-
-    def _get_hold_end_s(self) -> float:
-        # A device notices a silent gateway after a heartbeat interval, which grows with its wait.
-        waited_s = self._last_fault_s - min(item.joined_s for item in self._waiting.values())
-        fault_hold_s = max(
-            FAILOVER_DURATION_S, compute_heartbeat_interval_s(waited_s) + RECONNECT_S
-        )
-        return max(self._last_fault_s + fault_hold_s, self._last_retry_s + RETRY_HOLD_S)
-
-    def _seal_remainder(self, now_s: float) -> None:
-        join_times_s = [item.joined_s for item in self._waiting.values()]
-        waited_s, after_close_s = now_s - min(join_times_s), self._get_time_after_close_s()
-        is_filling_slowly = max(join_times_s) - min(join_times_s) >= SLOW_FILL_S
-        if is_filling_slowly and waited_s - MAX_WAIT_FOR_CLOSE_S <= after_close_s < 0:
-            return
-        if members := select_remainder(self._waiting.values(), waited_s, after_close_s >= 0):
+    def _seal_remainder(self, now_s: float, is_closing: bool) -> None:
+        waited_s = now_s - min(item.joined_s for item in self._waiting.values())
+        max_report_count = int(self._reported_roster_count < MAX_REPORTED_ROSTER_COUNT)
+        candidates = [
+            item
+            for voter, item in self._waiting.items()
+            if not is_closing or self._context.state.get_report_count(voter) <= max_report_count
+        ]
+        if members := select_remainder(candidates, waited_s, is_closing):
+            if is_closing and any(item.standing is Standing.REPORTED for item in members):
+                self._reported_roster_count += 1
             self._seal_cluster(members, is_last=True)
 
     def _seal_cluster(self, members: list[WaitingVoter], is_last: bool) -> None:

@@ -49,6 +49,15 @@ class MajorityClock:
         elapsed_s = self._runtime.get_monotonic_s() - arrival_s
         return ClockBounds(bounds.earliest_s + elapsed_s, bounds.latest_s + elapsed_s)
 
+    def get_upper_time_s(self) -> float:
+        """Return this server's Unix time, or the majority's if that is later."""
+        return max(self._runtime.get_wall_time_s(), self.get_bounds().earliest_s)
+
+    def get_time_after_close_s(self) -> float:
+        """Return the time since close by this server's clock, clamped to the majority's bounds."""
+        time_s = min(self.get_upper_time_s(), self.get_bounds().latest_s + MAX_BOUNDS_LAG_S)
+        return time_s - self._context.manifest.closes_at_s
+
     def _send_report(self) -> None:
         bounds, arrival_s = self._bounds
         refresh_s = arrival_s + REFRESH_INTERVAL_PER_SERVER_S * self._context.manifest.server_count

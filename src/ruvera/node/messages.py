@@ -27,6 +27,16 @@ class WithdrawTicket(Record, frozen=True, tag="withdraw_ticket"):
     join_id: Bytes32
 
 
+class ExpectVoters(Record, frozen=True, tag="expect_voters"):
+    """Names voters whose tickets the sender expects. It replaces the sender's previous one."""
+
+    voter_indexes: tuple[Index, ...]
+
+
+class ExtendDrain(Record, frozen=True, tag="extend_drain"):
+    """Tells the leader that the sender's lobby may still seal a cluster."""
+
+
 class StartCluster(Record, frozen=True, tag="start_cluster"):
     """Makes the receiver the coordinator of `tickets`. `is_last` means nobody else is waiting."""
 

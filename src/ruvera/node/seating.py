@@ -82,8 +82,8 @@ def select_remainder(
         )
     if not can_seal:
         return []
-    # After close there is little time to repeat a cluster that a reported dealer dissolves.
-    doubtful = absent if is_closing else reported[:1] + absent
+    # After close no later cluster can take the other reported voters.
+    doubtful = absent + reported if is_closing else reported[:1] + absent
     # The reliable members alone must exceed the threshold of two thirds.
     return (reliable + doubtful[: len(reliable) // 5])[:MAX_CLUSTER_SIZE]
 

@@ -4,6 +4,7 @@ from ruvera.election.entries import ClusterAborted, ClusterReassigned, Entry, en
 from ruvera.ledger.state import OpenCluster
 from ruvera.node.context import NodeContext
 from ruvera.node.live_clock import LiveClock
+from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.messages import AdoptionRequest
 from ruvera.node.round import ROUND_TIMEOUT_S
 from ruvera.runtime import call_periodically
@@ -12,6 +13,8 @@ TICK_INTERVAL_S = 0.2
 RESUBMIT_INTERVAL_S = 1.0
 # Bounds a cluster whose coordinators stay live but never end it.
 CLUSTER_TIMEOUT_S = 2.5 * ROUND_TIMEOUT_S
+# After close, the members of a stalled cluster must be free while the last lobby still waits.
+DRAIN_CLUSTER_TIMEOUT_S = 30.0
 # A device can invent cluster IDs, and each adoption costs two ledger entries and a round.
 ADOPTION_INTERVAL_PER_VOTER_S = 10.0
 MAX_RECENT_ADOPTION_COUNT = 1000
@@ -26,8 +29,9 @@ def request_adoption(context: NodeContext, cluster_id: bytes, voter_index: int) 
 class Supervisor:
     """Runs on every server and acts on the leader."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, majority_clock: MajorityClock) -> None:
         self._context = context
+        self._majority_clock = majority_clock
         self._clock = LiveClock(context)
         self._first_seen_s: dict[bytes, float] = {}
         self._submitted_s: dict[bytes, float] = {}
@@ -71,11 +75,13 @@ class Supervisor:
             if now_s - time_s < ADOPTION_INTERVAL_PER_VOTER_S
         }
         live_servers = set(replica.live_servers)
+        is_draining = self._majority_clock.get_time_after_close_s() >= 0
+        timeout_s = DRAIN_CLUSTER_TIMEOUT_S if is_draining else CLUSTER_TIMEOUT_S
         for cluster_id, cluster in list(open_clusters.items()):
             entry: Entry
             if cluster_id in self._submitted_s:
                 continue
-            if now_s - self._first_seen_s[cluster_id] >= CLUSTER_TIMEOUT_S:
+            if now_s - self._first_seen_s[cluster_id] >= timeout_s:
                 entry = ClusterAborted(cluster_id, None, (), ())
             elif live_servers and cluster.coordinator not in live_servers:
                 successor = self._select_successor(cluster)

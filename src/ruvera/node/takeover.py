@@ -21,7 +21,7 @@ from ruvera.serialization import encode
 POLL_IDLE_S = 0.7
 DRAFT_WAIT_S = 3.0
 SEARCH_INTERVAL_S = 2.0
-FIRST_ROSTER_BROADCAST_S = 2.0
+FIRST_ROSTER_BROADCAST_S = 1.0
 
 
 class Polling(Stage):
@@ -81,7 +81,8 @@ class Polling(Stage):
         if idle_s >= (DRAFT_WAIT_S if self._is_searching else POLL_IDLE_S) and self._can_dissolve():
             self.round.enter_stage(Dissolving(self.round))
         elif idle_s >= POLL_IDLE_S and self.get_age_s() >= self._next_broadcast_age_s:
-            self._next_broadcast_age_s = 2 * self.get_age_s()
+            # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
+            self._next_broadcast_age_s = 2 * self.get_age_s() + FIRST_ROSTER_BROADCAST_S
             if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
                 self._rosters.broadcast_roster(self.round.cluster_id)
 

@@ -64,5 +64,7 @@ class TicketSender:
         failure_count += max(0, context.state.get_absence_count(voter) - MAX_ABSENCE_COUNT)
         if failure_count:
             # The backoff also separates a reported voter from its accusers, who rejoin at once.
-            return min(MAX_BACKOFF_S, FIRST_BACKOFF_S * failure_count**2)
+            # It ends at close, when the lobby decides who takes part in the last cluster.
+            until_close_s = context.manifest.closes_at_s - context.runtime.get_wall_time_s()
+            return max(0.0, min(MAX_BACKOFF_S, FIRST_BACKOFF_S * failure_count**2, until_close_s))
         return 0.0

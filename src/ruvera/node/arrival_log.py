@@ -1,0 +1,201 @@
+"""The voters who reached any gateway before close, and so may still join while clusters drain.
+
+The set only grows, so it needs no consensus and also works without a majority. Each server stores
+the voters whom it saw, and exchanges them with the others through the leader.
+"""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from math import inf
+
+from ruvera.errors import VerificationError
+from ruvera.node.context import NodeContext
+from ruvera.node.majority_clock import MajorityClock
+from ruvera.protocol.frames import Hello
+from ruvera.runtime import Put, Table, call_periodically
+from ruvera.serialization import Decoder, Index, Record, encode
+
+TICK_INTERVAL_S = 0.2
+# A cast lasts at most five minutes, so no earlier one is in progress at close.
+RECORD_BEFORE_CLOSE_S = 300.0
+# The devices of a gateway that fails earlier reach another one before close.
+SYNC_BEFORE_CLOSE_S = 20.0
+SYNC_INTERVAL_PER_SERVER_S = 0.005
+MAX_BATCH_SIZE = 8192
+KEY_PREFIX = b"arrivals/"
+SCAN_LIMIT = 256
+# Devices report their own response times, so this bounds the delay that one can cause.
+MAX_RESPONSE_TIME_MS = 4000
+# The last lobby's minimum wait after a fault covers devices up to this response time.
+FAST_RESPONSE_TIME_MS = 330
+
+
+class Arrival(Record, frozen=True):
+    """A voter who arrived in time."""
+
+    voter_index: Index
+    response_time_ms: Index
+
+
+_BATCH_DECODER = Decoder[list[Arrival]](list[Arrival], "arrival batch")
+
+
+def get_response_time_ms(hello: Hello) -> int:
+    """Return the response time in `hello`, at most MAX_RESPONSE_TIME_MS."""
+    return min(hello.response_time_ms, MAX_RESPONSE_TIME_MS)
+
+
+class ArrivalCursor(Record, frozen=True):
+    """How much of each other's log a server and the leader of `term` have."""
+
+    term: int
+    sent_count: Index
+    received_count: Index
+
+
+class ArrivalSyncRequest(Record, frozen=True, tag="arrival_sync_request"):
+    """Gives the leader the sender's voters from `cursor` on, and requests the leader's."""
+
+    cursor: ArrivalCursor
+    arrivals: tuple[Arrival, ...]
+
+
+class ArrivalSyncReply(Record, frozen=True, tag="arrival_sync_reply"):
+    """Acknowledges `accepted_count` voters, and carries the leader's from `cursor` on."""
+
+    cursor: ArrivalCursor
+    accepted_count: Index
+    arrivals: tuple[Arrival, ...]
+
+
+class ArrivalLog:
+    """This server's copy of the set. It may omit voters whom the ledger has reserved."""
+
+    def __init__(self, context: NodeContext, clock: MajorityClock) -> None:
+        self._context = context
+        self._clock = clock
+        self._arrivals: dict[int, Arrival] = {}
+        # What this server sends in the current term. Cursors index it, so it is append-only.
+        self._log: list[Arrival] = []
+        self._unsent_arrivals: list[Arrival] = []
+        self._unsaved_arrivals: list[Arrival] = []
+        self._cursor = ArrivalCursor(-1, 0, 0)
+        self._synchronized_term = -1
+        self._next_sync_s = -inf
+        context.runtime.subscribe(ArrivalSyncRequest, self._handle_request)
+        context.runtime.subscribe(ArrivalSyncReply, self._handle_reply)
+
+    def __contains__(self, voter_index: int) -> bool:
+        return voter_index in self._arrivals or self._context.state.was_reserved(voter_index)
+
+    @property
+    def is_synchronized(self) -> bool:
+        """Whether the latest exchange with the current leader left nothing to transfer."""
+        return self._synchronized_term == self._context.replica.term
+
+    def start(self) -> None:
+        """Load the stored voters and start the timer."""
+        self._load_arrivals()
+        call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+
+    def add_voter(self, hello: Hello) -> None:
+        """Record that the sender of the authenticated `hello` arrived in time."""
+        voter = hello.join.header.voter_index
+        if voter not in self._arrivals and self._is_close_within(RECORD_BEFORE_CLOSE_S):
+            arrival = Arrival(voter, get_response_time_ms(hello))
+            self._arrivals[voter] = arrival
+            self._unsent_arrivals.append(arrival)
+            self._unsaved_arrivals.append(arrival)
+
+    def list_uncounted_arrivals(self) -> list[Arrival]:
+        """Remove the counted voters from the set, and return the others."""
+        self._arrivals = {
+            voter: item for voter, item in self._arrivals.items() if self._is_uncounted(voter)
+        }
+        return list(self._arrivals.values())
+
+    def _is_close_within(self, duration_s: float) -> bool:
+        return self._clock.get_upper_time_s() >= self._context.manifest.closes_at_s - duration_s
+
+    def _is_uncounted(self, voter: int) -> bool:
+        context = self._context
+        return voter < context.manifest.roll_size and context.state.get_receipt_index(voter) is None
+
+    def _merge_arrivals(self, arrivals: Iterable[Arrival]) -> Iterable[Arrival]:
+        """Add `arrivals` to the set, and return the new ones."""
+        new_arrivals = {
+            item.voter_index: item
+            for item in arrivals
+            if item.voter_index not in self._arrivals and self._is_uncounted(item.voter_index)
+        }
+        self._arrivals.update(new_arrivals)
+        return new_arrivals.values()
+
+    def _handle_tick(self) -> None:
+        context = self._context
+        self._save_arrivals()
+        now_s, leader = context.runtime.get_monotonic_s(), context.replica.leader_index
+        is_due = now_s >= self._next_sync_s and self._is_close_within(SYNC_BEFORE_CLOSE_S)
+        if is_due and leader is not None and context.state.closed_index is None:
+            self._next_sync_s = now_s + SYNC_INTERVAL_PER_SERVER_S * context.manifest.server_count
+            self._update_term()
+            self._append_unsent_arrivals()
+            batch = self._read_batch(self._cursor.sent_count)
+            context.runtime.send(leader, ArrivalSyncRequest(self._cursor, batch))
+
+    def _update_term(self) -> None:
+        if self._cursor.term != self._context.replica.term:
+            self._cursor = ArrivalCursor(self._context.replica.term, 0, 0)
+            self._log, self._unsent_arrivals = self.list_uncounted_arrivals(), []
+
+    def _append_unsent_arrivals(self) -> None:
+        """Append the arrivals that add information to the ledger's reservations."""
+        was_reserved = self._context.state.was_reserved
+        self._log += (
+            item
+            for item in self._unsent_arrivals
+            if item.response_time_ms > FAST_RESPONSE_TIME_MS or not was_reserved(item.voter_index)
+        )
+        self._unsent_arrivals = []
+
+    def _read_batch(self, first_index: int) -> tuple[Arrival, ...]:
+        return tuple(self._log[first_index : first_index + MAX_BATCH_SIZE])
+
+    def _handle_request(self, sender: int, request: ArrivalSyncRequest) -> None:
+        self._update_term()
+        if request.cursor.term == self._cursor.term:
+            self._log += self._merge_arrivals(request.arrivals)
+            batch = self._read_batch(request.cursor.received_count)
+            reply = ArrivalSyncReply(request.cursor, len(request.arrivals), batch)
+            self._context.runtime.send(sender, reply)
+
+    def _handle_reply(self, _sender: int, reply: ArrivalSyncReply) -> None:
+        cursor, received_count = self._cursor, len(reply.arrivals)
+        self._merge_arrivals(reply.arrivals)
+        if reply.cursor == cursor:
+            self._cursor = ArrivalCursor(
+                cursor.term,
+                cursor.sent_count + reply.accepted_count,
+                cursor.received_count + received_count,
+            )
+            is_complete = max(reply.accepted_count, received_count) < MAX_BATCH_SIZE
+            self._synchronized_term = cursor.term if is_complete else -1
+
+    def _save_arrivals(self) -> None:
+        was_reserved = self._context.state.was_reserved
+        batch = [item for item in self._unsaved_arrivals if not was_reserved(item.voter_index)]
+        self._unsaved_arrivals = []
+        if batch:
+            # A voter is saved once, so the first one identifies the batch.
+            key = KEY_PREFIX + batch[0].voter_index.to_bytes(4)
+            self._context.storage.write([Put(Table.METADATA, key, encode(batch))])
+
+    def _load_arrivals(self) -> None:
+        first_key = KEY_PREFIX
+        while rows := self._context.storage.scan(Table.METADATA, first_key, SCAN_LIMIT):
+            for key, value in rows:
+                if not key.startswith(KEY_PREFIX):
+                    return
+                with suppress(VerificationError):  # A corrupt batch can only cause refusals.
+                    self._merge_arrivals(_BATCH_DECODER.decode(value))
+                first_key = key + b"\0"
