@@ -1,4 +1,5 @@
 import csv
+import signal
 from pathlib import Path
 
 import pytest
@@ -172,3 +173,13 @@ def test_failed_roll_write_leaves_no_codes(run_command, monkeypatch):
     monkeypatch.setattr(Roll, "write", fail_write)
     assert "No space left" in run_command(IMPORT_COMMAND, 1).stderr
     assert not Path("codes.csv").exists()
+
+
+def test_terminated_import_leaves_no_codes_and_can_be_repeated(run_command, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            "ruvera.admin.codes.format_code", lambda _: signal.raise_signal(signal.SIGTERM)
+        )
+        assert "Aborted" in run_command(IMPORT_COMMAND, 1).stderr
+    assert not Path("codes.csv").exists()
+    run_command(IMPORT_COMMAND)

@@ -9,6 +9,7 @@ from ruvera.admin.codes import check_output_paths, find_codes, issue_codes, vali
 from ruvera.admin.member_list import DEFAULT_ENCODING, MemberList, read_member_list
 from ruvera.cli.client_support import print_line
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
+from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import InputError
 
@@ -71,6 +72,7 @@ def import_roll(
     check_output_paths(election_directory, codes_path)
     members = read_member_list(members_path, encoding, case_sensitive_ids=case_sensitive_ids)
     _print_summary(members)
+    interrupt_on_termination()
     roll = issue_codes(members, election_directory, codes_path, page_url, SystemRandom())
     click.echo(f"Roll fingerprint: {roll.root.hex()}")
     click.echo(f"Public roll: {election_directory / ROLL_FILE}")
