@@ -77,3 +77,5 @@ Offline commands imported aiohttp. These are medians of 7 alternating runs.
 - `export` retries for 8 s before it reports that every server is down.
 - `receipt FILE --code` is offline, so it compares only the voter index.
 - `verify` refuses a ZIP archive whose files are inside a directory.
+
+The [second walk-through](second-walk-through.md) fixed the first and the third.
