@@ -13,6 +13,7 @@ from ruvera.election.identity import ServerIdentity, find_server_index, load_ide
 from ruvera.election.manifest import Manifest, load_manifest
 from ruvera.election.roll import Roll
 from ruvera.errors import InputError
+from ruvera.garbage_collection import reduce_collection_pauses
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
 from ruvera.server.database import Database
@@ -77,6 +78,7 @@ def run_server(
     configuration = load_configuration(options)
     server = configuration.manifest.servers[configuration.server_index]
     configure_logging(server.name, options.log_level)
+    reduce_collection_pauses()
     uvloop.run(_serve_until_signal(options, configuration, transport_class))
     logger.info("server stopped")
 

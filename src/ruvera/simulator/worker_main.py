@@ -1,7 +1,6 @@
 """Entry point of a worker process, which runs its share of the devices."""
 
 import asyncio
-import gc
 import sys
 import time
 from pathlib import Path
@@ -13,6 +12,7 @@ import uvloop
 
 from ruvera.crypto.group import Point
 from ruvera.election.manifest import load_manifest
+from ruvera.garbage_collection import reduce_collection_pauses
 from ruvera.simulator.device_runner import run_device
 from ruvera.simulator.processes import exit_with_parent
 from ruvera.simulator.report import WorkerUsage
@@ -25,9 +25,7 @@ _USAGE_INTERVAL_S = 2.0
 async def _run_job(job: WorkerJob, commands: SimpleQueue[str]) -> None:
     manifest = load_manifest(Path(job.election_directory))
     asyncio.get_running_loop().set_exception_handler(_log_loop_exception)
-    # Long collection pauses would count as the servers' latency.
-    gc.freeze()
-    gc.set_threshold(20_000, 20, 20)
+    reduce_collection_pauses()
     _send_message(WorkerReady())
     election_key = Point.decode(bytes.fromhex(commands.get()))
 
