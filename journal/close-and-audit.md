@@ -4,7 +4,7 @@
 
 Statements go to the leader only, every second. Sending them to all servers would be 40,000 messages
 at 200 servers, and logging each would cost every server 200 more verifications. The cost of this
-choice: a new leader starts its own drain timer, so a leader change can add up to 20 s.
+choice: a new leader starts its own drain timer, so a leader change can add a whole [drain](drain.md).
 
 The leader drops a statement after 5 s. Without that, clocks that jump forward on three of five
 servers at different times of the day would add up to a majority and close the vote. A malicious

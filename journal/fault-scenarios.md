@@ -76,7 +76,7 @@ The causes come from the code and the histories, not from a run with either dela
 
 ## Candidate fixes, not merged
 
-The code is unchanged, and all four failures stay open.
+At `fcf931c` all four failures were open. The lobby hold was fixed later; see [the drain](drain.md).
 
 - **Outage backoff.** In a copy, `Backoff` doubled a retry-after at most 6 times, with one count for each
   retry-after value. That caps the outage delay at 12.8 s and keeps the overload cap. Both 6-minute

@@ -48,9 +48,9 @@ receipts too. They now require only safety, since P7 permits refusals without a 
 | 2 | One dropout and one dealer of invalid shares left the last cluster waiting 12 s for confirmations that could not arrive. The drain ended, and all 20 honest voters got `closed`. | Fixed in 0cbe7aa. |
 | 3 | At 6 voters a minute, a cluster of 12 was sealed 27 s before close, and the last 3 voters got `vote_again`. | Fixed in 19c4497: 15 of 15 receipts. |
 | 4 | An upgrade header that is not UTF-8 logged an error with a traceback. | Fixed in 7739e4d. |
-| 5 | With no majority from 4 s before close to 11 s after, 15 to 17 of about 180 voters had cast before the fault and got no receipt, nearly all as `closed`. The failover grace runs on wall time. | Open. Counting live time would also admit casts made after close. |
-| 6 | If the last cluster dissolves, members with a 3 s round trip miss its replacement. | Open. Holding the lobby for them exceeded the 20 s drain, and refused 30 voters instead of 2. |
-| 7 | The last cluster fails as a whole if 8 of 32 members deal invalid shares (5 of 30 do not cause this), or if 8 of 20 vanish after confirming. Each dissolve removes one dealer. | Invalid shares: mostly fixed, see below. Vanishing members: open. |
+| 5 | With no majority from 4 s before close to 11 s after, 15 to 17 of about 180 voters had cast before the fault and got no receipt, nearly all as `closed`. The failover grace runs on wall time. | Fixed in 38daa80 for voters whom a server saw; see [the drain](drain.md). Counting live time would also admit casts made after close. |
+| 6 | If the last cluster dissolves, members with a 3 s round trip miss its replacement. | Fixed in 38daa80. A first attempt to hold the lobby for them exceeded the 20 s drain, and refused 30 voters instead of 2. |
+| 7 | The last cluster fails as a whole if 8 of 32 members deal invalid shares (5 of 30 do not cause this), or if 8 of 20 vanish after confirming. Each dissolve removes one dealer. | Invalid shares: mostly fixed, see below. Vanishing members: [not fixable](drain.md#not-fixable) without 10 other voters. |
 | 8 | Minority faults around close left up to 6 voters of a driver run without a receipt. With invalid frames from a quarter of the devices, one of three runs left 40. | The cause of the runs with 6 and 40 is fixed, see below. Those with 1 and 3 are open. |
 
 Findings 5 to 8 are refusals with an exact count, but after close these voters cannot vote again.

@@ -4,6 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted
+from ruvera.ledger.state import ElectionState
+from ruvera.node import arrival_log
 from ruvera.node.concurrency_limit import ConcurrencyLimit
 from ruvera.node.messages import StartCluster
 from ruvera.protocol.device import Device
@@ -52,13 +54,22 @@ def test_eight_dealers_of_invalid_shares_do_not_exhaust_the_drain(
 
 @pytest.mark.parametrize("close_delay_s", [12, 600])
 def test_slow_members_join_the_replacement_of_a_dissolved_remainder(
-    election: SimulatedElection, close_delay_s: float
+    election: SimulatedElection, monkeypatch: pytest.MonkeyPatch, close_delay_s: float
 ) -> None:
+    confirm_set, cluster_ids = Member.confirm_set, []
+
+    def dissolve_first_cluster(member: Member, proposal: Proposal) -> ClusterReply:
+        cluster_ids.append(proposal.cluster_id)
+        if proposal.cluster_id == cluster_ids[0]:
+            return member.dissolve_cluster()
+        return confirm_set(member, proposal)
+
+    monkeypatch.setattr(Member, "confirm_set", dissolve_first_cluster)
     election.schedule_close(close_delay_s)
     devices = election.add_devices(2, rtt_ms=3000)
     election.world.run_for(8)
-    election.add_devices(1, behavior="bad_shares")
     wait_for_receipts(election, devices + election.add_devices(22), timeout_s=60)
+    assert {len(device.commitment_digests) for device in devices} == {2}
     finish_election(election)
 
 
@@ -122,6 +133,22 @@ def test_outage_across_close_refuses_only_late_voters(
     wait_for_receipts(election, devices)
     finish_election(election)
     assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
+
+
+def test_arrivals_are_loaded_and_exchanged_in_several_batches(
+    election: SimulatedElection, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(arrival_log, "MAX_BATCH_SIZE", 2)
+    monkeypatch.setattr(arrival_log, "SCAN_LIMIT", 2)
+    election.schedule_close(delay_s=10)
+    start_outage(election, "kill")
+    devices = election.add_devices(100, spread_s=8, region=3, rtt_ms=70)
+    election.world.run_for(9)
+    start_outage(election, "power_loss")
+    election.world.run_for(5)
+    end_outage(election)
+    wait_for_receipts(election, devices)
+    finish_election(election)
 
 
 @pytest.mark.parametrize("after_close_s", [-2, 20])
@@ -210,6 +237,33 @@ def test_falsely_reported_voter_joins_the_last_cluster(
     wait_for_receipts(election, devices)
     state = election.get_state()
     assert sum(state.get_report_count(device.row.voter_index) for device in devices) == 1
+    finish_election(election)
+
+
+def test_reported_dealers_dissolve_at_most_two_clusters_after_close(
+    election: SimulatedElection, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    get_report_count = ElectionState.get_report_count
+    monkeypatch.setattr(
+        ElectionState,
+        "get_report_count",
+        lambda state, voter: get_report_count(state, voter) + (voter < 15),
+    )
+    confirm_set = Member.confirm_set
+
+    def report_dealers(member: Member, proposal: Proposal) -> ClusterReply:
+        roster = election.privacy.clusters[proposal.cluster_id].roster
+        for position, item in enumerate(roster.members, start=1):
+            if item.header.voter_index < 15:
+                return Report(proposal.cluster_id, position)
+        return confirm_set(member, proposal)
+
+    monkeypatch.setattr(Member, "confirm_set", report_dealers)
+    election.schedule_close(delay_s=5)
+    election.add_devices(15, behavior="bad_shares")
+    # With one reported voter, 36 fresh ones would fill a cluster and the reserve.
+    wait_for_receipts(election, election.add_devices(36))
+    assert sum(isinstance(item, ClusterAborted) for _, item, _ in election.ledger.entries) == 2
     finish_election(election)
 
 

@@ -22,6 +22,8 @@ RECORD_BEFORE_CLOSE_S = 300.0
 SYNC_BEFORE_CLOSE_S = 20.0
 SYNC_INTERVAL_PER_SERVER_S = 0.005
 MAX_BATCH_SIZE = 8192
+# A server that sent a full batch sends its next one within this time.
+NEXT_BATCH_TIMEOUT_S = 2.0
 KEY_PREFIX = b"arrivals/"
 SCAN_LIMIT = 256
 # Devices report their own response times, so this bounds the delay that one can cause.
@@ -66,6 +68,8 @@ class ArrivalSyncReply(Record, frozen=True, tag="arrival_sync_reply"):
     cursor: ArrivalCursor
     accepted_count: Index
     arrivals: tuple[Arrival, ...]
+    # Neither the leader nor any server that it hears from has further voters to send.
+    is_complete: bool
 
 
 class ArrivalLog:
@@ -81,7 +85,7 @@ class ArrivalLog:
         self._unsaved_arrivals: list[Arrival] = []
         self._cursor = ArrivalCursor(-1, 0, 0)
         self._synchronized_term = -1
-        self._next_sync_s = -inf
+        self._next_sync_s = self._next_batch_deadline_s = -inf
         context.runtime.subscribe(ArrivalSyncRequest, self._handle_request)
         context.runtime.subscribe(ArrivalSyncReply, self._handle_reply)
 
@@ -166,20 +170,23 @@ class ArrivalLog:
         if request.cursor.term == self._cursor.term:
             self._log += self._merge_arrivals(request.arrivals)
             batch = self._read_batch(request.cursor.received_count)
-            reply = ArrivalSyncReply(request.cursor, len(request.arrivals), batch)
+            now_s = self._context.runtime.get_monotonic_s()
+            if len(request.arrivals) == MAX_BATCH_SIZE:
+                self._next_batch_deadline_s = now_s + NEXT_BATCH_TIMEOUT_S
+            is_complete = len(batch) < MAX_BATCH_SIZE and now_s >= self._next_batch_deadline_s
+            reply = ArrivalSyncReply(request.cursor, len(request.arrivals), batch, is_complete)
             self._context.runtime.send(sender, reply)
 
     def _handle_reply(self, _sender: int, reply: ArrivalSyncReply) -> None:
-        cursor, received_count = self._cursor, len(reply.arrivals)
+        cursor = self._cursor
         self._merge_arrivals(reply.arrivals)
         if reply.cursor == cursor:
             self._cursor = ArrivalCursor(
                 cursor.term,
                 cursor.sent_count + reply.accepted_count,
-                cursor.received_count + received_count,
+                cursor.received_count + len(reply.arrivals),
             )
-            is_complete = max(reply.accepted_count, received_count) < MAX_BATCH_SIZE
-            self._synchronized_term = cursor.term if is_complete else -1
+            self._synchronized_term = cursor.term if reply.is_complete else -1
 
     def _save_arrivals(self) -> None:
         was_reserved = self._context.state.was_reserved

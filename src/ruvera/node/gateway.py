@@ -124,7 +124,7 @@ class Gateway:
             except RefusalError as error:
                 session.finish(frames.Refused(error.reason))
             except UndecidedError:
-                session.finish(frames.RetryAfter(0))
+                self._redirector.redirect_session(session, frame)
         elif join := self._sessions[session]:
             if frame.cluster_id == join.relay.cluster_id:
                 join.relay.forward_reply(data)

@@ -75,7 +75,8 @@ class Lobby:
         reserve_count = self._get_reserve_count()
         if len(self._waiting) >= CLUSTER_SIZE + reserve_count:
             self._remove_stale_tickets(now_s)
-            for members in select_full_clusters(self._waiting.values(), reserve_count):
+            candidates = self._list_candidates(max_report_count=0)
+            for members in select_full_clusters(candidates, reserve_count):
                 self._seal_cluster(members, is_last=False)
 
     def _discard_backlog(self, now_s: float) -> bool:
@@ -182,14 +183,21 @@ class Lobby:
         if leader is not None and (self._sealed or voter_count >= MIN_SET_SIZE):
             self._runtime.send(leader, ExtendDrain())
 
+    def _list_candidates(self, max_report_count: int) -> list[WaitingVoter]:
+        """Return the waiting voters; after close, those with up to `max_report_count` reports."""
+        if self._clock.get_time_after_close_s() < 0:
+            return list(self._waiting.values())
+        state = self._context.state
+        return [
+            item
+            for voter, item in self._waiting.items()
+            if state.get_report_count(voter) <= max_report_count
+        ]
+
     def _seal_remainder(self, now_s: float, is_closing: bool) -> None:
         waited_s = now_s - min(item.joined_s for item in self._waiting.values())
         max_report_count = int(self._reported_roster_count < MAX_REPORTED_ROSTER_COUNT)
-        candidates = [
-            item
-            for voter, item in self._waiting.items()
-            if not is_closing or self._context.state.get_report_count(voter) <= max_report_count
-        ]
+        candidates = self._list_candidates(max_report_count)
         if members := select_remainder(candidates, waited_s, is_closing):
             if is_closing and any(item.standing is Standing.REPORTED for item in members):
                 self._reported_roster_count += 1

@@ -116,7 +116,11 @@ class RemainderHold:
         )
 
     def _has_pending_voters(self, waiting: Mapping[int, WaitingVoter], now_s: float) -> bool:
-        return now_s - self._last_open_cluster_s < IDLE_S or self.count_missing_voters(waiting) > 0
+        return (
+            now_s - self._last_open_cluster_s < IDLE_S
+            or (self._clock.get_time_after_close_s() >= 0 and not self._arrivals.is_synchronized)
+            or self.count_missing_voters(waiting) > 0
+        )
 
     def _has_slow_failover(self, waiting: Mapping[int, WaitingVoter], overdue_s: float) -> bool:
         """Return whether a missing device may need `overdue_s` more than usual to fail over."""
