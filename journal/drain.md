@@ -15,7 +15,7 @@ knew: the 20 s drain, the 8 s grace for any voter after a fault, and the lobby's
 | The drain lasts while a cluster is open or can form, up to 150 s. | `slow-with-bad-shares` gives all 17 honest voters a receipt, the last after 47 s. |
 | A stalled cluster is aborted 30 s after it opened, while the last lobby waits. | Its 12 survivors are counted with 10 unexposed voters. |
 | A device that fails over is no new arrival, and the hold after a lost server is 5 s instead of 7 s. | See "Thirty voters". |
-| Two clusters after close include voters with one report. | A falsely reported voter is counted. |
+| The first two remainders after close include voters with one report. | A falsely reported voter is counted. |
 | Admission also uses the majority's clock. | A server with a slow clock admitted late voters for the whole drain; now it admits none. |
 
 Each has a simulation test that fails on the parent commit. The changes were not timed separately.

@@ -35,9 +35,9 @@ LOCAL_LINGER_S = 2.3
 TICKET_LIFETIME_S = 8.0
 SEALED_LIFETIME_S = 2.5
 MAX_TICKET_COUNT = 10_000
-# A report may be false, so this many remainders after close include voters with a single report.
+# A report may be false, so the first remainders after close include voters with a single report.
 # The limit bounds the dissolves that real dealers of invalid shares can cause.
-MAX_REPORTED_ROSTER_COUNT = 2
+MAX_REMAINDERS_WITH_REPORTED = 2
 
 
 class Lobby:
@@ -55,7 +55,7 @@ class Lobby:
         self._sealed: dict[int, float] = {}
         # These voters' returns are no arrivals, or one voter could hold the remainder forever.
         self._withdrawn: deque[int] = deque(maxlen=64)
-        self._reported_roster_count = 0
+        self._drain_remainder_count = 0
         self._hold = RemainderHold(context, clock, arrivals)
         self._pause_detector = PauseDetector(context)
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
@@ -196,11 +196,11 @@ class Lobby:
 
     def _seal_remainder(self, now_s: float, is_closing: bool) -> None:
         waited_s = now_s - min(item.joined_s for item in self._waiting.values())
-        max_report_count = int(self._reported_roster_count < MAX_REPORTED_ROSTER_COUNT)
+        max_report_count = int(self._drain_remainder_count < MAX_REMAINDERS_WITH_REPORTED)
         candidates = self._list_candidates(max_report_count)
         if members := select_remainder(candidates, waited_s, is_closing):
-            if is_closing and any(item.standing is Standing.REPORTED for item in members):
-                self._reported_roster_count += 1
+            if is_closing:
+                self._drain_remainder_count += 1
             self._seal_cluster(members, is_last=True)
 
     def _seal_cluster(self, members: list[WaitingVoter], is_last: bool) -> None:
