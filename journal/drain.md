@@ -62,7 +62,14 @@ that is 5 s late, so the grace stays.
 
 ## Thirty voters
 
-THIRTY
+`python -m benchmarks.fault_scenarios 'thirty-*'`, one run each. Seconds from the fault to the first
+receipt, for a kill / a pause; the limit is 10 s. From the proposal on, it is at most 2.9 s.
+
+| Coordinator fails at | `0bd3b16` | 5 s hold, no restart of the idle timer | Also without the detection delay in the heartbeat estimate |
+| --- | --- | --- | --- |
+| `roster-sealed` | 10.3 / 11.8 | 8.6 / 8.5 | 7.9 / 8.0 |
+| `roster-sent` | 9.4 to 9.8 | 7.5 / 8.4 | 7.4 / 7.3 |
+| `deals-collected` | 9.4 to 9.8 | 7.5 / 7.5 | 7.5 / 7.6 |
 
 The lobby could stop its hold once every voter whom it knows is back. That was not built: the failed server
 often hosted the lobby too, so its successor knows nobody.
@@ -78,6 +85,9 @@ Old and new ran alternately, with one trace seed for each pair. No honest voter 
 | | After | 8.4 / 9.3 / 8.9 | 4.6 / 5.0 / 5.0 | 8.4 / 8.7 / 8.7 |
 | 10% dropouts, 1% malicious | Before | 11.8 / 8.0 | 9.0 / 8.6 | 9.7 / 9.7 |
 | | After | 11.1 / 20.5 | 11.2 / 10.2 | 10.5 / 10.9 |
+
+`hostile-devices` took 29.1 s to its result while any two remainders could seat reported voters. With only the
+first two, three runs took 15.2, 17.5 and 24.3 s. That is the price of serving a falsely reported voter.
 
 The exchange through the leader was not measured at 200 servers.
 
