@@ -34,7 +34,31 @@ over 1% of this short trace, so p99 there is the wait for close.
 We expected server CPU to fall with the size. On 8 servers the difference is within the noise. On 200
 servers each ledger entry costs 25 times as much in total; sizes were not compared there.
 
-## Choice
+## First choice
 
 25. Size 20 has the same p99 and gains 30 ms at p50, for a quarter more ledger entries and a smaller
 anonymity set. Larger sizes lose on p50, p99 and device CPU.
+
+## 21 under steady traffic
+
+The device target of 12 ms needed more than [cheaper frames](device-frames.md) gave. Size 21 tolerates
+7 dropouts where 20 tolerates 6. On 8 servers at 40,000 a minute
+(`ruvera trace --voters 12000 --seed 43 --roll-size 20000 --return-delay-s 1`), in turn:
+
+| Size | Server CPU for a ballot, ms | Device CPU, ms | Device traffic, KB | p50, s | p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 25 | 8.1 / 8.1 / 7.6 | 14.6 / 14.5 / 13.8 | 24.1 | 1.32 / 1.33 / 1.30 | 3.38 / 3.50 / 3.52 |
+| 21 | 7.1 / 8.0 / 7.3 | 11.8 / 13.1 / 12.1 | 20.8 | 1.20 / 1.23 / 1.21 | 3.29 / 3.23 / 3.29 |
+
+Both rows average the same mix of [device variants](device-cpu.md#third-profile).
+
+**Failure.** With 21 at low rates too, three fault tests timed out. Their 60 voters left a remainder of
+18, which waits a minute. Such a remainder follows 8 of every 21 voter counts instead of 8 of 25, and
+matters only when arrivals stop.
+
+A region therefore uses 21 while it opens 1 to 20 clusters a second, and 25 otherwise. The upper bound
+leaves a surge as it was, since a fifth more ledger entries would cost all 200 servers. We did not
+compare the sizes there.
+
+The price is a smaller anonymity set against a colluding majority of servers. In a 90/10 vote, 11% of
+clusters of 21 are unanimous, against 7% of clusters of 25. The promised minimum of 10 is unchanged.

@@ -1,7 +1,8 @@
 # Device CPU in the simulator
 
-**Problem.** A ballot cost a simulated device about 17.4 ms at 40,000 a minute. The target is 12 ms,
-and **we missed it**. The protocol alone, with hot caches and no network, takes 6.8 to 7.9 ms on the
+**Problem.** A ballot cost a simulated device about 17.4 ms at 40,000 a minute. The target is 12 ms.
+Release 0.1.0 missed it; the [third profile](#third-profile) has the current state.
+The protocol alone, with hot caches and no network, takes 6.8 to 7.9 ms on the
 same machine (`benchmarks/device_cpu.py`; one run of six took 11.0).
 
 By `perf`, at 5628804: libsodium 26% (about 47 Ed25519 verifications), the interpreter 25%, OpenSSL
@@ -80,6 +81,48 @@ scheduler setting changed anything.
 
 By the separate measurements, 12 ms would take both ZIP 215 verification and
 [clusters of 20](cluster-size.md), and only barely. We did not build that combination.
+
+## Third profile
+
+After the [protocol changes](device-frames.md) a ballot took 14.2, 13.6 and 13.6 ms, against 16.4, 15.5
+and 15.0 for 0.1.0. What remained: Ed25519 verification 17%, the event loop 15%, the TLS handshake 11%,
+X25519 11%, commitments 9%.
+
+Each variant ran on a seventh of the workers of the same three simulations, at 40,000 a minute on the
+dedicated machine. The base took 13.96, 13.67 and 13.25 ms for each device.
+
+| Change | Gain, ms | Kept |
+| --- | --- | --- |
+| Confirmation MACs | 1.44, 1.46, 1.21 | yes |
+| No signature check or key exchange with itself (0f8a13a) | 0.22, 0.28, 0.02 | yes |
+| Hash domains encoded once (28f207e) | 0.04, 0.25, -0.02 | yes |
+| ed25519-zebra for the clustermates' headers only | 0.85, 0.70, 0.79 | no |
+| Commitments evaluated by repeated addition | 0.04, -0.11, 0.21 | no |
+| Together: comparing the certificate's bytes instead of verifying its chain, link timers without tasks, a lighter key cache | 0.23, 0.14, 0.37 | no |
+
+- **Zebra, again.** Restricted to headers, it could not stall a roster. But its binding's last release is
+  from September 2025, we found no wheel for Python 3.14 on ARM, and it accepts the zero signature for
+  the zero key. It is the next step if 5% ever justifies that dependency.
+- **The last row** would move the TLS pin into our own code, for a part of 0.25 ms.
+- **Allocator and collector.** Higher `malloc` thresholds with garbage collection off gained 0.06 ms in
+  one run on the shared machine.
+- **Other libraries**, with cold caches: a handshake took 1.14 ms in pyOpenSSL, 1.49 in `ssl` and 1.15
+  in `ssl` without the chain check. That last gap was 0.07 ms in a simulation, so we distrust the first.
+  AWS-LC's X25519 takes 28 us against 54, but the binding that we found (qh3) is a private module.
+
+The simulator's default is now 16.6 ms of worker time for each arrival at 8 servers instead of 20.5, which
+keeps the former headroom. We did not measure that step by itself; see [Worker count](#worker-count).
+
+The total, with [clusters of 21](cluster-size.md#21-under-steady-traffic), alternating with 0.1.0 on
+`ruvera trace --voters 20000 --seed 46`:
+
+| | Device CPU, ms | KB | Server CPU, ms | p50, s | p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 16.1, 15.2, 15.9 | 28.2 | 7.7, 7.3, 7.7 | 1.35, 1.30, 1.34 | 3.14, 2.98, 3.18 |
+| Now | 12.5, 11.6, 13.5 | 20.7 | 7.6, 7.1, 8.2 | 1.24, 1.21, 1.34 | 3.06, 3.05, 3.00 |
+
+Only one of these runs meets the target. The machine's cores waited 4, 1 and 85 s for their host in them.
+They predate the lower bound on the rate for clusters of 21.
 
 ## What devices in one worker share
 

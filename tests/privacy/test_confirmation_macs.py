@@ -6,10 +6,11 @@ from msgspec.structs import replace
 from ruvera.election.cluster import MemberSignature
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
-from ruvera.protocol.confirmation_macs import MAC_SIZE, get_mac
+from ruvera.protocol.confirmation_macs import MAC_SIZE, authenticate_signers, get_mac
 from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
+from tests.simulation.election import SimulatedElection
 from tests.support.clusters import ScriptedCluster
 
 ALL_POSITIONS = tuple(range(1, 13))
@@ -128,3 +129,19 @@ def test_forged_certificate_for_a_set_without_the_voter_leaves_the_voter_exposed
     assert_refused(cluster, cluster.build_exclusion(forged))
     cluster.members[RECEIVER].deliver_frame(cluster.build_exclusion())
     assert cluster.members[RECEIVER].join.header.is_exposed
+
+
+def test_real_coordinator_gives_each_member_a_valid_mac_of_every_signer(monkeypatch):
+    unauthenticated_counts = []
+
+    def count_unauthenticated(seat, certificate):
+        positions = authenticate_signers(seat, certificate)
+        unauthenticated_counts.append(len(certificate.signatures) - len(positions))
+        return positions
+
+    monkeypatch.setattr("ruvera.protocol.member.authenticate_signers", count_unauthenticated)
+    with SimulatedElection(0, 3) as election:
+        election.wait_until_open()
+        devices = election.add_devices(20)
+        election.wait_until(lambda: all(device.result for device in devices), 60, "results")
+    assert set(unauthenticated_counts) == {0}
