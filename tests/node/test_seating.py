@@ -11,13 +11,16 @@ from hypothesis import strategies as st
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
 from ruvera.ledger.state import ElectionState
 from ruvera.node.messages import Ticket
+from ruvera.node.placement import SURGE_CLUSTERS_PER_S
 from ruvera.node.seating import (
     CLUSTER_SIZE,
     LAST_RESORT_WAIT_S,
     MIN_SIZE_WITH_SPARE,
+    REDUCED_CLUSTER_SIZE,
     SMALL_CLUSTER_WAIT_S,
     Standing,
     WaitingVoter,
+    choose_cluster_size,
     get_standing,
     select_full_clusters,
     select_remainder,
@@ -83,37 +86,49 @@ def test_standing_is_the_worst_that_applies(
 
 @pytest.mark.parametrize(("voter_count", "expected_count"), [(36, 0), (37, 1), (61, 1), (62, 2)])
 def test_full_clusters_leave_a_reserve(voter_count: int, expected_count: int) -> None:
-    assert len(list(select_full_clusters(create_voters(voter_count)))) == expected_count
+    assert (
+        len(list(select_full_clusters(create_voters(voter_count), CLUSTER_SIZE))) == expected_count
+    )
+
+
+def test_cluster_size_is_reduced_only_between_low_traffic_and_a_surge() -> None:
+    assert choose_cluster_size(0) == CLUSTER_SIZE
+    assert choose_cluster_size(3) == REDUCED_CLUSTER_SIZE
+    # A larger size lowers the cluster rate, and must not end the surge that caused it.
+    reduced_rate = SURGE_CLUSTERS_PER_S * REDUCED_CLUSTER_SIZE / CLUSTER_SIZE
+    assert choose_cluster_size(reduced_rate) == CLUSTER_SIZE
 
 
 def test_equal_devices_are_selected_in_order_of_their_joins() -> None:
     voters = [create_voter(joined_s=index / 100) for index in range(40)]
-    assert list(select_full_clusters(voters)) == [voters[:CLUSTER_SIZE]]
+    assert list(select_full_clusters(voters, CLUSTER_SIZE)) == [voters[:CLUSTER_SIZE]]
 
 
 @pytest.mark.parametrize(("joined_s", "is_selected"), [(0.3, True), (1.1, False)])
 def test_slow_device_overtakes_by_at_most_one_second(joined_s: float, is_selected: bool) -> None:
     slow_voter = create_voter(joined_s=joined_s, response_time_ms=60_000)
-    [roster] = select_full_clusters([*create_voters(36), slow_voter])
+    [roster] = select_full_clusters([*create_voters(36), slow_voter], CLUSTER_SIZE)
     assert (slow_voter in roster) == is_selected
 
 
 @settings(derandomize=True, deadline=None)
-@given(STANDINGS)
-def test_full_clusters_are_disjoint_and_never_strand_a_remainder(standings: list[Standing]) -> None:
-    rosters = list(select_full_clusters(map(create_voter, standings)))
+@given(STANDINGS, st.sampled_from([REDUCED_CLUSTER_SIZE, CLUSTER_SIZE]))
+def test_full_clusters_are_disjoint_and_never_strand_a_remainder(
+    standings: list[Standing], cluster_size: int
+) -> None:
+    rosters = list(select_full_clusters(map(create_voter, standings), cluster_size))
     members = [voter for roster in rosters for voter in roster]
-    assert len(set(map(id, members))) == len(members) == CLUSTER_SIZE * len(rosters)
+    assert len(set(map(id, members))) == len(members) == cluster_size * len(rosters)
     remaining_count = standings.count(Standing.FRESH) - count_standings(members)[Standing.FRESH]
     assert not rosters or remaining_count >= MIN_SIZE_WITH_SPARE
-    assert remaining_count < CLUSTER_SIZE + MIN_SIZE_WITH_SPARE
+    assert remaining_count < cluster_size + MIN_SIZE_WITH_SPARE
     for roster in rosters:
         assert_roster_can_finish(roster)
 
 
 def test_exposed_and_reported_voters_are_spread_over_clusters() -> None:
     voters = create_voters(3, Standing.REPORTED) + create_voters(30, Standing.EXPOSED)
-    rosters = select_full_clusters(voters + create_voters(52))
+    rosters = select_full_clusters(voters + create_voters(52), CLUSTER_SIZE)
     expected = {Standing.FRESH: 20, Standing.EXPOSED: 4, Standing.REPORTED: 1}
     assert list(map(count_standings, rosters)) == [expected, expected]
 

@@ -18,10 +18,10 @@ from ruvera.node.pause_detector import PauseDetector
 from ruvera.node.placement import Placement
 from ruvera.node.remainder_hold import RemainderHold
 from ruvera.node.seating import (
-    CLUSTER_SIZE,
     MIN_SIZE_WITH_SPARE,
     Standing,
     WaitingVoter,
+    choose_cluster_size,
     get_standing,
     select_full_clusters,
     select_remainder,
@@ -73,10 +73,11 @@ class Lobby:
         for ticket in message.tickets:
             self._add_ticket(ticket, now_s)
         reserve_count = self._get_reserve_count()
-        if len(self._waiting) >= CLUSTER_SIZE + reserve_count:
+        cluster_size = choose_cluster_size(self._placement.get_cluster_rate())
+        if len(self._waiting) >= cluster_size + reserve_count:
             self._remove_stale_tickets(now_s)
             candidates = self._list_candidates(max_report_count=0)
-            for members in select_full_clusters(candidates, reserve_count):
+            for members in select_full_clusters(candidates, cluster_size, reserve_count):
                 self._seal_cluster(members, is_last=False)
 
     def _discard_backlog(self, now_s: float) -> bool:

@@ -13,7 +13,7 @@ from ruvera.election.limits import compute_attester_count
 from ruvera.node.context import NodeContext
 
 RATE_WINDOW_S = 4.0
-# A region adds a lobby for every 400 tickets a second, so that no lobby host becomes hot.
+# A region adds a lobby for about every 400 tickets a second, so that no lobby host becomes hot.
 CLUSTERS_PER_LOBBY_PER_S = 16
 MIN_SERVERS_PER_LOBBY = 4
 # In a smaller region, the leader's share of the clusters would overload the other servers.

@@ -9,6 +9,12 @@ from ruvera.ledger.state import ElectionState
 from ruvera.node.messages import Ticket
 
 CLUSTER_SIZE = 25
+# A smaller cluster costs a device less and finishes sooner. Below these rates it would more often
+# leave a remainder under MIN_USUAL_SIZE, and above them the number of ledger entries matters more.
+# See journal/cluster-size.md.
+REDUCED_CLUSTER_SIZE = 21
+MIN_REDUCED_CLUSTERS_PER_S = 1.0
+MAX_REDUCED_CLUSTERS_PER_S = 20.0
 MIN_USUAL_SIZE = 20
 MIN_SIZE_WITH_SPARE = MIN_SET_SIZE + 2
 SMALL_CLUSTER_WAIT_S = 60.0
@@ -52,16 +58,22 @@ def get_standing(state: ElectionState, ticket: Ticket) -> Standing:
     return Standing.FRESH
 
 
+def choose_cluster_size(region_clusters_per_s: float) -> int:
+    """Return the size of a full roster."""
+    is_reduced = MIN_REDUCED_CLUSTERS_PER_S <= region_clusters_per_s < MAX_REDUCED_CLUSTERS_PER_S
+    return REDUCED_CLUSTER_SIZE if is_reduced else CLUSTER_SIZE
+
+
 def select_full_clusters(
-    waiting: Iterable[WaitingVoter], reserve_count: int = MIN_SIZE_WITH_SPARE
+    waiting: Iterable[WaitingVoter], cluster_size: int, reserve_count: int = MIN_SIZE_WITH_SPARE
 ) -> Iterator[list[WaitingVoter]]:
     """Yield rosters of the most delayed voters, while `reserve_count` fresh ones stay behind."""
     fresh, exposed, absent, reported = _group_by_standing(waiting)
     fresh.sort(key=_estimate_cast_time_s)
     others = exposed + absent
     while True:
-        extras = (reported[:1] + others)[: CLUSTER_SIZE // 5]
-        fresh_count = CLUSTER_SIZE - len(extras)
+        extras = (reported[:1] + others)[: cluster_size // 5]
+        fresh_count = cluster_size - len(extras)
         if len(fresh) < fresh_count + reserve_count:
             return
         yield fresh[:fresh_count] + extras
