@@ -32,7 +32,7 @@ was Chromium's own user interface starting, so I removed the figure.
 | 3-bit window for the base point, which a ballot uses 4 to 28 times | 21.3 to 8.7 ms at 2 options, 32.5 to 29.2 ms at 8 (Node, alternating, medians of 9) | yes |
 | Double-and-add for multiplication by a position | 37.2 to 16.0 ms at 8 options and 50 members (same method) | yes |
 | Commit to random coefficients while the voter reads | Moves up to 80 ms (2 options) or 468 ms (8) at 4x out of the deal | yes |
-| Batched affine additions | Not built. Estimated 250 ms at 4x with 8 options, but it means our own curve formulas | no |
+| Batched affine additions | Estimated 250 ms at 4x with 8 options, but it means our own curve formulas | [later](#batched-affine-additions) |
 
 With a table, `multiplyUnsafe` runs the same fixed sequence of additions as `multiply`. Blinding
 protects a scalar that is used many times, and each of ours is used for one attempt. The values 0
@@ -58,3 +58,31 @@ worst. It has not been measured on an idle machine.
 
 A deal takes 1.2 to 3.4 times as long as a join, so the page reports four times its measured join
 time to the coordinator as its expected deal time.
+
+## Batched affine additions
+
+The largest case missed the budget on an idle machine too (1.52 s), so I built the rejected option.
+`fixed-base.ts` has one formula of our own, the chord rule. It leaves equal points, opposite points
+and the identity to noble, and a test compares the two. Its tables hold odd multiples, so every
+scalar takes the same additions, and the prover no longer multiplies a point by the bit.
+
+| Change, alternating in Chromium | Effect by itself at 1x, 8 options | Kept |
+| --- | --- | --- |
+| Affine additions, batched in the proofs only | Total 358 to 340 ms (50 members, median of 7) | yes |
+| One batch for a slot's 33 coefficients | Total 340 to 284 ms, precompute 111 to 65 ms (same run) | yes |
+| Encode hashed integers without hexadecimal | Deal 42 to 39 ms (same run), within the noise | no |
+| Our own batch inversion, to allocate less | Precompute 59 to 57 ms (25 members, second best of 12) | no |
+| Random scalars from four 64-bit words | Precompute 57 to 60 ms (same run) | no |
+
+With 8 options and 50 members at 4x, three alternating runs of `npm run benchmark` at a load average
+of 12 to 18 gave these medians (maxima) in ms. The new commit also has protocol changes.
+
+| Release 0.1.0 (fcf931c) | 1fc501e |
+| --- | --- |
+| 1,974 (2,089), 2,106 (2,205), 2,164 (2,574) | 1,344 (1,439), 1,459 (1,493), 1,415 (1,674) |
+
+That is a third less. It has not been measured on an idle machine.
+
+The benchmark overstates `load`. msgpack throws one exception as a feature test, which takes 26 to
+29 ms at 1x under Playwright and 2 to 6 ms in a plain script. I left the benchmark unchanged, so
+that its figures stay comparable.
