@@ -4,6 +4,7 @@ The set only grows, so it needs no consensus and also works without a majority. 
 the voters whom it saw, and exchanges them with the others through the leader.
 """
 
+from collections import deque
 from collections.abc import Iterable
 from contextlib import suppress
 from math import inf
@@ -21,6 +22,9 @@ RECORD_BEFORE_CLOSE_S = 300.0
 # The devices of a gateway that fails earlier reach another one before close.
 SYNC_BEFORE_CLOSE_S = 20.0
 SYNC_INTERVAL_PER_SERVER_S = 0.005
+# The leader sends each voter to every server. In a large deployment a gateway therefore waits
+# until the ledger has reserved most of them, which makes their records redundant.
+SEND_DELAY_PER_SERVER_S = 0.01
 MAX_BATCH_SIZE = 8192
 # A server that sent a full batch sends its next one within this time.
 NEXT_BATCH_TIMEOUT_S = 2.0
@@ -81,7 +85,8 @@ class ArrivalLog:
         self._arrivals: dict[int, Arrival] = {}
         # What this server sends in the current term. Cursors index it, so it is append-only.
         self._log: list[Arrival] = []
-        self._unsent_arrivals: list[Arrival] = []
+        # Each with the monotonic time from which it may be sent.
+        self._unsent_arrivals: deque[tuple[float, Arrival]] = deque()
         self._unsaved_arrivals: list[Arrival] = []
         self._cursor = ArrivalCursor(-1, 0, 0)
         self._synchronized_term = -1
@@ -94,8 +99,11 @@ class ArrivalLog:
 
     @property
     def is_synchronized(self) -> bool:
-        """Whether the latest exchange with the current leader left nothing to transfer."""
-        return self._synchronized_term == self._context.replica.term
+        """Whether the last voters were sent, and the latest exchange left nothing to transfer."""
+        delay_per_server_s = SEND_DELAY_PER_SERVER_S + 2 * SYNC_INTERVAL_PER_SERVER_S
+        delay_s = delay_per_server_s * self._context.manifest.server_count + 4 * TICK_INTERVAL_S
+        is_due = self._clock.get_time_after_close_s() >= delay_s
+        return is_due and self._synchronized_term == self._context.replica.term
 
     def start(self) -> None:
         """Load the stored voters and start the timer."""
@@ -108,7 +116,9 @@ class ArrivalLog:
         if voter not in self._arrivals and self._is_close_within(RECORD_BEFORE_CLOSE_S):
             arrival = Arrival(voter, get_response_time_ms(hello))
             self._arrivals[voter] = arrival
-            self._unsent_arrivals.append(arrival)
+            delay_s = SEND_DELAY_PER_SERVER_S * self._context.manifest.server_count
+            due_s = self._context.runtime.get_monotonic_s() + delay_s
+            self._unsent_arrivals.append((due_s, arrival))
             self._unsaved_arrivals.append(arrival)
 
     def list_uncounted_arrivals(self) -> list[Arrival]:
@@ -143,24 +153,24 @@ class ArrivalLog:
         if is_due and leader is not None and context.state.closed_index is None:
             self._next_sync_s = now_s + SYNC_INTERVAL_PER_SERVER_S * context.manifest.server_count
             self._update_term()
-            self._append_unsent_arrivals()
+            self._append_unsent_arrivals(now_s)
             batch = self._read_batch(self._cursor.sent_count)
             context.runtime.send(leader, ArrivalSyncRequest(self._cursor, batch))
 
     def _update_term(self) -> None:
         if self._cursor.term != self._context.replica.term:
             self._cursor = ArrivalCursor(self._context.replica.term, 0, 0)
-            self._log, self._unsent_arrivals = self.list_uncounted_arrivals(), []
+            unsent = {item for _, item in self._unsent_arrivals}
+            self._log = [item for item in self.list_uncounted_arrivals() if item not in unsent]
 
-    def _append_unsent_arrivals(self) -> None:
+    def _append_unsent_arrivals(self, now_s: float) -> None:
         """Append the arrivals that add information to the ledger's reservations."""
         was_reserved = self._context.state.was_reserved
-        self._log += (
-            item
-            for item in self._unsent_arrivals
-            if item.response_time_ms > FAST_RESPONSE_TIME_MS or not was_reserved(item.voter_index)
-        )
-        self._unsent_arrivals = []
+        while self._unsent_arrivals and self._unsent_arrivals[0][0] <= now_s:
+            _, item = self._unsent_arrivals.popleft()
+            voter, is_slow = item.voter_index, item.response_time_ms > FAST_RESPONSE_TIME_MS
+            if not was_reserved(voter) or (is_slow and self._is_uncounted(voter)):
+                self._log.append(item)
 
     def _read_batch(self, first_index: int) -> tuple[Arrival, ...]:
         return tuple(self._log[first_index : first_index + MAX_BATCH_SIZE])
