@@ -5,7 +5,7 @@ the voters whom it saw, and exchanges them with the others through the leader.
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from math import inf
 
@@ -121,7 +121,16 @@ class ArrivalLog:
             self._unsent_arrivals.append((due_s, arrival))
             self._unsaved_arrivals.append(arrival)
 
-    def list_uncounted_arrivals(self) -> list[Arrival]:
+    def has_slower_voter(self, response_time_ms: float, excluded_voters: Container[int]) -> bool:
+        """Return whether an uncounted voter not in `excluded_voters` exceeds `response_time_ms`."""
+        # The latest arrivals are the least likely to be counted.
+        return any(
+            voter not in excluded_voters and self._is_uncounted(voter)
+            for voter, item in reversed(self._arrivals.items())
+            if item.response_time_ms > response_time_ms
+        )
+
+    def _prune_arrivals(self) -> list[Arrival]:
         """Remove the counted voters from the set, and return the others."""
         self._arrivals = {
             voter: item for voter, item in self._arrivals.items() if self._is_uncounted(voter)
@@ -161,7 +170,7 @@ class ArrivalLog:
         if self._cursor.term != self._context.replica.term:
             self._cursor = ArrivalCursor(self._context.replica.term, 0, 0)
             unsent = {item for _, item in self._unsent_arrivals}
-            self._log = [item for item in self.list_uncounted_arrivals() if item not in unsent]
+            self._log = [item for item in self._prune_arrivals() if item not in unsent]
 
     def _append_unsent_arrivals(self, now_s: float) -> None:
         """Append the arrivals that add information to the ledger's reservations."""
@@ -189,8 +198,10 @@ class ArrivalLog:
 
     def _handle_reply(self, _sender: int, reply: ArrivalSyncReply) -> None:
         cursor = self._cursor
-        self._merge_arrivals(reply.arrivals)
-        if reply.cursor == cursor:
+        new_arrivals = self._merge_arrivals(reply.arrivals)
+        if reply.cursor.term != cursor.term:
+            self._log += new_arrivals  # The other servers may lack a former leader's voters.
+        elif reply.cursor == cursor:
             self._cursor = ArrivalCursor(
                 cursor.term,
                 cursor.sent_count + reply.accepted_count,

@@ -127,10 +127,9 @@ class RemainderHold:
         if overdue_s < FAULT_DETECTION_S:
             return True
         required_ms = 1000 * overdue_s / FAILOVER_ROUND_TRIP_COUNT
-        return required_ms < MAX_RESPONSE_TIME_MS and any(
-            item.response_time_ms > required_ms and item.voter_index not in waiting
-            for item in self._arrivals.list_uncounted_arrivals()
-        )
+        if required_ms >= MAX_RESPONSE_TIME_MS:
+            return False
+        return self._arrivals.has_slower_voter(required_ms, waiting)
 
     def _compute_failover_end_s(self, first_join_s: float) -> float:
         """Return when the devices of a failed gateway, which nobody reports, are back."""
