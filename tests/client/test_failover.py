@@ -8,7 +8,7 @@ from random import Random
 
 import pytest
 
-from ruvera.client.failover import iterate_servers, run_hedged
+from ruvera.client.failover import UnreachableError, iterate_servers, run_hedged
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import CAST_TIMEOUT_S, VoterClient
 from ruvera.errors import RuveraError
@@ -169,6 +169,21 @@ def test_hedged_results_that_finish_together_are_discarded(network, ledger):
         run_hedged(ledger.manifest.servers[:2], request_name, discard_name)
     )
     assert sorted([name, *discarded_names]) == ["server-0", "server-1"]
+
+
+def test_second_failed_hedge_does_not_skip_the_backoff(network, ledger):
+    async def reset_connection(_server):
+        start_times_s.append(network.clock.now_s)
+        await asyncio.sleep(max(0.1, 2 - network.clock.now_s))
+        raise ConnectionResetError
+
+    start_times_s = []
+    hedged_request = run_hedged(
+        ledger.manifest.servers[:4], reset_connection, record_error=lambda _: 10.0
+    )
+    with pytest.raises(UnreachableError):
+        network.run_coroutine(hedged_request)
+    assert start_times_s[2:] == pytest.approx([12.0, 22.1])
 
 
 @pytest.mark.parametrize("timeout_s", [0.5, 5.0, 6.0, 7.0])

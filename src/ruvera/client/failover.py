@@ -111,22 +111,21 @@ async def run_hedged(
             if server is not None:
                 tasks.append(asyncio.ensure_future(request(server)))
             await _wait_for_first(tasks, hedge_delay_s)
-            finished = next((task for task in tasks if task.done()), None)
-            if finished is None:
+            if not any(task.done() for task in tasks):
                 hedge_delay_s = min(hedge_delay_s * HEDGE_DELAY_FACTOR, MAX_HEDGE_DELAY_S)
-                continue
-            try:
-                result = finished.result()
-            except OSError as error:
-                tasks.remove(finished)
-                last_failure = str(error) or type(error).__name__
-                if delay_s := record_error(error):
-                    await (_wait_for_first(tasks, delay_s) if tasks else asyncio.sleep(delay_s))
-                continue
-            # `finished` stays in `tasks` across this await, so a cancellation discards its result.
-            await _cancel_tasks(tasks, discard, finished)
-            tasks.clear()
-            return result
+            while finished := next((task for task in tasks if task.done()), None):
+                try:
+                    result = finished.result()
+                except OSError as error:
+                    tasks.remove(finished)
+                    last_failure = str(error) or type(error).__name__
+                    if delay_s := record_error(error):
+                        await (_wait_for_first(tasks, delay_s) if tasks else asyncio.sleep(delay_s))
+                    continue
+                # `finished` stays in `tasks` across this await, so a cancellation discards it.
+                await _cancel_tasks(tasks, discard, finished)
+                tasks.clear()
+                return result
     finally:
         await _cancel_tasks(tasks, discard)
     raise UnreachableError(f"no server is available; last failure: {last_failure}")
