@@ -55,6 +55,10 @@ that is 5 s late, so the grace stays.
   After close, only the remainder now takes reported voters.
 - **A server that has the leader's whole log may refuse a voter.** The leader may still be receiving another
   server's. Its reply now says so, and undecided voters are expected back.
+- **Every server knows an arrival 2 s after close.** That takes two exchanges, whose interval grows with the
+  server count. With the interval of 1,000 servers, gateways refused voters who were in time.
+- **A 7 s hold after an outage covers every client.** The page waited up to 20 s between failed connections,
+  which no simulated device does. From the closing time on it now waits at most 6 s.
 - **A restart should open the grace, like any fault.** With every server killed, that counted 123 late
   voters and saved none who were in time.
 - **An earlier roster broadcast speeds up an adopted cluster.** Moving it from 2 s to 1 s gained nothing,

@@ -118,10 +118,16 @@ export class Backoff {
     this.#connectFailureCount = 0;
   }
 
-  /** Returns the delay before the next connection, after one failed to open. */
-  recordConnectFailure(): number {
+  /**
+   * Returns the delay before the next connection, after one failed to open.
+   *
+   * A long delay never extends past the closing time, which is `untilCloseMs` from now: after an
+   * outage, the last lobby waits only for the ordinary backoff.
+   */
+  recordConnectFailure(untilCloseMs: number): number {
     const index = Math.min(this.#connectFailureCount++, CONNECT_BACKOFF_MS.length - 1);
-    return getItem(CONNECT_BACKOFF_MS, index) * (1 + Math.random());
+    const maxDelayMs = Math.max(MAX_BACKOFF_MS, untilCloseMs / 2);
+    return Math.min(getItem(CONNECT_BACKOFF_MS, index), maxDelayMs) * (1 + Math.random());
   }
 
   /** Returns the delay before the next connection, at least the server's `retryAfterMs`. */

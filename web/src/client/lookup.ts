@@ -24,7 +24,7 @@ const RollMembership = z.object({ public_key: Base64Bytes, proof: Base64Bytes })
 /** Each method throws UnreachableError if no server answers in time. */
 export class Lookup {
   constructor(
-    private readonly manifest: Manifest,
+    readonly manifest: Manifest,
     readonly rotation: ServerRotation,
   ) {}
 

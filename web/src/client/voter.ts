@@ -85,7 +85,7 @@ export class VoterClient {
     try {
       const connectSignal = AbortSignal.any([signal, AbortSignal.timeout(CONNECT_TIMEOUT_MS)]);
       connection = await this.lookup.rotation.runHedged(Connection.open, connectSignal, () =>
-        this.#backoff.recordConnectFailure(),
+        this.#backoff.recordConnectFailure(1000 * this.lookup.manifest.closesAtS - Date.now()),
       );
       this.#backoff.recordConnection();
       return await this.#exchangeFrames(connection, signal);

@@ -145,8 +145,23 @@ describe("VoterClient", () => {
   });
 
   test("connects rarely while every server refuses, as under overload", async () => {
+    vi.spyOn(Date, "now").mockReturnValue(1000 * (manifest.closesAtS - 60));
     await castWithoutGateway();
     expect(vi.mocked(Connection.open).mock.calls.length).toBeLessThan(40);
+  });
+
+  test("connects at least every 6 s during an outage after the closing time", async () => {
+    vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "Date"] });
+    vi.setSystemTime(1000 * manifest.closesAtS);
+    const open = vi.spyOn(Connection, "open").mockRejectedValue(new Error("refused"));
+    const client = createClient();
+    await client.device.cast(1);
+    void client.resume();
+    for (let interval = 0; interval < 20; interval++) {
+      open.mockClear();
+      await vi.advanceTimersByTimeAsync(6000);
+      expect(open).toHaveBeenCalled();
+    }
   });
 
   test("looks up the receipt at the deadline, and skips a server with an invalid one", async () => {
