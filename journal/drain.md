@@ -93,7 +93,7 @@ Old and new ran alternately, with one trace seed for each pair. No honest voter 
 `hostile-devices` took 29.1 s to its result while any two remainders could seat reported voters. With only the
 first two, three runs took 15.2, 17.5 and 24.3 s. That is the price of serving a falsely reported voter.
 
-The exchange through the leader was not measured at 200 servers.
+At 200 servers the exchange through the leader collapsed, and [arrival tokens](arrival-tokens.md) replaced it.
 
 ## Not fixable
 

@@ -120,6 +120,8 @@ def record_lobby(recorder: Recorder) -> None:
     recorder.add_valid("heartbeat", frames.Waiting(5000, False))
     recorder.add_valid("heartbeat that requires a reply", frames.Waiting(1500, True))
     recorder.add_valid("overload", frames.RetryAfter(750))
+    recorder.add_valid("arrival token", frames.ArrivalToken(1, bytes(range(64))))
+    recorder.add_invalid("short arrival token", ["arrival_token", 1, bytes(63)])
     for reason in frames.RefusalReason:
         recorder.add_valid(f"refusal {reason.value}", frames.Refused(reason))
     recorder.add_valid("repeated clock refusal", *[frames.Refused(frames.RefusalReason.CLOSED)] * 2)

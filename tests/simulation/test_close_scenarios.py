@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted
 from ruvera.ledger.state import ElectionState
-from ruvera.node import arrival_log
 from ruvera.node.concurrency_limit import ConcurrencyLimit
 from ruvera.node.messages import StartCluster
 from ruvera.protocol.device import Device
@@ -135,11 +134,9 @@ def test_outage_across_close_refuses_only_late_voters(
     assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
 
 
-def test_arrivals_are_loaded_and_exchanged_in_several_batches(
-    election: SimulatedElection, monkeypatch: pytest.MonkeyPatch
+def test_voters_who_arrived_without_a_majority_are_admitted_after_a_power_loss(
+    election: SimulatedElection,
 ) -> None:
-    monkeypatch.setattr(arrival_log, "MAX_BATCH_SIZE", 2)
-    monkeypatch.setattr(arrival_log, "SCAN_LIMIT", 2)
     election.schedule_close(delay_s=10)
     start_outage(election, "kill")
     devices = election.add_devices(100, spread_s=8, region=3, rtt_ms=70)

@@ -1,11 +1,12 @@
 """The voters whose tickets a gateway expects soon. The root lobby holds its remainder for them."""
 
+from math import inf
 from typing import NamedTuple
 
-from ruvera.node.arrival_log import get_response_time_ms
 from ruvera.node.context import NodeContext
 from ruvera.node.messages import ExpectVoters
 from ruvera.node.placement import Placement
+from ruvera.node.slow_voters import get_response_time_ms
 from ruvera.node.voting_period import VotingPeriod
 from ruvera.protocol.frames import Hello
 from ruvera.runtime import call_periodically
@@ -15,6 +16,10 @@ REPORT_INTERVAL_S = 0.4
 MAX_REPORTED_COUNT = 64
 # Covers the device's computation of a join, and the ticket's wait in a regional lobby.
 SLACK_S = 1.5
+# Under overload every gateway has a truncated report, and sends it less often.
+TRUNCATED_REPORT_INTERVAL_S = 1.0
+# Before close, the arrivals behind this rate hold the remainder anyway.
+MIN_STEADY_CLUSTERS_PER_S = 2.0
 
 
 class Expectation(NamedTuple):
@@ -33,6 +38,7 @@ class ExpectedVoters:
         self._period = period
         self._expectations: dict[int, Expectation] = {}
         self._has_reported_voters = False
+        self._next_report_s = -inf
 
     def start(self) -> None:
         """Start the timer."""
@@ -46,6 +52,8 @@ class ExpectedVoters:
         is_new_voter: bool = False,
     ) -> None:
         """Expect the sender of `hello` after `backoff_s` and `round_trip_count` round trips."""
+        if not self._period.is_in_time(hello):
+            return
         voter = hello.join.header.voter_index
         delay_s = backoff_s + round_trip_count * get_response_time_ms(hello) / 1000 + SLACK_S
         deadline_s = self._context.runtime.get_monotonic_s() + delay_s
@@ -64,10 +72,20 @@ class ExpectedVoters:
             is_counted = state.get_receipt_index(voter) is not None
             if deadline_s <= now_s or is_counted or (is_new_voter and state.was_reserved(voter)):
                 expired_voters.append(voter)
-            elif self._period.is_in_time(voter):
+            else:
                 voters.append(voter)
         for voter in expired_voters:
             del self._expectations[voter]
-        if self._context.replica.is_live and (voters or self._has_reported_voters):
+        if (voters or self._has_reported_voters) and self._is_report_due(now_s):
             self._has_reported_voters = bool(voters)
+            if len(voters) == MAX_REPORTED_COUNT:
+                self._next_report_s = now_s + TRUNCATED_REPORT_INTERVAL_S
             runtime.send(self._placement.get_root_lobby(), ExpectVoters(tuple(voters)))
+
+    def _is_report_due(self, now_s: float) -> bool:
+        context = self._context
+        is_redundant = (
+            context.runtime.get_wall_time_s() < context.manifest.closes_at_s
+            and self._placement.get_cluster_rate() >= MIN_STEADY_CLUSTERS_PER_S
+        )
+        return context.replica.is_live and now_s >= self._next_report_s and not is_redundant

@@ -16,7 +16,8 @@ from ruvera.node.placement import Placement
 from ruvera.node.receipts import build_receipt
 from ruvera.node.redirector import Redirector
 from ruvera.node.roster_cache import RosterCache
-from ruvera.node.session import Connection, Session
+from ruvera.node.session import MIN_HEARTBEAT_INTERVAL_S, Connection, Session
+from ruvera.node.slow_voters import SlowVoters
 from ruvera.node.ticket_sender import TicketSender
 from ruvera.node.voting_period import VotingPeriod
 from ruvera.protocol import frames
@@ -29,6 +30,10 @@ TICK_INTERVAL_S = 0.2
 OUTAGE_TOLERANCE_S = 1.5
 OUTAGE_DISSOLVE_S = 120.0
 LOBBY_TIMEOUT_S = 240.0
+# Most voters are soon reserved, and then need no arrival token. It is therefore sent at once only
+# this shortly before close, and otherwise in place of the first heartbeat or with a redirect.
+IMMEDIATE_TOKEN_WINDOW_S = 20.0
+TOKEN_DELAY_S = MIN_HEARTBEAT_INTERVAL_S - TICK_INTERVAL_S
 
 MAX_SESSION_COUNT = 4000
 MAX_SESSIONS_PER_VOTER = 3
@@ -60,6 +65,7 @@ class Gateway:
         evidence: EvidenceFetcher,
         rosters: RosterCache,
         period: VotingPeriod,
+        slow_voters: SlowVoters,
     ) -> None:
         self.event_loop_lag_s = 0.0
         self._context = context
@@ -68,8 +74,9 @@ class Gateway:
         self._rosters = rosters
         self._clock = LiveClock(context)
         self._period = period
+        self._slow_voters = slow_voters
         self._expected_voters = ExpectedVoters(context, placement, period)
-        self._redirector = Redirector(context.runtime, self._expected_voters)
+        self._redirector = Redirector(context.runtime, period, self._expected_voters)
         self._limit = ConcurrencyLimit()
         self._outbox = DissolveOutbox(context)
         self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
@@ -136,7 +143,6 @@ class Gateway:
     def _handle_hello(self, session: Session, hello: frames.Hello) -> None:
         context, voter = self._context, hello.join.header.voter_index
         join_id = authenticate_hello(context, hello)
-        self._period.record_arrival(hello)
         if self._is_unavailable():
             if hello.cluster_id is not None and self._get_outage_s() >= OUTAGE_DISSOLVE_S:
                 self._dissolving_hellos[session] = hello
@@ -156,13 +162,14 @@ class Gateway:
             self._redirector.redirect_in_overload(session, hello)
             return
         if hello.cluster_id is None:
-            self._period.verify_admission(voter)
+            self._period.verify_admission(hello)
             verify_new_join(context, hello)
         self._admit_join(session, hello, join_id)
 
     def _admit_join(self, session: Session, hello: frames.Hello, join_id: bytes) -> None:
         context, voter = self._context, hello.join.header.voter_index
         now_s = self._clock.get_time_s()
+        hello = self._period.issue_token(session, hello, IMMEDIATE_TOKEN_WINDOW_S)
         relay = MemberRelay(context, self._clock, voter, join_id, hello.cluster_id)
         tickets = TicketSender(context, self._placement, hello, join_id)
         join = AdmittedJoin(session, hello, relay, tickets, now_s)
@@ -228,6 +235,7 @@ class Gateway:
         live_time_s, now_s = self._clock.get_time_s(), self._context.runtime.get_monotonic_s()
         is_live, is_unavailable = self._context.replica.is_live, self._is_unavailable()
         self._adjust_limit()
+        self._slow_voters.report_if_due(join.hello for join in self._joins_by_id.values())
         # Near close, a device must notice a silent gateway in time to join the last cluster.
         until_close_s = self._context.manifest.closes_at_s - self._context.runtime.get_wall_time_s()
         for session, join in list(self._sessions.items()):
@@ -235,6 +243,8 @@ class Gateway:
                 self._redirector.redirect_session(session, join.hello)
                 continue
             if join is not None and is_live:
+                if live_time_s - join.admitted_s >= TOKEN_DELAY_S:
+                    join.hello = self._period.issue_token(session, join.hello)
                 self._advance_join(join, live_time_s)
             session.check_timers(now_s, max_interval_s=abs(until_close_s))
 

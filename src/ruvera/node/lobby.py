@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.election.limits import MIN_SET_SIZE
-from ruvera.node.arrival_log import ArrivalLog
 from ruvera.node.context import NodeContext
 from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.messages import ExtendDrain, StartCluster, SubmitTickets, Ticket, WithdrawTicket
@@ -26,6 +25,7 @@ from ruvera.node.seating import (
     select_full_clusters,
     select_remainder,
 )
+from ruvera.node.slow_voters import SlowVoters
 from ruvera.node.ticket_sender import REFRESH_INTERVAL_S
 from ruvera.runtime import call_periodically
 
@@ -44,7 +44,11 @@ class Lobby:
     """The tickets that wait on this server, at most one for each voter."""
 
     def __init__(
-        self, context: NodeContext, placement: Placement, clock: MajorityClock, arrivals: ArrivalLog
+        self,
+        context: NodeContext,
+        placement: Placement,
+        clock: MajorityClock,
+        slow_voters: SlowVoters,
     ) -> None:
         self._context = context
         self._runtime = context.runtime
@@ -56,7 +60,7 @@ class Lobby:
         # These voters' returns are no arrivals, or one voter could hold the remainder forever.
         self._withdrawn: deque[int] = deque(maxlen=64)
         self._drain_remainder_count = 0
-        self._hold = RemainderHold(context, clock, arrivals)
+        self._hold = RemainderHold(context, clock, slow_voters)
         self._pause_detector = PauseDetector(context)
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
@@ -142,7 +146,8 @@ class Lobby:
             return
         self._remove_stale_tickets(now_s)
         is_closing = self._clock.get_time_after_close_s() >= 0
-        if is_closing:
+        # An open cluster extends the drain by itself, and in a surge every gateway has a lobby.
+        if is_closing and not self._context.state.open_clusters:
             self._extend_drain()
         if not self._waiting:
             return

@@ -6,7 +6,6 @@ from ruvera.election.receipt import Receipt
 from ruvera.election.roll import Roll
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.replica import Replica
-from ruvera.node.arrival_log import ArrivalLog
 from ruvera.node.closing import Closing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator import Coordinator
@@ -22,6 +21,7 @@ from ruvera.node.placement import Placement
 from ruvera.node.receipts import build_receipt
 from ruvera.node.roster_cache import RosterCache
 from ruvera.node.sampled_audit import SampledAudit
+from ruvera.node.slow_voters import SlowVoters
 from ruvera.node.supervisor import Supervisor
 from ruvera.node.voting_period import VotingPeriod
 from ruvera.runtime import Runtime, Storage
@@ -43,15 +43,17 @@ class TallyNode:
         context = NodeContext(runtime, storage, manifest, roll, identity, replica, machine)
         placement = Placement(context)
         rosters = RosterCache(context)
+        slow_voters = SlowVoters(context, placement)
         self.context = context
         self.evidence = EvidenceFetcher(context)
         self.evidence_store = EvidenceStore(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
         self.majority_clock = MajorityClock(context)
-        self.arrivals = ArrivalLog(context, self.majority_clock)
-        self.voting_period = VotingPeriod(context, self.majority_clock, self.arrivals)
-        self.gateway = Gateway(context, placement, self.evidence, rosters, self.voting_period)
-        self.lobby = Lobby(context, placement, self.majority_clock, self.arrivals)
+        self.voting_period = VotingPeriod(context, self.majority_clock)
+        self.gateway = Gateway(
+            context, placement, self.evidence, rosters, self.voting_period, slow_voters
+        )
+        self.lobby = Lobby(context, placement, self.majority_clock, slow_voters)
         self.coordinator = Coordinator(context, placement, self.evidence, rosters)
         self.supervisor = Supervisor(context, self.majority_clock)
         self.key_generation = KeyGeneration(context)
@@ -64,7 +66,6 @@ class TallyNode:
         self.context.replica.start()
         self.evidence_repair.start()
         self.majority_clock.start()
-        self.arrivals.start()
         self.voting_period.start()
         self.gateway.start()
         self.lobby.start()

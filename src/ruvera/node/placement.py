@@ -73,6 +73,11 @@ class Placement:
         """Return the lobby that slow lobbies merge into, in the most recently active region."""
         return self._get_workers(self._active_region)[0]
 
+    def list_root_candidates(self) -> list[int]:
+        """Return the servers that can host the root lobby, now or after one more failure."""
+        self._refresh_workers()
+        return [server for workers in self._workers.values() for server in workers[:2]]
+
     def select_coordinator(self, gateways: list[int]) -> int:
         """Return the coordinator for members on `gateways`: a random one unless they are local."""
         own_index = self._context.runtime.server_index

@@ -4,6 +4,7 @@ from collections import deque
 
 from ruvera.node.expected_voters import ExpectedVoters
 from ruvera.node.session import Session
+from ruvera.node.voting_period import VotingPeriod
 from ruvera.protocol.frames import Hello, RetryAfter
 from ruvera.runtime import Runtime
 
@@ -25,15 +26,18 @@ RECONNECT_ROUND_TRIP_COUNT = 3
 class Redirector:
     """Chooses the retry delay of each device."""
 
-    def __init__(self, runtime: Runtime, expected_voters: ExpectedVoters) -> None:
+    def __init__(
+        self, runtime: Runtime, period: VotingPeriod, expected_voters: ExpectedVoters
+    ) -> None:
         self._runtime = runtime
+        self._period = period
         self._expected_voters = expected_voters
         self._redirect_times_s: deque[float] = deque(maxlen=MAX_REDIRECT_COUNT)
 
     def redirect_session(self, session: Session, hello: Hello, delay_ms: int = 0) -> None:
         """End `session` with a retry delay of `delay_ms`."""
         self._expected_voters.add_voter(
-            hello,
+            self._period.issue_token(session, hello),
             RECONNECT_ROUND_TRIP_COUNT,
             MAX_BACKOFFS_S[delay_ms],
             is_new_voter=delay_ms == OVERLOAD_RETRY_MS,

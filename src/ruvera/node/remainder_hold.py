@@ -4,7 +4,6 @@ from collections.abc import Mapping
 from math import inf
 
 from ruvera.ledger.liveness import LIVE_TIMEOUT_S
-from ruvera.node.arrival_log import MAX_RESPONSE_TIME_MS, ArrivalLog
 from ruvera.node.closing import MAX_DRAIN_S
 from ruvera.node.context import NodeContext
 from ruvera.node.failover_window import FAILOVER_DURATION_S, FAULT_DETECTION_S, FailoverWindow
@@ -13,6 +12,7 @@ from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.messages import ExpectVoters
 from ruvera.node.seating import WaitingVoter
 from ruvera.node.session import compute_heartbeat_interval_s
+from ruvera.node.slow_voters import MAX_RESPONSE_TIME_MS, SlowVoters
 
 IDLE_S = 1.0
 # A device with a 500 ms round trip needs 2 s for each connection, and may be redirected once.
@@ -39,11 +39,11 @@ REPORT_LIFETIME_S = 2.0
 class RemainderHold:
     """Tracks arrivals, server faults, open clusters and the voters whom gateways expect."""
 
-    def __init__(self, context: NodeContext, clock: MajorityClock, arrivals: ArrivalLog) -> None:
+    def __init__(self, context: NodeContext, clock: MajorityClock, slow_voters: SlowVoters) -> None:
         self._context = context
         self._runtime = context.runtime
         self._clock = clock
-        self._arrivals = arrivals
+        self._slow_voters = slow_voters
         self._live_clock = LiveClock(context)
         self._failover = FailoverWindow(context)
         self._hold_end_s = self._last_arrival_s = -inf
@@ -116,11 +116,7 @@ class RemainderHold:
         )
 
     def _has_pending_voters(self, waiting: Mapping[int, WaitingVoter], now_s: float) -> bool:
-        return (
-            now_s - self._last_open_cluster_s < IDLE_S
-            or (self._clock.get_time_after_close_s() >= 0 and not self._arrivals.is_synchronized)
-            or self.count_missing_voters(waiting) > 0
-        )
+        return now_s - self._last_open_cluster_s < IDLE_S or self.count_missing_voters(waiting) > 0
 
     def _has_slow_failover(self, waiting: Mapping[int, WaitingVoter], overdue_s: float) -> bool:
         """Return whether a missing device may need `overdue_s` more than usual to fail over."""
@@ -129,7 +125,7 @@ class RemainderHold:
         required_ms = 1000 * overdue_s / FAILOVER_ROUND_TRIP_COUNT
         if required_ms >= MAX_RESPONSE_TIME_MS:
             return False
-        return self._arrivals.has_slower_voter(required_ms, waiting)
+        return self._slow_voters.has_slower_voter(required_ms, waiting)
 
     def _compute_failover_end_s(self, first_join_s: float) -> float:
         """Return when the devices of a failed gateway, which nobody reports, are back."""

@@ -133,8 +133,15 @@ class Device:
         self._response_time_ms = response_time_ms
         attempt = self._get_attempt()
         cluster_id = None if attempt.seat is None else attempt.seat.cluster.cluster_id
-        version, digest = frames.PROTOCOL_VERSION, self._manifest.digest
-        return encode(frames.Hello(version, digest, attempt.join, cluster_id, response_time_ms))
+        hello = frames.Hello(
+            frames.PROTOCOL_VERSION,
+            self._manifest.digest,
+            attempt.join,
+            cluster_id,
+            response_time_ms,
+            self._state.arrival_token,
+        )
+        return encode(hello)
 
     def handle_frame(self, data: bytes) -> Step:
         """Process one frame from the gateway."""
@@ -146,6 +153,9 @@ class Device:
             case frames.Waiting():
                 replies = (encode(frames.Present()),) if frame.is_reply_required else ()
                 return Step(frames=replies, next_frame_s=frame.next_frame_ms / 1000)
+            case frames.ArrivalToken():
+                self._state.arrival_token = frame
+                return Step(encode(self._state))
             case frames.RetryAfter():
                 return Step(retry_after_s=frame.delay_ms / 1000)
             case frames.Refused():

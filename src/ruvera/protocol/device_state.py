@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError
-from ruvera.protocol.frames import Deal, Join, MemberSignatures
+from ruvera.protocol.frames import ArrivalToken, Deal, Join, MemberSignatures
 from ruvera.protocol.roster import Cluster
 from ruvera.serialization import Decoder, Record
 
@@ -62,6 +62,7 @@ class DeviceState(Struct):
     commitment_digests: tuple[bytes, ...] = ()
     attempt: Attempt | None = None
     receipt: Receipt | None = None
+    arrival_token: ArrivalToken | None = None
 
 
 _decoder = Decoder[DeviceState](DeviceState, "device state")

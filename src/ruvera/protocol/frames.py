@@ -169,6 +169,13 @@ class Waiting(Record, frozen=True, tag="waiting"):
     is_reply_required: bool
 
 
+class ArrivalToken(Record, frozen=True, tag="arrival_token"):
+    """A gateway's statement that the voter arrived before close. Each later Hello repeats it."""
+
+    server_index: Index
+    signature: Signature
+
+
 # Frames from the device.
 
 
@@ -180,6 +187,7 @@ class Hello(Record, frozen=True, tag="hello"):
     join: Join
     cluster_id: Bytes32 | None
     response_time_ms: Index
+    arrival_token: ArrivalToken | None = None
 
 
 class Deal(Record, frozen=True, tag="deal"):
@@ -242,7 +250,7 @@ class Present(Record, frozen=True, tag="present"):
 
 
 ClusterRequest = Proposal | Certificate | DealerCommitments | Poll | DissolveRequest | Excluded
-ServerFrame = Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting
+ServerFrame = Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting | ArrivalToken
 ClusterReply = Deal | Confirm | Release | Complaint | Report | Progress | Dissolve
 DeviceFrame = Hello | ClusterReply | Present
 

@@ -13,7 +13,7 @@ from ruvera.election.manifest import ServerInfo
 
 # Hello, roster, deal, proposal, confirm, certificate, release and receipt.
 _PROTOCOL_FRAME_COUNT = 8
-_HEARTBEAT_TAGS = frozenset({"waiting", "present", "retry_after"})
+_CONTROL_TAGS = frozenset({"waiting", "present", "retry_after", "arrival_token"})
 # Longer than any server timeout, so no server learns of a dropout from a closed socket.
 _SILENT_SOCKET_LIFETIME_S = 330
 
@@ -69,7 +69,7 @@ class DeviceLink:
         self.byte_count += len(frame)
         tag = _decode_tagged_frame(frame).tag
         self.frame_times_s.setdefault(tag, time.time())
-        if self._remaining_frame_count is not None and tag not in _HEARTBEAT_TAGS:
+        if self._remaining_frame_count is not None and tag not in _CONTROL_TAGS:
             self._remaining_frame_count -= 1
 
     def consume_dropout(self) -> bool:

@@ -12,7 +12,7 @@ import {
   encodeMessage,
   Index,
 } from "../serialization.ts";
-import { Deal, Join, Positions } from "./frames.ts";
+import { ArrivalToken, Deal, Join, Positions } from "./frames.ts";
 import { Cluster } from "./roster.ts";
 
 const DEVICE_STATE_VERSION = 1;
@@ -59,6 +59,7 @@ const DeviceState = z.object({
   cast_digests: z.array(Bytes32),
   attempt: z.nullable(Attempt),
   receipt: z.nullable(Receipt),
+  arrival_token: z.nullish(ArrivalToken),
 });
 export type DeviceState = z.output<typeof DeviceState>;
 

@@ -117,6 +117,7 @@ export class Device {
       join,
       clusterId: seat?.cluster.clusterId ?? null,
       responseTimeMs,
+      arrivalToken: this.#state.arrival_token ?? null,
     };
   }
 
@@ -133,6 +134,9 @@ export class Device {
           frame: frame.isReplyRequired ? { tag: "present" } : null,
           nextFrameMs: frame.nextFrameMs,
         };
+      case "arrival_token":
+        this.#state.arrival_token = frame;
+        return { state: encodeDeviceState(this.#state) };
       case "retry_after":
         return { retryAfterMs: frame.delayMs };
       case "refused":

@@ -101,6 +101,12 @@ const RefusalReason = z.enum([
 ]);
 export type RefusalReason = z.output<typeof RefusalReason>;
 
+export const ArrivalToken = defineRecord({
+  tag: z.literal("arrival_token"),
+  serverIndex: Index,
+  signature: Signature,
+});
+
 const ServerFrame = z.union([
   defineRecord({ tag: z.literal("waiting"), nextFrameMs: DelayMs, isReplyRequired: z.boolean() }),
   Roster,
@@ -113,6 +119,7 @@ const ServerFrame = z.union([
   Excluded,
   defineRecord({ tag: z.literal("refused"), reason: RefusalReason }),
   defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs }),
+  ArrivalToken,
 ]);
 type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;
@@ -132,6 +139,7 @@ const DeviceFrame = z.union([
     join: Join,
     clusterId: z.nullable(Bytes32),
     responseTimeMs: Index,
+    arrivalToken: z.nullable(ArrivalToken),
   }),
   Deal,
   defineClusterFrame("confirm", { signature: Signature, macs: Bytes }),

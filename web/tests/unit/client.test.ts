@@ -76,6 +76,13 @@ test("ElectionContext never returns a coefficient twice", () => {
   expect(new Set(scalars).size).toBe(120);
 });
 
+test("Device repeats its arrival token after a reload", async () => {
+  const { frame, state } = getDeviceVector("arrival token");
+  const step = await new Device(election, credential, state).handleFrame(frame);
+  const hello = new Device(election, credential, step.state ?? null).buildHello(70);
+  expect(hello).toMatchObject({ arrivalToken: { serverIndex: 1 } });
+});
+
 describe("VoterClient", () => {
   function createClient(
     save = () => Promise.resolve(),
