@@ -88,3 +88,26 @@ At `fcf931c` all four failures were open. The lobby hold was fixed later; see [t
   passed in 9.5 s (kill) and 9.4 s (pause). Its trace shows that a device that fails over counts as a new
   arrival and restarts the 5 s `ARRIVAL_IDLE_S`. A late one would outlast the 7 s fault hold. That is the
   suspected cause; no failing run was traced.
+
+## Full run at `ed4228e`
+
+A model that wrote none of the product ran this once, with `--jobs 9` on 26 cores, apart from the
+independent check. **54 of 55 passed.** No run lost a receipt or had a wrong count. Limits and traces are
+unchanged. The run precedes the arrival tokens of `e8cc3c6`.
+
+`majority-pause` failed: 7 voters who cast during the pause got `closed`, 18 to 20 s after it ended. The
+delay matches the reset backoff of `93613c5`, which adds up over a device's hedged connections. These
+histories hold no connection times. The [independent check](independent-check.md) (finding 9) recorded
+the resets under the same fault, and refused nobody with the earlier client.
+
+| Passed scenario | Longest time without a receipt (s) | Honest voters without a receipt | Close to result (s) |
+| --- | --- | --- | --- |
+| Leader killed, paused or partitioned | 1.2 to 1.5 | 0 | 7.2 |
+| Region killed or partitioned | 2.2 to 3.7 | 0 | 7.0 |
+| Every server killed | 3.4 to 3.5 | 0 | 7.0 to 7.2 |
+| No majority for 6 minutes, by kill; by partition | 10.6; 9.1 after its return | 450; 448 | 10.1; 9.9 |
+| Coordinator killed or paused at 9 steps, under load | 1.2 to 2.8 | 0 | 7.0 to 14.2 |
+| The same with 30 voters in all, before; from the proposal on | 7.4 to 8.1; at most 2.3 | 0 | 6.4 to 13.8 |
+| Minority faults across close | 1.6 to 3.7 | 0 | 13.0 to 17.7 |
+| Every server killed across close | 5.4 | 57 | 20.0 |
+| 10% dropouts, 1% malicious | | 0 | 13.9 |

@@ -131,3 +131,64 @@ Saturation delayed the faults, so the majority returned 1 to 5 s before close in
 **A majority that returns shortly before close does not reach every waiting voter.** Some of those
 refused had cast over 50 s before close. The client's backoff is the likely cause, but the histories
 hold no connection times. This is open.
+
+## Repeat for 0.2.0, at 250f14e and e8cc3c6
+
+A further model, which wrote none of the product, ran the checker and added plans for the close. Each
+plan runs 3 to 8 real servers, and records the time, server and tag of every device frame and failed
+connection. All the earlier safety checks apply, and these:
+
+| Documented promise | Check |
+| --- | --- |
+| No late ballot is counted, except for 5 s around a server failure. | Late voters cast throughout the drain. The stored subtotals must omit them, and they must get `closed`. |
+| A voter who reached a gateway in time is served. | A receipt is required if a Hello went to a running server 0.1 s or more before close, and 10 voters cast in time. |
+| The drain ends within 150 s, and ordinary traffic has its result within 30 s. | Every server is polled for the result. |
+| P4 | Every connected honest device has an answer within 300 s, also in a drain of 150 s. |
+
+The plans cover no fault; leader, majority and total failures around close; outages of up to 60 s;
+stalled clusters; and faults that repeat through the drain. Clock skew, browsers, overload at close and
+more than 8 servers were not checked.
+
+| Commit | Scenarios | Driver runs | CSV cases | Close plans |
+| --- | --- | --- | --- | --- |
+| 250f14e, arrival logs | 85 of 86 | 8 of 8 | 35 of 36 | 25 of 27 |
+| e8cc3c6, arrival tokens | 84 of 86 | 8 of 8 | 37 of 37 | 25 of 30 |
+
+No run had a wrong count, a lost receipt, an early result, a stale answer or a server that stopped.
+The slowest answer took 285 s. Without a server fault, no voter who first cast after close was counted;
+with one, the latest cast 4.53 s after it. Ordinary traffic had its result after 7.8 to 9.8 s, and
+8,000 voters at 40,000 a minute after 8.2 s.
+
+| | Finding | State at e8cc3c6 |
+| --- | --- | --- |
+| 9 | **After a pause of a majority, voters who cast up to 27 s before close are refused.** A resumed server reads the pause as event loop lag, and resets its queued connections. Since 93613c5, a device waits out a growing backoff for each of its hedged connections in turn: 22 to 40 s after four resets, against 2 to 4 s before. No gateway expects it back. | Open; a regression |
+| 10 | After 45 s without a majority, the last two servers restart with the others, 10 s after close. They forget whom they redirected, so the last cluster is sealed while devices are in their 10 to 20 s backoff. All six runs refused 1 to 6 of 73 to 95 voters. | Open. The documents permit the refusal, but also promise the wait. |
+| 11 | With the leader killed every 6 s, the election stayed open until the kills stopped: the result came 312 s after close. Each leader starts the 150 s anew, and each kill resets the idle time. Every voter who was in time got a receipt. | Open |
+| 12 | A token names the voter but not the ballot. Five devices connected 15 s before close and left. They cast another choice 90 s after close, in a drain that a failing follower prolonged, and all were counted. Without a fault, one of five was counted at 4 s. | Open. The threat model's limit of 5 s holds only for a first cast. |
+| 13 | A majority that restarts 3 s before close opens the 5 s grace, although it failed 50 s before: 15 late voters were counted. The returning servers are probably fewer than the last live set, which reads as a loss. | Open; not documented |
+| 14 | Of 40 voters who cast together, long before close, 15 wait 61 s; of 65, also 15. All of 36 or 60 have receipts in 6 s. A full cluster leaves a reserve of 12, but a remainder below 20 waits a minute. | Open; it breaks no promise |
+
+Finding 9 was isolated by running e8cc3c6 with the `client/failover.py` of 250f14e:
+
+| Voters refused although in time | e8cc3c6 | Earlier client |
+| --- | --- | --- |
+| All 5 servers paused from 6 to 18 s of a 30 s trace | 52 | 0 |
+| 5 of 8 paused from 25 to 13 s before close; voters who reached a server | 11 and 23 of 378 | 0 |
+| 3 of 5 paused across close; the same | 21 of 191 | 0 |
+| All 5 paused across close; the same | 12 of 190 | 0 |
+
+Without any fault, 2 to 3% of these plans' voters cast up to 1.1 s before close and were refused,
+because their connection was still being set up. The documented causes omit this one.
+
+### Changed tests since 0.1.0
+
+| Test | Judgement |
+| --- | --- |
+| `MAX_DRAIN_S` in `test_closing.py`, 20 to 150 s | As strict about a weaker promise: it still bounds the close from both sides, within 2 s. New tests hold ordinary traffic to 30 s. This test does not change the leader; see finding 11. |
+| Reported voters in `test_seating.py` | Looser by design: after close, a sixth of a roster instead of at most one. It still requires that the reliable members exceed the threshold. A new test bounds their dissolves at two. |
+| Backoff in `test_failover.py`, capped at 10 instead of 20 s | As strict, and the limit on connections in an outage is unchanged. But the new `test_second_failed_hedge_does_not_skip_the_backoff` came with finding 9. |
+| Arrival log tests, removed in e8cc3c6 | Their code is gone. The power loss case keeps its assertions. |
+| Peer version, roster vectors, transport, coefficients, sharing, scripted clusters | As strict or stricter. |
+| Lower rate bound for clusters of 21 | It hides no defect of that size. The three tests pass because 60 voters avoid finding 14 at size 25; with 65 voters, 15 wait as they did at size 21. |
+| The checker's CSV case with semicolons | Outdated by 71a2744. It must now be accepted, and a new case with colons refused. A first attempt with pipes was wrong: they are accepted too. |
+| The checker's `several-dropouts-12-8-step-6`, a failure in both rows above | Wrong to require receipts. Twelve have released, a dissolve needs 10 who have not, and a paused coordinator may hold the 14 releases for the sum of all 20. A sum of the 12 would then violate P3. It now requires `too_few_voters` for all 12 and no subtotal, and a close plan requires their receipts beside 10 unexposed voters. Both pass. No second model has checked this change. |
