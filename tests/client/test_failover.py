@@ -247,6 +247,21 @@ def test_reset_of_a_hedge_does_not_delay_a_slow_connection(network):
     assert network.clock.now_s == pytest.approx(9.0)
 
 
+def test_hedges_that_are_reset_together_cost_one_backoff(network, ledger):
+    async def reset_connection(_server):
+        start_times_s.append(network.clock.now_s)
+        await asyncio.sleep(max(0.1, 10 - network.clock.now_s))
+        raise ConnectionResetError
+
+    start_times_s, delays_s = [], iter([0.5, 2, 8, 20, 20])
+    hedged_request = run_hedged(
+        ledger.manifest.servers[:5], reset_connection, record_error=lambda _: next(delays_s)
+    )
+    with pytest.raises(UnreachableError):
+        network.run_coroutine(hedged_request)
+    assert start_times_s == pytest.approx([0, 1, 3.5, 8.5, 10.5])
+
+
 def test_lagging_event_loop_delays_the_hedge(network):
     def stall_event_loop():
         network.clock.now_s += 1.3

@@ -106,6 +106,10 @@ async def run_hedged(
     tasks: list[asyncio.Future[T]] = []
     last_failure = "no server is left to try"
     hedge_delay_s = HEDGE_DELAY_S
+    loop = asyncio.get_running_loop()
+    # Requests that started before the current backoff do not add to it when they fail too.
+    earlier_tasks: set[asyncio.Future[T]] = set()
+    resume_s = loop.time()
     try:
         while (server := next(remaining_servers, None)) or tasks:
             if server is not None:
@@ -119,7 +123,9 @@ async def run_hedged(
                 except OSError as error:
                     tasks.remove(finished)
                     last_failure = str(error) or type(error).__name__
-                    if delay_s := record_error(error):
+                    if finished not in earlier_tasks and (delay_s := record_error(error)):
+                        earlier_tasks, resume_s = set(tasks), loop.time() + delay_s
+                    if (delay_s := resume_s - loop.time()) > 0:
                         await (_wait_for_first(tasks, delay_s) if tasks else asyncio.sleep(delay_s))
                     continue
                 # `finished` stays in `tasks` across this await, so a cancellation discards it.

@@ -13,8 +13,9 @@ MAX_FILE_DESCRIPTORS = 8192
 OVERLOAD_HANDSHAKES_PER_S = 10
 LAG_SAMPLE_INTERVAL_S = 0.05
 LAG_SMOOTHING_FACTOR = 0.25
-# One long stall, such as a paused process, is not sustained overload.
-MAX_LAG_SAMPLE_S = 1.0
+# One long stall, such as a paused process, is not sustained overload: one sample of this size
+# stays below the gateway's limit after smoothing.
+MAX_LAG_SAMPLE_S = 0.6
 
 
 def raise_descriptor_limit() -> int:
