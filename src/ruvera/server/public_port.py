@@ -21,7 +21,7 @@ from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
 IDLE_TIMEOUT_S = 30.0
 UNACKNOWLEDGED_TIMEOUT_MS = 60_000
 SHUTDOWN_TIMEOUT_S = 0.2
-REQUEST_TIMEOUT_S = 10.0
+REQUEST_TIMEOUT_S = 20.0
 MAX_REQUEST_BYTES = 16 * 2**10
 
 _VOTE_REQUEST_PREFIX = b"GET /v1/vote "
