@@ -205,6 +205,32 @@ def test_server_failure_admits_no_voter_five_seconds_after_close(
     assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
 
 
+def test_election_closes_although_each_leader_is_killed(election: SimulatedElection) -> None:
+    election.schedule_close(delay_s=1)
+    while election.get_state().closed_index is None:
+        assert election.world.now_s < election.close_s + 230
+        leader = election.find_leader()
+        election.crash_server(leader)
+        election.world.run_for(1)
+        election.world.hosts[leader].start()
+        election.world.run_for(5)
+    finish_election(election)
+
+
+def test_long_outage_and_a_cold_start_across_close_refuse_no_voter(
+    election: SimulatedElection,
+) -> None:
+    election.schedule_close(delay_s=60)
+    start_outage(election, "kill")
+    devices = election.add_devices(70, spread_s=20)
+    election.world.run_for(69)
+    start_outage(election, "power_loss")
+    election.world.run_for(1)
+    end_outage(election)
+    wait_for_receipts(election, devices)
+    finish_election(election)
+
+
 def test_slow_clocks_of_a_minority_admit_no_late_voter(election: SimulatedElection) -> None:
     for host in election.world.hosts[:2]:
         host.clock_offset_s = -200

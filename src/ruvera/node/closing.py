@@ -13,11 +13,12 @@ from ruvera.election.entries import (
 )
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
+from ruvera.node.drain_clock import DrainClock
 from ruvera.node.failover_window import FailoverWindow
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.messages import ExtendDrain
 from ruvera.node.submission import RetryingSubmitter
-from ruvera.serialization import Record, Signature
+from ruvera.serialization import Index, Record, Signature
 
 POLL_INTERVAL_S = 0.25
 STATEMENT_INTERVAL_S = 1.0
@@ -31,9 +32,13 @@ MAX_DRAIN_S = 150.0
 
 
 class CloseStatement(Record, frozen=True, tag="close_statement"):
-    """Tells the leader that the sender's clock has passed the closing time."""
+    """Tells the leader that the sender's clock has passed the closing time.
+
+    `drain_time_s` is the sender's DrainClock.
+    """
 
     signature: Signature
+    drain_time_s: Index = 0
 
 
 class Closing:
@@ -45,6 +50,8 @@ class Closing:
         self._submitter = RetryingSubmitter(context)
         self._failover = FailoverWindow(context)
         self._live_clock = LiveClock(context)
+        self._drain_clock = DrainClock(context)
+        self._drain_times_s: dict[int, int] = {}
         self._polled_at_s = 0.0
         self._sent_at_s = -math.inf
         self._signatures: dict[int, bytes] = {}
@@ -95,6 +102,7 @@ class Closing:
             if context.replica.is_leader:
                 self._drain_clusters(elapsed_s)
         self._idle_duration_s += elapsed_s
+        self._drain_clock.advance(elapsed_s, self._is_past_closing_time())
 
     def _send_statement(self, now_s: float) -> None:
         leader_index = self._context.replica.leader_index
@@ -102,7 +110,8 @@ class Closing:
         if is_due and leader_index is not None and self._is_past_closing_time():
             self._sent_at_s = now_s
             signature = self._context.identity.signing_key.sign(self._digest)
-            self._context.runtime.send(leader_index, CloseStatement(signature))
+            statement = CloseStatement(signature, self._drain_clock.time_s)
+            self._context.runtime.send(leader_index, statement)
 
     def _drain_clusters(self, elapsed_s: float) -> None:
         majority = self._context.manifest.majority
@@ -110,7 +119,11 @@ class Closing:
         if len(statements) < majority:
             return
         is_idle = self._idle_duration_s >= MIN_IDLE_S
-        if self._drain_duration_s >= (MIN_DRAIN_S if is_idle else MAX_DRAIN_S):
+        # A majority's time also covers the terms of earlier leaders.
+        is_overdue = majority <= sum(
+            self._drain_times_s[item.server_index] > MAX_DRAIN_S for item in statements
+        )
+        if is_overdue or self._drain_duration_s >= (MIN_DRAIN_S if is_idle else MAX_DRAIN_S):
             self._submitter.submit_if_due(encode_entry(ElectionClosed(statements[:majority])))
         self._drain_duration_s += elapsed_s
 
@@ -127,6 +140,7 @@ class Closing:
             manifest = self._context.manifest
             verify_server_signature(manifest, sender_index, self._digest, statement.signature)
             self._signatures[sender_index] = statement.signature
+        self._drain_times_s[sender_index] = statement.drain_time_s
         self._receive_times_s[sender_index] = self._context.runtime.get_monotonic_s()
 
     def _handle_extension(self, _sender_index: int, _message: ExtendDrain) -> None:

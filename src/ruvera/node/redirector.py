@@ -54,5 +54,7 @@ class Redirector:
         times_s.append(now_s)
         is_busy = len(times_s) == MAX_REDIRECT_COUNT and now_s - times_s[0] < REDIRECT_WINDOW_S
         is_exempt = hello.join.header.voter_index % EXEMPT_VOTER_STRIDE == 0
+        # After close, the last lobby may not learn that a device is in a long backoff.
+        is_exempt |= self._period.is_close_within(MAX_BACKOFFS_S[OUTAGE_RETRY_MS])
         should_back_off = is_busy and outage_s >= OUTAGE_BACKOFF_AFTER_S and not is_exempt
         self.redirect_session(session, hello, OUTAGE_RETRY_MS if should_back_off else 0)

@@ -52,7 +52,7 @@ class VotingPeriod:
         if (
             hello.arrival_token is not None
             or context.state.was_reserved(voter)
-            or self._get_upper_time_after_close_s() < -window_s
+            or not self.is_close_within(window_s)
             or not self._admits_any_voter()
         ):
             return hello
@@ -61,6 +61,10 @@ class VotingPeriod:
         token = ArrivalToken(context.runtime.server_index, signature)
         session.send_frame(encode(token))
         return replace(hello, arrival_token=token)
+
+    def is_close_within(self, duration_s: float) -> bool:
+        """Return whether the closing time has passed or is at most `duration_s` ahead."""
+        return self._get_upper_time_after_close_s() >= -duration_s
 
     def is_in_time(self, hello: Hello) -> bool:
         """Return whether the closing time is ahead, or the sender of `hello` arrived before it."""
