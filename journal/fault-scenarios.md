@@ -111,3 +111,13 @@ the resets under the same fault, and refused nobody with the earlier client.
 | Minority faults across close | 1.6 to 3.7 | 0 | 13.0 to 17.7 |
 | Every server killed across close | 5.4 | 57 | 20.0 |
 | 10% dropouts, 1% malicious | | 0 | 13.9 |
+
+## Full run at `0c59ef2`
+
+Another model that wrote none of the product ran this once, with `--jobs 9` on 26 cores, after the
+independent check. **All 55 passed**, with unchanged limits and traces. `majority-pause` now refuses
+nobody, and its receipts resume after 2.1 s.
+
+Honest voters lacked a receipt only where the scenario permits it: 444 in each run without a majority for
+6 minutes, 56 with every server killed across close, and the 9 of `nine-voters`. Results came 6.4 to
+20.0 s after close.

@@ -192,3 +192,35 @@ because their connection was still being set up. The documented causes omit this
 | Lower rate bound for clusters of 21 | It hides no defect of that size. The three tests pass because 60 voters avoid finding 14 at size 25; with 65 voters, 15 wait as they did at size 21. |
 | The checker's CSV case with semicolons | Outdated by 71a2744. It must now be accepted, and a new case with colons refused. A first attempt with pipes was wrong: they are accepted too. |
 | The checker's `several-dropouts-12-8-step-6`, a failure in both rows above | Wrong to require receipts. Twelve have released, a dissolve needs 10 who have not, and a paused coordinator may hold the 14 releases for the sum of all 20. A sum of the 12 would then violate P3. It now requires `too_few_voters` for all 12 and no subtotal, and a close plan requires their receipts beside 10 unexposed voters. Both pass. No second model has checked this change. |
+
+## Repeat at 0c59ef2
+
+Another model, which wrote neither the product nor the checker, ran the checker once, unchanged.
+**All 161 checks passed**: 86 scenarios, 8 driver runs, 37 CSV cases and 30 close plans.
+
+Findings 9 and 10 no longer refuse a voter who reached a server. With finding 11's leader kills, the
+result came after 153 s. Findings 12 and 13 behave as before, and are now documented.
+
+Reading the changes since ed4228e gave three findings that no plan covers. None caused a wrong count or
+a lost receipt. All were open at 0c59ef2.
+
+| | Finding | Cause |
+| --- | --- | --- |
+| 15 | **A restart of the root lobby in a long drain refuses its whole remainder.** Twenty voters cast 10 s before close on 5 real servers, of which one pauses every 5 s. All get receipts. If the other four also restart 62 s after close, all 20 get `too_few_voters`. | The 110 s limit of the hold starts anew, but the 150 s limit of the drain does not. In simulation, a restart of the lobby alone refuses all 20 in 6 of 6 seeds, also at ed4228e; with the stored drain time in the hold, nobody. A restart of all servers refuses all 20 too, and nobody at ed4228e. |
+| 16 | A leader whose clock is 200 s slow, paused from 1 s before close to 9 s after it, issues valid tokens to new voters for 0.2 s. The documents name only a restart. Simulated. | Its majority bounds trail by the length of the pause, probably because it takes queued clock messages as current. |
+| 17 | One invalid token costs a voter the admission after close, although two correct gateways read the voter's Hello in time. It takes a faulty server. Simulated. | The device replaces its token without verifying the new one, and a gateway issues none to a Hello that has any. |
+
+With correct clocks, 49 simulated schedules offered a new voter to every running server every 0.25 s.
+Without a fault, none got a token after close. With a kill, pause or partition, none did from 5 s on.
+By the code, a token from those 5 s is valid for the whole drain, like any other.
+
+### Second reading of the replaced tests
+
+| Test | Judgement |
+| --- | --- |
+| `several-dropouts-12-8-step-6` with `stalled-cluster-3` | As strict. Twelve releases are below the threshold of 14, and 8 members below the dissolve quorum of 10, so receipts would violate P3. The pair requires the exact refusal, and receipts where they are possible. |
+| CSV cases with semicolons and colons | As strict. Semicolons are documented, and an unsupported separator must still be refused. |
+| The renamed power loss test | As strict: the same workload and assertions. It fails if a redirect carries no token. |
+| `test_arrival_tokens.py` for `test_arrival_log.py` | Stricter about late voters: it fails if a token omits the voter or is issued after close. Weaker in one case: an arrival 0.01 s before close is no longer tested. With no tokens in the last second, the 55 tests of tokens and close pass. The product handles that case. |
+
+Those 55 tests also pass if the drain time is never stored.
