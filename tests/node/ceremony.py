@@ -8,7 +8,9 @@ from ruvera.ledger.replica import Replica, initialize_storage
 from ruvera.node.closing import Closing
 from ruvera.node.context import NodeContext
 from ruvera.node.decryption import Decryption
+from ruvera.node.drain_clock import DrainClock
 from ruvera.node.key_generation import KeyGeneration
+from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.sampled_audit import SampledAudit
 from tests.simulation.world import START_WALL_TIME_S, World
 from tests.support.elections import create_test_election
@@ -30,7 +32,9 @@ class CeremonyServer:
         self.evidence = ceremony.evidence
         self.fetched_cluster_ids = []
         self.key_generation = KeyGeneration(self.context)
-        self.closing = Closing(self.context)
+        drain_clock = DrainClock(self.context, MajorityClock(self.context))
+        drain_clock.start()
+        self.closing = Closing(self.context, drain_clock)
         self.audit = SampledAudit(self.context, self)
         self.decryption = Decryption(self.context, self.key_generation, self.audit)
         self.replica.start()

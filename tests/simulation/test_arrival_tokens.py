@@ -30,11 +30,12 @@ def send_hello(election, server_index, hello):
     return observed_frames[1:]
 
 
-def test_token_admits_only_its_own_voter_after_close(election):
-    election.schedule_close(delay_s=5)
+@pytest.mark.parametrize("before_close_s", [5, 0.01])
+def test_token_admits_only_its_own_voter_after_close(election, before_close_s):
+    election.schedule_close(delay_s=before_close_s)
     hello, other_hello = create_hello(election, 0), create_hello(election, 1)
     [token] = send_hello(election, 0, hello)
-    election.world.run_for(8)
+    election.world.run_for(before_close_s + 3)
     for invalid_hello in (
         hello,
         replace(other_hello, arrival_token=token),

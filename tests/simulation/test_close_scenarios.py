@@ -217,6 +217,28 @@ def test_election_closes_although_each_leader_is_killed(election: SimulatedElect
     finish_election(election)
 
 
+def test_restart_in_a_long_drain_neither_prolongs_it_nor_refuses_the_remainder(
+    election: SimulatedElection,
+) -> None:
+    world = election.world
+    election.schedule_close(delay_s=10)
+    devices = election.add_devices(20, rtt_ms=70)
+    world.run_for(9)
+    for fault_index in range(30):
+        if fault_index == 10:
+            start_outage(election, "power_loss")
+            end_outage(election)
+            world.run_for(5)
+        follower = 3 if election.find_leader() == 4 else 4
+        election.crash_server(follower)
+        world.run_for(2.5)
+        world.hosts[follower].start()
+        world.run_for(3.5)
+    assert election.get_state().closed_index is not None
+    wait_for_receipts(election, devices)
+    finish_election(election)
+
+
 def test_long_outage_and_a_cold_start_across_close_refuse_no_voter(
     election: SimulatedElection,
 ) -> None:

@@ -44,13 +44,13 @@ class CloseStatement(Record, frozen=True, tag="close_statement"):
 class Closing:
     """Sends this server's close statement; as the leader, drains clusters and then closes."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, drain_clock: DrainClock) -> None:
         self._context = context
         self._digest = compute_close_digest(context.manifest.digest)
         self._submitter = RetryingSubmitter(context)
         self._failover = FailoverWindow(context)
         self._live_clock = LiveClock(context)
-        self._drain_clock = DrainClock(context)
+        self._drain_clock = drain_clock
         self._drain_times_s: dict[int, int] = {}
         self._polled_at_s = 0.0
         self._sent_at_s = -math.inf
@@ -102,7 +102,6 @@ class Closing:
             if context.replica.is_leader:
                 self._drain_clusters(elapsed_s)
         self._idle_duration_s += elapsed_s
-        self._drain_clock.advance(elapsed_s, self._is_past_closing_time())
 
     def _send_statement(self, now_s: float) -> None:
         leader_index = self._context.replica.leader_index

@@ -1,27 +1,41 @@
-"""The time for which the ledger has been live since close, by one server's clock."""
+"""The time for which this server has seen the ledger live since close."""
 
 from ruvera.node.context import NodeContext
-from ruvera.runtime import Put, Table
+from ruvera.node.live_clock import LiveClock
+from ruvera.node.majority_clock import MajorityClock
+from ruvera.runtime import Put, Table, call_periodically
 
+TICK_INTERVAL_S = 0.2
 # The value is a big-endian count of seconds. The suffix is its format version.
 STORAGE_KEY = b"drain_time/1"
 
 
 class DrainClock:
-    """Survives restarts, so that repeated crashes cannot keep the election open."""
+    """Survives restarts, so that repeated crashes cannot prolong the drain or its holds."""
 
-    def __init__(self, context: NodeContext) -> None:
-        self._storage = context.storage
-        self._time_s = float(int.from_bytes(self._storage.get(Table.METADATA, STORAGE_KEY) or b""))
+    def __init__(self, context: NodeContext, clock: MajorityClock) -> None:
+        self._context = context
+        self._clock = clock
+        self._live_clock = LiveClock(context)
+        self._last_tick_s = 0.0
+        stored = context.storage.get(Table.METADATA, STORAGE_KEY)
+        self._time_s = float(int.from_bytes(stored or b""))
 
     @property
     def time_s(self) -> int:
         """The time in whole seconds."""
         return int(self._time_s)
 
-    def advance(self, live_time_s: float, is_past_close: bool) -> None:
-        """Add `live_time_s`, or return to 0 unless `is_past_close`, as after a clock correction."""
-        previous_time_s = self.time_s
-        self._time_s = self._time_s + live_time_s if is_past_close else 0.0
+    def start(self) -> None:
+        """Start the timer."""
+        call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        if self._context.state.closed_index is not None:
+            return
+        previous_time_s, now_s = self.time_s, self._live_clock.get_time_s()
+        is_past_close = self._clock.get_time_after_close_s() >= 0
+        self._time_s = self._time_s + now_s - self._last_tick_s if is_past_close else 0.0
+        self._last_tick_s = now_s
         if self.time_s != previous_time_s:
-            self._storage.write([Put(Table.METADATA, STORAGE_KEY, self.time_s.to_bytes(4))])
+            self._context.storage.write([Put(Table.METADATA, STORAGE_KEY, self.time_s.to_bytes(4))])

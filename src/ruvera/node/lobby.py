@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.node.context import NodeContext
+from ruvera.node.drain_clock import DrainClock
 from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.messages import ExtendDrain, StartCluster, SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.pause_detector import PauseDetector
@@ -48,6 +49,7 @@ class Lobby:
         context: NodeContext,
         placement: Placement,
         clock: MajorityClock,
+        drain_clock: DrainClock,
         slow_voters: SlowVoters,
     ) -> None:
         self._context = context
@@ -60,7 +62,7 @@ class Lobby:
         # These voters' returns are no arrivals, or one voter could hold the remainder forever.
         self._withdrawn: deque[int] = deque(maxlen=64)
         self._drain_remainder_count = 0
-        self._hold = RemainderHold(context, clock, slow_voters)
+        self._hold = RemainderHold(context, clock, drain_clock, slow_voters)
         self._pause_detector = PauseDetector(context)
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)

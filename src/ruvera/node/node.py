@@ -10,6 +10,7 @@ from ruvera.node.closing import Closing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator import Coordinator
 from ruvera.node.decryption import Decryption
+from ruvera.node.drain_clock import DrainClock
 from ruvera.node.evidence_fetcher import EvidenceFetcher
 from ruvera.node.evidence_repair import EvidenceRepair
 from ruvera.node.evidence_store import EvidenceStore
@@ -49,15 +50,16 @@ class TallyNode:
         self.evidence_store = EvidenceStore(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
         self.majority_clock = MajorityClock(context)
+        self.drain_clock = DrainClock(context, self.majority_clock)
         self.voting_period = VotingPeriod(context, self.majority_clock)
         self.gateway = Gateway(
             context, placement, self.evidence, rosters, self.voting_period, slow_voters
         )
-        self.lobby = Lobby(context, placement, self.majority_clock, slow_voters)
+        self.lobby = Lobby(context, placement, self.majority_clock, self.drain_clock, slow_voters)
         self.coordinator = Coordinator(context, placement, self.evidence, rosters)
         self.supervisor = Supervisor(context, self.majority_clock)
         self.key_generation = KeyGeneration(context)
-        self.closing = Closing(context)
+        self.closing = Closing(context, self.drain_clock)
         self.audit = SampledAudit(context, self.evidence)
         self.decryption = Decryption(context, self.key_generation, self.audit)
 
@@ -66,6 +68,7 @@ class TallyNode:
         self.context.replica.start()
         self.evidence_repair.start()
         self.majority_clock.start()
+        self.drain_clock.start()
         self.voting_period.start()
         self.gateway.start()
         self.lobby.start()

@@ -6,8 +6,8 @@ from math import inf
 from ruvera.ledger.liveness import LIVE_TIMEOUT_S
 from ruvera.node.closing import MAX_DRAIN_S
 from ruvera.node.context import NodeContext
+from ruvera.node.drain_clock import DrainClock
 from ruvera.node.failover_window import FAILOVER_DURATION_S, FAULT_DETECTION_S, FailoverWindow
-from ruvera.node.live_clock import LiveClock
 from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.messages import ExpectVoters
 from ruvera.node.seating import WaitingVoter
@@ -39,16 +39,21 @@ REPORT_LIFETIME_S = 2.0
 class RemainderHold:
     """Tracks arrivals, server faults, open clusters and the voters whom gateways expect."""
 
-    def __init__(self, context: NodeContext, clock: MajorityClock, slow_voters: SlowVoters) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        clock: MajorityClock,
+        drain_clock: DrainClock,
+        slow_voters: SlowVoters,
+    ) -> None:
         self._context = context
         self._runtime = context.runtime
         self._clock = clock
         self._slow_voters = slow_voters
-        self._live_clock = LiveClock(context)
+        self._drain_clock = drain_clock
         self._failover = FailoverWindow(context)
         self._hold_end_s = self._last_arrival_s = -inf
         self._last_fault_s = self._last_open_cluster_s = -inf
-        self._close_live_time_s = 0.0
         # The latest report of each gateway, with its expiry.
         self._reports: dict[int, tuple[ExpectVoters, float]] = {}
         context.runtime.subscribe(ExpectVoters, self._handle_report)
@@ -70,14 +75,11 @@ class RemainderHold:
         self._last_fault_s = max(self._last_fault_s, fault_s)
 
     def observe_ledger(self, has_unopened_roster: bool) -> None:
-        """Update the faults, open clusters and drain time. Call it on every tick."""
+        """Update the faults and open clusters. Call it on every tick."""
         self._failover.detect_fault()
         self.record_fault(self._failover.last_fault_s)
         if has_unopened_roster or self._context.state.open_clusters:
             self._last_open_cluster_s = self._runtime.get_monotonic_s()
-        live_time_s = self._live_clock.get_time_s()
-        if self._clock.get_time_after_close_s() < 0:
-            self._close_live_time_s = live_time_s
 
     def count_missing_voters(self, waiting: Mapping[int, WaitingVoter]) -> int:
         """Return how many free voters a gateway expects who are not in `waiting`."""
@@ -104,7 +106,7 @@ class RemainderHold:
             if is_filling_slowly and waited_s - after_close_s <= MAX_WAIT_FOR_CLOSE_S:
                 return True
         else:
-            drain_s = self._live_clock.get_time_s() - self._close_live_time_s
+            drain_s = self._drain_clock.time_s
             if drain_s >= LAST_HOLD_DRAIN_S or waited_s >= MAX_WAIT_S:
                 return False
             may_wait_for_pending |= drain_s < PENDING_DRAIN_S
