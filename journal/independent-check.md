@@ -224,3 +224,29 @@ By the code, a token from those 5 s is valid for the whole drain, like any other
 | `test_arrival_tokens.py` for `test_arrival_log.py` | Stricter about late voters: it fails if a token omits the voter or is issued after close. Weaker in one case: an arrival 0.01 s before close is no longer tested. With no tokens in the last second, the 55 tests of tokens and close pass. The product handles that case. |
 
 Those 55 tests also pass if the drain time is never stored.
+
+## Review of 2d2c598
+
+Another model, which wrote neither the product nor the checker, reviewed the fix for finding 15.
+**Finding 15 is fixed only for a short restart with an intact disk.** The hold ends at 110 s of the root
+lobby's own drain time, and the election closes at 150 s of a majority's. A lobby that trails by more
+than 40 s still holds its remainder then. Findings 16 and 17 are documented, not fixed.
+
+In simulation, 20 voters cast 10 s before close on 5 servers, of which one follower crashes every 6 s.
+The table counts the voters who got `too_few_voters`, in each of 6 seeds. For the last column, a copy of
+the hold read the majority's drain time directly from the simulator.
+
+| Fault of the root lobby; times after close | 2e3a588 | 2d2c598 | With the majority's time |
+| --- | --- | --- | --- |
+| None | 0 | 0 | 0 |
+| Down from 60 to 62.5 s | 20 | 0, 0, 0, 1, 4, 4 | 0 |
+| Down or paused from 30 to 85 s | 20 | 20 | 0 |
+| Restarted with an empty disk at 60 s | 20 | 20 | 0 |
+| Restarted at 60 s, with a clock 200 s slow | 20 | 20 | 0 |
+
+The voters refused in the second row were missing from the last cluster, probably because it was sealed
+while they failed over. They were not traced.
+
+The changed tests are stricter than before. The new restart test fails with the source of 2e3a588, and if
+the drain time is never stored. The token test now fails if no token is issued in the last second. No
+changed test lets the root lobby's drain time trail the majority's.
