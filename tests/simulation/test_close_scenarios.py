@@ -217,8 +217,9 @@ def test_election_closes_although_each_leader_is_killed(election: SimulatedElect
     finish_election(election)
 
 
+@pytest.mark.parametrize("fault", ["power_loss", "wiped_lobby"])
 def test_restart_in_a_long_drain_neither_prolongs_it_nor_refuses_the_remainder(
-    election: SimulatedElection,
+    election: SimulatedElection, fault: str
 ) -> None:
     world = election.world
     election.schedule_close(delay_s=10)
@@ -226,7 +227,11 @@ def test_restart_in_a_long_drain_neither_prolongs_it_nor_refuses_the_remainder(
     world.run_for(9)
     for fault_index in range(30):
         if fault_index == 10:
-            start_outage(election, "power_loss")
+            if fault == "power_loss":
+                start_outage(election, fault)
+            else:
+                election.crash_server(0)
+                world.hosts[0].wipe_disk()
             end_outage(election)
             world.run_for(5)
         follower = 3 if election.find_leader() == 4 else 4

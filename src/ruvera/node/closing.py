@@ -29,6 +29,7 @@ MIN_DRAIN_S = 6.0
 MIN_IDLE_S = 4.0
 # No voter can extend the drain beyond this.
 MAX_DRAIN_S = 150.0
+MAX_DRAIN_CLOCK_LAG_S = 3
 
 
 class CloseStatement(Record, frozen=True, tag="close_statement"):
@@ -39,6 +40,12 @@ class CloseStatement(Record, frozen=True, tag="close_statement"):
 
     signature: Signature
     drain_time_s: Index = 0
+
+
+class MajorityDrainTime(Record, frozen=True, tag="majority_drain_time"):
+    """The leader's answer to a CloseStatement whose drain time trails that of a majority."""
+
+    time_s: Index
 
 
 class Closing:
@@ -52,6 +59,7 @@ class Closing:
         self._live_clock = LiveClock(context)
         self._drain_clock = drain_clock
         self._drain_times_s: dict[int, int] = {}
+        self._majority_drain_time_s = 0
         self._polled_at_s = 0.0
         self._sent_at_s = -math.inf
         self._signatures: dict[int, bytes] = {}
@@ -59,6 +67,7 @@ class Closing:
         self._drain_duration_s = 0.0
         self._idle_duration_s = 0.0
         context.runtime.subscribe(CloseStatement, self._handle_statement)
+        context.runtime.subscribe(MajorityDrainTime, self._handle_drain_time)
         context.runtime.subscribe(ExtendDrain, self._handle_extension)
         context.machine.subscribe(self._handle_entry)
 
@@ -119,9 +128,9 @@ class Closing:
             return
         is_idle = self._idle_duration_s >= MIN_IDLE_S
         # A majority's time also covers the terms of earlier leaders.
-        is_overdue = majority <= sum(
-            self._drain_times_s[item.server_index] > MAX_DRAIN_S for item in statements
-        )
+        drain_times_s = sorted(self._drain_times_s[item.server_index] for item in statements)
+        self._majority_drain_time_s = drain_times_s[-majority]
+        is_overdue = self._majority_drain_time_s > MAX_DRAIN_S
         if is_overdue or self._drain_duration_s >= (MIN_DRAIN_S if is_idle else MAX_DRAIN_S):
             self._submitter.submit_if_due(encode_entry(ElectionClosed(statements[:majority])))
         self._drain_duration_s += elapsed_s
@@ -141,6 +150,11 @@ class Closing:
             self._signatures[sender_index] = statement.signature
         self._drain_times_s[sender_index] = statement.drain_time_s
         self._receive_times_s[sender_index] = self._context.runtime.get_monotonic_s()
+        if statement.drain_time_s < self._majority_drain_time_s - MAX_DRAIN_CLOCK_LAG_S:
+            self._context.runtime.send(sender_index, MajorityDrainTime(self._majority_drain_time_s))
+
+    def _handle_drain_time(self, _sender_index: int, message: MajorityDrainTime) -> None:
+        self._drain_clock.advance_to(message.time_s)
 
     def _handle_extension(self, _sender_index: int, _message: ExtendDrain) -> None:
         self._idle_duration_s = 0.0

@@ -30,12 +30,18 @@ class DrainClock:
         """Start the timer."""
         call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
 
+    def advance_to(self, time_s: int) -> None:
+        """Catch up with `time_s`, after this server was down or lost its disk."""
+        self._time_s = max(self._time_s, time_s)
+
     def _handle_tick(self) -> None:
         if self._context.state.closed_index is not None:
             return
         previous_time_s, now_s = self.time_s, self._live_clock.get_time_s()
-        is_past_close = self._clock.get_time_after_close_s() >= 0
-        self._time_s = self._time_s + now_s - self._last_tick_s if is_past_close else 0.0
+        if self._clock.get_time_after_close_s() >= 0:
+            self._time_s += now_s - self._last_tick_s
+        elif self._clock.get_bounds().latest_s < self._context.manifest.closes_at_s:
+            self._time_s = 0.0  # A majority shows that an earlier clock reading was wrong.
         self._last_tick_s = now_s
         if self.time_s != previous_time_s:
             self._context.storage.write([Put(Table.METADATA, STORAGE_KEY, self.time_s.to_bytes(4))])
