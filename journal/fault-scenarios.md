@@ -121,3 +121,12 @@ nobody, and its receipts resume after 2.1 s.
 Honest voters lacked a receipt only where the scenario permits it: 444 in each run without a majority for
 6 minutes, 56 with every server killed across close, and the 9 of `nine-voters`. Results came 6.4 to
 20.0 s after close.
+
+## Full run at `efdd9f9`
+
+Another model that wrote none of the product ran this once, with `--jobs 9` on 26 cores, starting in the
+last minute of the independent check. **All 55 passed**, with unchanged limits and traces.
+
+Honest voters lacked a receipt only where the scenario permits it: 444 and 442 without a majority for
+6 minutes, 56 with every server killed across close, and the 9 of `nine-voters`. Results came 6.3 to
+24.3 s after close.

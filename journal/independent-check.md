@@ -250,3 +250,30 @@ while they failed over. They were not traced.
 The changed tests are stricter than before. The new restart test fails with the source of 2e3a588, and if
 the drain time is never stored. The token test now fails if no token is issued in the last second. No
 changed test lets the root lobby's drain time trail the majority's.
+
+## Repeat at efdd9f9
+
+Another model, which wrote neither the product nor the checker, ran the checker once, unchanged.
+**All 161 checks passed.** So did finding 15's restart on real servers: all 20 voters got receipts, and
+the result came 155 s after close.
+
+**Finding 15 is fixed unless the root lobby's clock is also minutes slow.** The leader sends the
+majority's drain time only in answer to a close statement, which such a server does not send yet.
+The table counts the refused voters of 20 in the simulation above, in each of 6 seeds.
+
+| Fault of the root lobby; times after close | efdd9f9 |
+| --- | --- |
+| None | 0 |
+| Down from 60 to 62.5 s | 0, 0, 0, 0, 4, 4 |
+| Down or paused from 30 to 85 s | 0 |
+| Restarted with an empty disk at 60 s, also with a clock 30 s slow | 0 |
+| Down from 108 to 113 s, with an empty disk | 3, 0, 5, 1, 4, 4 |
+| Restarted at 60 s, with a clock 200 s slow | 3, 0, 5, 0, 4, 0 |
+| A clock 200 s slow, and an empty disk at 60 s or down from 30 to 85 s | 20 |
+
+Two further findings are open at efdd9f9. Both were seen only in simulation.
+
+| | Finding | Cause |
+| --- | --- | --- |
+| 18 | A server that crashes about 110 s into a drain can cost 1 to 5 of the 20 voters their vote. These are the table's small counts. It needs no fault of the lobby: 2 of 66 runs that only shifted the follower's crashes refused voters, the same two as at 0c59ef2. The documents permit the refusal. | From 110 s on, no hold waits for a failover. In the five traced runs, a roster of all 20 was never opened, and the lobby sealed another of 15 to 17. |
+| 19 | One malicious follower can end the drain. It sent `MajorityDrainTime(151)` to every server 10 s after close. The election closed within 1 s, and all 20 voters got `closed`, in 6 of 6 seeds. New in efdd9f9. The threat model excludes Byzantine faults of the ledger. | A server adopts that time from any sender, not only from the leader. |
