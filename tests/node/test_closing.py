@@ -8,7 +8,7 @@ from ruvera.election.entries import DecryptionShared, ElectionClosed, compute_cl
 from ruvera.errors import VerificationError
 from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import Phase
-from ruvera.node.closing import CloseStatement
+from ruvera.node.closing import CloseStatement, MajorityDrainTime
 from ruvera.runtime import Table
 from tests.node.ceremony import Ceremony
 from tests.support.ledgers import sign_as_servers
@@ -74,6 +74,16 @@ def test_stalled_cluster_delays_the_close_by_at_most_the_drain_limit(ceremony):
     assert "1 open clusters" in ceremony.wait_for_leader().closing.describe_blocker()
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=2)
     assert ceremony.get_distinct_counts() == {(0, 0)}
+
+
+def test_follower_cannot_end_the_drain(ceremony):
+    opened, _ = ceremony.create_cluster_entries(ceremony.create_subtotal(range(10), 10))
+    ceremony.commit_entries(opened)
+    ceremony.run_until_time(CLOSE_S + 10)
+    follower = list_hosts_from_leader(ceremony)[1]
+    follower.runtime.broadcast(range(5), MajorityDrainTime(MAX_DRAIN_S + 1))
+    ceremony.world.run_for(5)
+    assert not ceremony.list_entries(ElectionClosed)
 
 
 def test_ledger_outage_does_not_consume_the_drain_time(ceremony):

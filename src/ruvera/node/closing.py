@@ -153,8 +153,9 @@ class Closing:
         if statement.drain_time_s < self._majority_drain_time_s - MAX_DRAIN_CLOCK_LAG_S:
             self._context.runtime.send(sender_index, MajorityDrainTime(self._majority_drain_time_s))
 
-    def _handle_drain_time(self, _sender_index: int, message: MajorityDrainTime) -> None:
-        self._drain_clock.advance_to(message.time_s)
+    def _handle_drain_time(self, sender_index: int, message: MajorityDrainTime) -> None:
+        if sender_index == self._context.replica.leader_index:
+            self._drain_clock.advance_to(message.time_s)
 
     def _handle_extension(self, _sender_index: int, _message: ExtendDrain) -> None:
         self._idle_duration_s = 0.0
