@@ -25,7 +25,7 @@ LOAD_DECAY_FACTOR = 0.99
 # A gateway that fills clusters alone and coordinates them forwards no frame, but its voters wait
 # longer for a roster. It does so when that wait is short, or when its region is so busy that
 # capacity matters more. See journal/local-clusters.md.
-LOCAL_TICKETS_PER_S = 70.0
+LOCAL_TICKETS_PER_S = 220.0
 SURGE_LOCAL_TICKETS_PER_S = 19.0
 SURGE_CLUSTERS_PER_S = 24.0
 MIN_SURGE_REGION_SIZE = 8
