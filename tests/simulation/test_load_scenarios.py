@@ -12,6 +12,12 @@ from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 
 
+@pytest.fixture
+def local_clusters(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Let the small regions of a test election use local clusters."""
+    monkeypatch.setattr(placement, "MIN_LOCAL_REGION_SIZE", 1)
+
+
 def record_forwarded_voters(election: SimulatedElection) -> set[int]:
     """Return a set that receives each voter whose frame is forwarded to another server."""
     voters = set()
@@ -25,6 +31,7 @@ def record_forwarded_voters(election: SimulatedElection) -> set[int]:
     return voters
 
 
+@pytest.mark.usefixtures("local_clusters")
 @pytest.mark.parametrize("voter_count", [301, 314])
 @pytest.mark.parametrize("server_count", [9])
 def test_busy_gateway_forwards_no_frame_and_strands_no_remainder(
@@ -42,6 +49,7 @@ def test_busy_gateway_forwards_no_frame_and_strands_no_remainder(
     finish_election(election)
 
 
+@pytest.mark.usefixtures("local_clusters")
 @pytest.mark.parametrize("close_delay_s", [1, 6])
 @pytest.mark.parametrize("server_count", [9])
 def test_surge_without_lobby_reserves_strands_no_voter(
@@ -58,6 +66,7 @@ def test_surge_without_lobby_reserves_strands_no_voter(
     finish_election(election)
 
 
+@pytest.mark.usefixtures("local_clusters")
 def test_gateway_is_no_longer_local_once_its_tickets_stop(election: SimulatedElection) -> None:
     roles = placement.Placement(election.world.hosts[1].program.context)
     for _ in range(200):
@@ -65,6 +74,16 @@ def test_gateway_is_no_longer_local_once_its_tickets_stop(election: SimulatedEle
     assert roles.is_local
     election.world.run_for(3)
     assert not roles.is_local
+
+
+@pytest.mark.parametrize(("server_count", "expected"), [(8, False), (12, True)])
+def test_busy_gateway_is_local_only_in_a_region_of_three_or_more_servers(
+    election: SimulatedElection, expected: bool
+) -> None:
+    roles = placement.Placement(election.world.hosts[1].program.context)
+    for _ in range(200):
+        roles.select_lobby()
+    assert roles.is_local is expected
 
 
 def test_lagging_gateway_refuses_connections_until_it_recovers(election: SimulatedElection) -> None:

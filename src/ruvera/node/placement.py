@@ -25,10 +25,12 @@ LOAD_DECAY_FACTOR = 0.99
 # A gateway that fills clusters alone and coordinates them forwards no frame, but its voters wait
 # longer for a roster. It does so when that wait is short, or when its region is so busy that
 # capacity matters more. See journal/local-clusters.md.
-LOCAL_TICKETS_PER_S = 220.0
+LOCAL_TICKETS_PER_S = 70.0
 SURGE_LOCAL_TICKETS_PER_S = 19.0
 SURGE_CLUSTERS_PER_S = 24.0
 MIN_SURGE_REGION_SIZE = 8
+# In a smaller region, local clusters save too little CPU time to justify the wait.
+MIN_LOCAL_REGION_SIZE = 3
 LOCAL_EXIT_FACTOR = 0.65
 TICKET_WINDOW_S = 2.0
 
@@ -62,7 +64,8 @@ class Placement:
         min_rate = SURGE_LOCAL_TICKETS_PER_S if self.is_surging() else LOCAL_TICKETS_PER_S
         min_rate *= LOCAL_EXIT_FACTOR if self.is_local else 1
         ticket_rate = self._compute_rate(self._ticket_times_s, TICKET_WINDOW_S)
-        self._was_local = ticket_rate >= min_rate and not self.is_exempt()
+        may_be_local = len(workers) >= MIN_LOCAL_REGION_SIZE and not self.is_exempt()
+        self._was_local = may_be_local and ticket_rate >= min_rate
         if self.is_local:
             return runtime.server_index
         lobby_count = 1 + int(self.get_cluster_rate() / CLUSTERS_PER_LOBBY_PER_S)
