@@ -217,11 +217,15 @@ def test_election_closes_although_each_leader_is_killed(election: SimulatedElect
     finish_election(election)
 
 
-@pytest.mark.parametrize("fault", ["power_loss", "wiped_lobby"])
+@pytest.mark.parametrize(
+    ("fault", "lobby_clock_offset_s"),
+    [("power_loss", 0), ("wiped_lobby", 0), ("wiped_lobby", -200)],
+)
 def test_restart_in_a_long_drain_neither_prolongs_it_nor_refuses_the_remainder(
-    election: SimulatedElection, fault: str
+    election: SimulatedElection, fault: str, lobby_clock_offset_s: float
 ) -> None:
     world = election.world
+    world.hosts[0].clock_offset_s = lobby_clock_offset_s
     election.schedule_close(delay_s=10)
     devices = election.add_devices(20, rtt_ms=70)
     world.run_for(9)

@@ -43,7 +43,7 @@ class CloseStatement(Record, frozen=True, tag="close_statement"):
 
 
 class MajorityDrainTime(Record, frozen=True, tag="majority_drain_time"):
-    """The leader's answer to a CloseStatement whose drain time trails that of a majority."""
+    """From the leader to a server whose reported drain time trails that of a majority."""
 
     time_s: Index
 
@@ -129,11 +129,20 @@ class Closing:
         is_idle = self._idle_duration_s >= MIN_IDLE_S
         # A majority's time also covers the terms of earlier leaders.
         drain_times_s = sorted(self._drain_times_s[item.server_index] for item in statements)
-        self._majority_drain_time_s = drain_times_s[-majority]
+        self._update_majority_drain_time(drain_times_s[-majority])
         is_overdue = self._majority_drain_time_s > MAX_DRAIN_S
         if is_overdue or self._drain_duration_s >= (MIN_DRAIN_S if is_idle else MAX_DRAIN_S):
             self._submitter.submit_if_due(encode_entry(ElectionClosed(statements[:majority])))
         self._drain_duration_s += elapsed_s
+
+    def _update_majority_drain_time(self, time_s: int) -> None:
+        if time_s == self._majority_drain_time_s:
+            return
+        self._majority_drain_time_s = time_s
+        # A server with a slow wall clock has sent no statement, but may host the root lobby.
+        for server_index in self._context.replica.live_servers:
+            if self._drain_times_s.get(server_index, 0) < time_s - MAX_DRAIN_CLOCK_LAG_S:
+                self._context.runtime.send(server_index, MajorityDrainTime(time_s))
 
     def _list_statements(self) -> tuple[ServerSignature, ...]:
         oldest_s = self._context.runtime.get_monotonic_s() - STATEMENT_TIMEOUT_S
@@ -150,8 +159,6 @@ class Closing:
             self._signatures[sender_index] = statement.signature
         self._drain_times_s[sender_index] = statement.drain_time_s
         self._receive_times_s[sender_index] = self._context.runtime.get_monotonic_s()
-        if statement.drain_time_s < self._majority_drain_time_s - MAX_DRAIN_CLOCK_LAG_S:
-            self._context.runtime.send(sender_index, MajorityDrainTime(self._majority_drain_time_s))
 
     def _handle_drain_time(self, sender_index: int, message: MajorityDrainTime) -> None:
         if sender_index == self._context.replica.leader_index:
