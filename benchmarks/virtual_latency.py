@@ -220,7 +220,7 @@ def memoize_verification() -> None:
     memoize_function(verify_checkpoint, lambda _manifest, checkpoint: checkpoint)
     memoize_function(verify_members, lambda _manifest, roster, _own_position: roster)
     memoize_function(derive_cluster, lambda _manifest, nonce, headers: (nonce, *headers))
-    memoize_function(verify_draft, lambda _manifest, _key, data, _roll: data)
+    memoize_function(verify_draft, lambda _manifest, _key, data, *_: data)
 
 
 def create_device(row: TraceRow, scenario: Scenario, rng: Random) -> TimedDevice:

@@ -1,0 +1,47 @@
+"""Benchmarks that use internal interfaces still run. No test here checks a time."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+
+
+def run_module(*arguments):
+    result = subprocess.run(
+        [sys.executable, "-m", *arguments],
+        cwd=REPOSITORY_DIRECTORY,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("crypto_primitives", "verify_inclusion"),
+        ("device_cpu", "200 servers, ms for each ballot"),
+        ("evidence_cpu", "8 options, us for each ballot"),
+        ("ledger_catch_up --subtotals 20 --repeats 1", "no peer in its region"),
+        ("ledger_messages --servers 5 --rate 20 --seeds 1", "p50 commit"),
+        ("state_machine --servers 5 --subtotals 20 --repeats 1", "truncation"),
+    ],
+)
+def test_benchmark_prints_its_last_figure(command, expected):
+    assert expected in run_module(*f"benchmarks.{command}".split())
+
+
+def test_virtual_latency_serves_every_device(tmp_path):
+    trace_path = tmp_path / "trace.csv"
+    run_module("ruvera", "trace", "--voters", "50", "--dropouts", "0", "--output", trace_path)
+    output = run_module(
+        "benchmarks.virtual_latency", trace_path, "--servers", "4", "--window-s", "0", "10"
+    )
+    summary = json.loads(output)
+    assert (summary["devices"], summary["without_receipt"]) == (50, 0)
