@@ -7,6 +7,7 @@ from unittest.mock import Mock, sentinel
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
 from ruvera.ledger.state import ElectionState
@@ -21,6 +22,7 @@ from ruvera.node.seating import (
     Standing,
     WaitingVoter,
     choose_cluster_size,
+    estimate_first_cast_s,
     get_standing,
     select_full_clusters,
     select_remainder,
@@ -97,6 +99,18 @@ def test_cluster_size_is_reduced_only_between_low_traffic_and_a_surge() -> None:
     # A larger size lowers the cluster rate, and must not end the surge that caused it.
     reduced_rate = SURGE_CLUSTERS_PER_S * REDUCED_CLUSTER_SIZE / CLUSTER_SIZE
     assert choose_cluster_size(reduced_rate) == CLUSTER_SIZE
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "report_count", "expected_s"), [(3, 3, 200), (10, 3, 200), (10, 4, 50)]
+)
+def test_three_voters_cannot_overstate_the_wait(
+    voter_count: int, report_count: int, expected_s: float
+) -> None:
+    voters = [create_voter(joined_s=200) for _ in range(voter_count)]
+    for voter in voters[:report_count]:
+        voter.ticket = replace(voter.ticket, earlier_wait_ms=150_000)
+    assert estimate_first_cast_s(voters) == expected_s
 
 
 def test_equal_devices_are_selected_in_order_of_their_joins() -> None:

@@ -15,6 +15,7 @@ from ruvera.serialization import Record, encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.outages import end_outage, start_outage
 
 
 @pytest.mark.parametrize("pause_s", [2, 3, 4, 6])
@@ -91,27 +92,6 @@ def test_stalled_last_cluster_is_counted_only_if_its_members_return(
     election.wait_for_devices(election.devices)
     finish_election(election)
     assert election.get_state().ballot_count == expected_count
-
-
-def start_outage(election: SimulatedElection, action: str) -> None:
-    """Leave five servers without a majority."""
-    world = election.world
-    if action == "partition":
-        world.isolate_servers([0, 1])
-        world.isolate_servers([2, 3])
-        return
-    for host in world.hosts if action == "power_loss" else world.hosts[:3]:
-        if action == "pause":
-            host.pause()
-        else:
-            election.crash_server(host.index, is_power_loss=action == "power_loss")
-
-
-def end_outage(election: SimulatedElection) -> None:
-    election.world.heal_partitions()
-    for host in election.world.hosts:
-        host.resume()
-        host.start()
 
 
 @pytest.mark.parametrize("outage_s", [15, 90])

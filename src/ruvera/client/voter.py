@@ -80,6 +80,7 @@ class VoterClient:
         self._result: CastResult | None = None
         self._backoff = Backoff(self._rng)
         self._frame_slack_s = FRAME_SLACK_S
+        self._cast_start_s = 0.0
         self._cast_lock = asyncio.Lock()
         self.device = device_class(manifest, election_key, credential, store.load(), self._rng)
 
@@ -93,10 +94,10 @@ class VoterClient:
             self._backoff.reset()
             step = self._apply_step(self.device.cast(choice))
             servers = iterate_servers(self._manifest, self._region, self._rng)
-            deadline_s = asyncio.get_running_loop().time() + CAST_TIMEOUT_S
+            self._cast_start_s = asyncio.get_running_loop().time()
             while self._result is None:
                 try:
-                    async with asyncio.timeout_at(deadline_s):
+                    async with asyncio.timeout_at(self._cast_start_s + CAST_TIMEOUT_S):
                         if step.retry_after_s is not None:
                             await asyncio.sleep(self._backoff.record_failure(step.retry_after_s))
                         step = await self._run_connection(servers)
@@ -143,7 +144,8 @@ class VoterClient:
 
     async def _exchange_frames(self, gateway: _Gateway) -> Step:
         response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
-        step = Step(frames=(self.device.build_hello(response_time_ms),))
+        earlier_wait_ms = round(1000 * (asyncio.get_running_loop().time() - self._cast_start_s))
+        step = Step(frames=(self.device.build_hello(response_time_ms, earlier_wait_ms),))
         while step.result is None and step.retry_after_s is None:
             timeout_s = step.next_frame_s + self._frame_slack_s + 2 * gateway.round_trip_s
             frame = await _send_and_receive(gateway.connection, step.frames, timeout_s)

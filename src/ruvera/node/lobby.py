@@ -22,6 +22,7 @@ from ruvera.node.seating import (
     Standing,
     WaitingVoter,
     choose_cluster_size,
+    estimate_first_cast_s,
     get_standing,
     select_full_clusters,
     select_remainder,
@@ -203,7 +204,7 @@ class Lobby:
         ]
 
     def _seal_remainder(self, now_s: float, is_closing: bool) -> None:
-        waited_s = now_s - min(item.joined_s for item in self._waiting.values())
+        waited_s = now_s - estimate_first_cast_s(self._waiting.values())
         max_report_count = int(self._drain_remainder_count < MAX_REMAINDERS_WITH_REPORTED)
         candidates = self._list_candidates(max_report_count)
         if members := select_remainder(candidates, waited_s, is_closing):

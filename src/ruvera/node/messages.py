@@ -5,13 +5,17 @@ from ruvera.serialization import Bytes32, Index, Record, Signature
 
 
 class Ticket(Record, frozen=True):
-    """A verified join that waits for a seat. It expires unless its gateway sends it again."""
+    """A verified join that waits for a seat. It expires unless its gateway sends it again.
+
+    The servers measure `waited_ms`. The device reports `earlier_wait_ms`, which precedes it.
+    """
 
     join: Join
     join_id: Bytes32
     gateway: Index
     response_time_ms: Index
     waited_ms: Index
+    earlier_wait_ms: Index = 0
 
 
 class SubmitTickets(Record, frozen=True, tag="submit_tickets"):

@@ -10,7 +10,7 @@ from ruvera.node.drain_clock import DrainClock
 from ruvera.node.failover_window import FAILOVER_DURATION_S, FAULT_DETECTION_S, FailoverWindow
 from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.messages import ExpectVoters
-from ruvera.node.seating import WaitingVoter
+from ruvera.node.seating import WaitingVoter, estimate_first_cast_s
 from ruvera.node.session import compute_heartbeat_interval_s
 from ruvera.node.slow_voters import MAX_RESPONSE_TIME_MS, SlowVoters
 
@@ -99,15 +99,15 @@ class RemainderHold:
             return True
         join_times_s = [item.joined_s for item in waiting.values()]
         first_join_s = min(join_times_s)
-        waited_s = now_s - first_join_s
         may_wait_for_pending = now_s - self._last_arrival_s < PENDING_WAIT_S
         if after_close_s < 0:
-            is_filling_slowly = max(join_times_s) - first_join_s >= SLOW_FILL_S
-            if is_filling_slowly and waited_s - after_close_s <= MAX_WAIT_FOR_CLOSE_S:
+            first_cast_s = estimate_first_cast_s(waiting.values())
+            is_filling_slowly = max(join_times_s) - first_cast_s >= SLOW_FILL_S
+            if is_filling_slowly and now_s - first_cast_s - after_close_s <= MAX_WAIT_FOR_CLOSE_S:
                 return True
         else:
             drain_s = self._drain_clock.time_s
-            if drain_s >= LAST_HOLD_DRAIN_S or waited_s >= MAX_WAIT_S:
+            if drain_s >= LAST_HOLD_DRAIN_S or now_s - first_join_s >= MAX_WAIT_S:
                 return False
             may_wait_for_pending |= drain_s < PENDING_DRAIN_S
         failover_end_s = self._compute_failover_end_s(first_join_s)

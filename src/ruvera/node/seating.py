@@ -1,8 +1,9 @@
 """Which of a lobby's waiting voters form a roster."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
+from heapq import nsmallest
 
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.ledger.state import ElectionState
@@ -24,6 +25,8 @@ MAX_ABSENCE_COUNT = 2
 CAST_ROUND_TRIP_COUNT = 5
 # Devices report their own response times, so this bounds how far one can overtake another.
 MAX_PRIORITY_S = 1.0
+# Devices report their own waits before a failover. This many cannot force a small cluster.
+IGNORED_WAIT_REPORT_COUNT = 3
 
 
 class Standing(IntEnum):
@@ -78,6 +81,16 @@ def select_full_clusters(
             return
         yield fresh[:fresh_count] + extras
         del fresh[:fresh_count], others[: len(extras) - bool(reported)], reported[:1]
+
+
+def estimate_first_cast_s(waiting: Collection[WaitingVoter]) -> float:
+    """Return when the longest wait in the nonempty `waiting` began, on any gateway."""
+    reported_times_s = nsmallest(
+        IGNORED_WAIT_REPORT_COUNT + 1,
+        (voter.joined_s - voter.ticket.earlier_wait_ms / 1000 for voter in waiting),
+    )
+    join_times_s = [voter.joined_s for voter in waiting]
+    return min(join_times_s + reported_times_s[IGNORED_WAIT_REPORT_COUNT:])
 
 
 def select_remainder(

@@ -44,6 +44,7 @@ class TicketSender:
             runtime.server_index,
             self._hello.response_time_ms,
             int((now_s - self._joined_s) * 1000),
+            self._hello.earlier_wait_ms,
         )
         runtime.send(self._lobby, SubmitTickets((ticket,)))
 

@@ -127,7 +127,7 @@ class Device:
                 self._start_attempt(choice)
         return Step(encode(state))
 
-    def build_hello(self, response_time_ms: int) -> bytes:
+    def build_hello(self, response_time_ms: int, earlier_wait_ms: int = 0) -> bytes:
         """Return the first frame of a connection. The coordinator sizes its wait for this
         device's deal by `response_time_ms`."""
         self._response_time_ms = response_time_ms
@@ -140,6 +140,7 @@ class Device:
             cluster_id,
             response_time_ms,
             self._state.arrival_token,
+            earlier_wait_ms,
         )
         return encode(hello)
 

@@ -180,7 +180,10 @@ class ArrivalToken(Record, frozen=True, tag="arrival_token"):
 
 
 class Hello(Record, frozen=True, tag="hello"):
-    """The first frame of a connection or attempt. `cluster_id` is set once the device has dealt."""
+    """The first frame of a connection or attempt. `cluster_id` is set once the device has dealt.
+
+    `earlier_wait_ms` is the duration of the cast so far, or 0 in a connection's later Hellos.
+    """
 
     version: Index
     manifest_digest: Bytes32
@@ -188,6 +191,7 @@ class Hello(Record, frozen=True, tag="hello"):
     cluster_id: Bytes32 | None
     response_time_ms: Index
     arrival_token: ArrivalToken | None = None
+    earlier_wait_ms: Index = 0
 
 
 class Deal(Record, frozen=True, tag="deal"):

@@ -27,6 +27,7 @@ export class VoterClient {
   readonly #backoff = new Backoff();
   #frameSlackMs = FRAME_SLACK_MS;
   #dealTimeMs = DEFAULT_DEAL_TIME_MS;
+  #castStartMs = 0;
 
   /** Aborting `cancelSignal` makes a running cast throw the signal's reason. */
   constructor(
@@ -47,6 +48,7 @@ export class VoterClient {
 
   /** Continues the stored cast, and returns its result within five minutes. */
   async resume(): Promise<CastResult> {
+    this.#castStartMs = performance.now();
     const deadline = new AbortController();
     const timer = setTimeout(() => {
       deadline.abort();
@@ -105,9 +107,9 @@ export class VoterClient {
 
   async #exchangeFrames(connection: Connection, signal: AbortSignal): Promise<Step> {
     const { device } = this;
-    let step: Step = {
-      frame: device.buildHello(Math.round(connection.roundTripMs + this.#dealTimeMs)),
-    };
+    const responseTimeMs = Math.round(connection.roundTripMs + this.#dealTimeMs);
+    const earlierWaitMs = Math.round(performance.now() - this.#castStartMs);
+    let step: Step = { frame: device.buildHello(responseTimeMs, earlierWaitMs) };
     while (!step.result && step.retryAfterMs === undefined && !signal.aborted) {
       this.#reportProgress(true);
       if (step.frame) connection.send(encodeDeviceFrame(step.frame));

@@ -107,7 +107,7 @@ export class Device {
   }
 
   /** Returns the first frame of a connection. */
-  buildHello(responseTimeMs: number): DeviceFrame {
+  buildHello(responseTimeMs: number, earlierWaitMs = 0): DeviceFrame {
     this.#responseTimeMs = responseTimeMs;
     const { join, seat } = this.#getAttempt();
     return {
@@ -118,6 +118,7 @@ export class Device {
       clusterId: seat?.cluster.clusterId ?? null,
       responseTimeMs,
       arrivalToken: this.#state.arrival_token ?? null,
+      earlierWaitMs,
     };
   }
 

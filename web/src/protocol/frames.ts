@@ -140,6 +140,7 @@ const DeviceFrame = z.union([
     clusterId: z.nullable(Bytes32),
     responseTimeMs: Index,
     arrivalToken: z.nullable(ArrivalToken),
+    earlierWaitMs: Index,
   }),
   Deal,
   defineClusterFrame("confirm", { signature: Signature, macs: Bytes }),

@@ -1,0 +1,47 @@
+"""Server faults while few voters have waited for minutes. Times are virtual."""
+
+import pytest
+
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.outages import end_outage, start_outage
+
+
+@pytest.mark.parametrize("action", ["pause", "power_loss"])
+def test_ten_voters_keep_their_wait_across_an_outage(
+    election: SimulatedElection, action: str
+) -> None:
+    devices = election.add_devices(10)
+    election.world.run_for(140)
+    start_outage(election, action)
+    election.world.run_for(30)
+    end_outage(election)
+    wait_for_receipts(election, devices)
+    finish_election(election)
+
+
+def test_voters_who_failed_over_are_not_held_for_close_past_their_timeout(
+    election: SimulatedElection,
+) -> None:
+    election.schedule_close(delay_s=310)
+    for index in range(31):
+        election.add_devices(1)
+        if index == 10:
+            start_outage(election, "power_loss")
+            end_outage(election)
+        election.world.run_for(10)
+    wait_for_receipts(election, election.devices)
+    finish_election(election)
+
+
+@pytest.mark.parametrize("action", ["kill", "pause", "partition", "power_loss"])
+def test_lobby_waits_for_every_overdue_voter_after_a_long_outage(
+    election: SimulatedElection, action: str
+) -> None:
+    devices = election.add_devices(16)
+    election.world.run_for(5)
+    start_outage(election, action)
+    election.world.run_for(160)
+    end_outage(election)
+    wait_for_receipts(election, devices)
+    finish_election(election)
