@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import socket
+import ssl
 import struct
 from contextlib import AsyncExitStack, suppress
 from itertools import product
@@ -71,6 +72,18 @@ def test_first_frame_is_a_header_and_the_next_is_a_message(collect_frames):
         return websocket
 
     assert collect_frames(echo_frames, b"deal") == [b"hello", b"deal"]
+
+
+def test_closed_connection_is_freed_without_a_garbage_collection(collect_frames):
+    gc.collect()
+    gc.set_debug(gc.DEBUG_SAVEALL)
+    try:
+        assert collect_frames(create_sender([b"receipt"])) == [b"receipt"]
+        tls_objects = [item for item in gc.garbage if type(item) is ssl.SSLObject]
+    finally:
+        gc.set_debug(0)
+        gc.garbage.clear()
+    assert all(item.server_side for item in tls_objects)
 
 
 def test_frames_before_the_close_are_delivered(collect_frames):

@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Protocol
 
 from picows import WSFrame, WSListener, WSMsgType, WSTransport
@@ -82,6 +83,11 @@ class _ClientProtocol(WebSocketProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
         self._receiver.connection_lost(exc)
+        # The TLS transport keeps this protocol's bound methods. That reference cycle would hold
+        # about 300 KB of buffers until a garbage collection, while new connections fault in pages.
+        # After a repeated `close`, asyncio has broken the cycle itself and raises AttributeError.
+        with suppress(AttributeError):
+            self.transport.underlying_transport.set_protocol(asyncio.BufferedProtocol())
         if self.transport.is_close_frame_sent:
             # picows keeps the protocol error in a future, which asyncio logs unless it is awaited.
             asyncio.gather(self.transport.wait_disconnected(), return_exceptions=True)
