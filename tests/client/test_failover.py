@@ -10,7 +10,7 @@ import pytest
 
 from ruvera.client.failover import UnreachableError, iterate_servers, run_hedged
 from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import CAST_TIMEOUT_S, VoterClient
+from ruvera.client.voter import CAST_TIMEOUT_S, FRAME_SLACK_S, READ_GRACE_S, VoterClient
 from ruvera.errors import RuveraError
 from ruvera.protocol import frames
 from ruvera.protocol.outcome import Outcome
@@ -271,6 +271,30 @@ def test_lagging_event_loop_delays_the_hedge(network):
         return await network.create_client(lambda _: MockConnection([network.counted], 0.9)).cast(0)
 
     assert network.run_coroutine(cast_with_lag()).receipt
+    assert len(network.connections) == 1
+
+
+@pytest.mark.parametrize("announced_ms", [(2000, 2000, 2000), (2000, 20_000), (20_000, 500)])
+def test_frame_timeout_follows_the_last_heartbeat(network, announced_ms):
+    heartbeats = [frames.Waiting(delay_ms, False) for delay_ms in announced_ms]
+    scripts = iter([heartbeats, [network.counted]])
+    network.cast_ballot(lambda _: MockConnection(next(scripts), 0.4))
+    # Two round trips to connect, one for each heartbeat, and two in the timeout.
+    expected_s = (4 + len(announced_ms)) * 0.4 + announced_ms[-1] / 1000
+    expected_s += FRAME_SLACK_S + READ_GRACE_S
+    assert network.compute_intervals_s() == pytest.approx([expected_s])
+
+
+def test_frame_that_is_read_after_a_pause_keeps_the_connection(network):
+    def stall_event_loop():
+        network.clock.now_s += 10
+
+    async def cast_with_pause():
+        asyncio.get_running_loop().call_later(0.15, stall_event_loop)
+        script = [frames.Waiting(2000, False), network.counted]
+        return await network.create_client(lambda _: MockConnection(script)).cast(0)
+
+    assert network.run_coroutine(cast_with_pause()).receipt
     assert len(network.connections) == 1
 
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Iterator
+from contextlib import closing
 from dataclasses import dataclass
 from itertools import islice
 from random import Random, SystemRandom
@@ -146,15 +148,24 @@ class VoterClient:
         response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
         earlier_wait_ms = round(1000 * (asyncio.get_running_loop().time() - self._cast_start_s))
         step = Step(frames=(self.device.build_hello(response_time_ms, earlier_wait_ms),))
-        while step.result is None and step.retry_after_s is None:
-            timeout_s = step.next_frame_s + self._frame_slack_s + 2 * gateway.round_trip_s
-            frame = await _send_and_receive(gateway.connection, step.frames, timeout_s)
-            previous_stage = self.device.stage
-            step = self._apply_step(self.device.handle_frame(frame))
-            if self.device.stage is not previous_stage:
-                self._backoff.reset()
-            if step.result is None and step.retry_after_s is None:
-                self._report_progress(gateway.server)
+        async with asyncio.timeout(None) as timeout:
+            with closing(_FrameTimer(timeout)) as timer:
+                while step.result is None and step.retry_after_s is None:
+                    slack_s = self._frame_slack_s + 2 * gateway.round_trip_s
+                    timer.set_timeout(step.next_frame_s + slack_s)
+                    for frame in step.frames:
+                        await gateway.connection.send(frame)
+                    frame = await gateway.connection.receive()
+                    step = self._handle_frame(gateway.server, frame)
+        return step
+
+    def _handle_frame(self, server: ServerInfo, frame: bytes) -> Step:
+        previous_stage = self.device.stage
+        step = self._apply_step(self.device.handle_frame(frame))
+        if self.device.stage is not previous_stage:
+            self._backoff.reset()
+        if step.result is None and step.retry_after_s is None:
+            self._report_progress(server)
         return step
 
     def _apply_step(self, step: Step) -> Step:
@@ -176,17 +187,37 @@ class VoterClient:
             self._on_progress(progress)
 
 
-async def _send_and_receive(
-    connection: Connection, frames: tuple[bytes, ...], timeout_s: float
-) -> bytes:
-    loop = asyncio.get_running_loop()
-    async with asyncio.timeout(None) as timeout:
+class _FrameTimer:
+    """Expires `timeout` when a frame is overdue. Postponing the deadline creates no timer."""
+
+    def __init__(self, timeout: asyncio.Timeout) -> None:
+        self._timeout = timeout
+        self._loop = asyncio.get_running_loop()
+        self._handle: asyncio.TimerHandle | None = None
+        self._deadline_s = self._check_time_s = math.inf
+
+    def set_timeout(self, timeout_s: float) -> None:
+        """Move the deadline to `timeout_s` from now."""
+        self._deadline_s = self._loop.time() + timeout_s
+        if self._deadline_s < self._check_time_s:
+            self._timeout.reschedule(None)
+            self._schedule_check()
+
+    def close(self) -> None:
+        """Cancel the pending check of the deadline."""
+        if self._handle is not None:
+            self._handle.cancel()
+
+    def _schedule_check(self) -> None:
+        self.close()
+        self._check_time_s = self._deadline_s
+        self._handle = self._loop.call_at(self._check_time_s, self._check_deadline)
+
+    def _check_deadline(self) -> None:
+        if self._deadline_s > self._check_time_s:
+            self._schedule_check()
+            return
         # After this process was paused, the timer is due while the frame waits in the socket.
         # Expiring in two phases lets the event loop read it first.
-        timer = loop.call_later(timeout_s, lambda: timeout.reschedule(loop.time() + READ_GRACE_S))
-        try:
-            for frame in frames:
-                await connection.send(frame)
-            return await connection.receive()
-        finally:
-            timer.cancel()
+        self._check_time_s = math.inf
+        self._timeout.reschedule(self._loop.time() + READ_GRACE_S)
