@@ -2,6 +2,7 @@
 
 import pickle
 from hashlib import sha256
+from unittest.mock import Mock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -20,6 +21,7 @@ from ruvera.crypto.group import (
     decode_scalars,
     encode_points,
     encode_scalars,
+    generate_scalars,
     multiply_base,
     sum_points,
 )
@@ -50,6 +52,13 @@ def test_point_arithmetic_matches_scalar_arithmetic(left, right):
     assert point * right == point.multiply_secret(right) == multiply_base(left * right)
     assert sum_points([point, -point, IDENTITY, other]) == other
     assert point == multiply_base(left), "an operation modified its operand"
+
+
+def test_generated_scalars_are_reduced_and_nonzero():
+    values = [0, ORDER - 2, ORDER - 1, 2**256 - 1]
+    data = b"".join(value.to_bytes(32, "little") for value in values)
+    rng = Mock(**{"randbytes.return_value": data})
+    assert generate_scalars(rng, len(values)) == [1, ORDER - 1, 1, 2**256 - ORDER + 1]
 
 
 @reproducible

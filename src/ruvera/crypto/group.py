@@ -4,6 +4,7 @@ Calls go to coincurve's cffi module directly, because its classes add a copy and
 each operation. Only `Point.multiply_secret` and `multiply_base` use constant-time curve arithmetic.
 """
 
+import struct
 from collections.abc import Iterable
 from functools import lru_cache
 from itertools import compress
@@ -132,7 +133,6 @@ def _parse_sec1(data: bytes) -> _Handle:
 
 
 def _sum_handles(handles: list[_Handle]) -> Point:
-    handles = list(filter(None, handles))
     if not handles:
         return IDENTITY
     total = ffi.new(_HANDLE_TYPE)
@@ -143,7 +143,7 @@ def _sum_handles(handles: list[_Handle]) -> Point:
 
 def sum_points(points: Iterable[Point]) -> Point:
     """Return the sum of `points`, with one field inversion in total."""
-    return _sum_handles([point._handle for point in points])
+    return _sum_handles([point._handle for point in points if point._handle is not None])
 
 
 def multiply_base(scalar: int) -> Point:
@@ -177,7 +177,7 @@ def combine_generators(terms: Iterable[tuple[Point, int]], addend: Point | None 
 
     Each generator gets a cached table of 8,192 points, so pass only long-lived generators.
     """
-    handles = [] if addend is None else [addend._handle]
+    handles = [] if addend is None or addend._handle is None else [addend._handle]
     for generator, scalar in terms:
         digits = (scalar % ORDER).to_bytes(SCALAR_SIZE, "little")
         # A zero digit stands for the identity, which has no table entry.
@@ -202,23 +202,29 @@ def encode_scalars(scalars: Iterable[int]) -> bytes:
 
 def decode_scalars(data: bytes, count: int) -> list[int]:
     """Return exactly `count` reduced scalars from `data`, or raise VerificationError."""
-    scalars = [int.from_bytes(item) for item in _split_items(data, count, SCALAR_SIZE, "scalars")]
-    if max(scalars, default=0) >= ORDER:
+    scalars = list(map(int.from_bytes, _split_items(data, count, SCALAR_SIZE, "scalars")))
+    if scalars and max(scalars) >= ORDER:
         raise VerificationError("scalar is not less than the group order")
     return scalars
 
 
 def generate_scalar(rng: Random) -> int:
     """Return a uniformly random nonzero scalar."""
-    return rng.randrange(1, ORDER)
+    return generate_scalars(rng, 1)[0]
 
 
-def _split_items(data: bytes, count: int, item_size: int, description: str) -> list[bytes]:
+def generate_scalars(rng: Random, count: int) -> list[int]:
+    """Return `count` random nonzero scalars, from one read of `rng`. The bias is below 2**-127."""
+    items = _split_items(rng.randbytes(count * SCALAR_SIZE), count, SCALAR_SIZE, "scalars")
+    return [1 + int.from_bytes(item, "little") % (ORDER - 1) for item in items]
+
+
+def _split_items(data: bytes, count: int, item_size: int, description: str) -> tuple[bytes, ...]:
     if len(data) != count * item_size:
         raise VerificationError(
             f"expected {count * item_size} bytes for {count} {description}, got {len(data)}"
         )
-    return [data[offset : offset + item_size] for offset in range(0, len(data), item_size)]
+    return struct.unpack(f"{item_size}s" * count, data)
 
 
 def _derive_value_generator() -> Point:

@@ -5,7 +5,7 @@ from functools import lru_cache
 from math import gcd, lcm, prod
 from random import Random
 
-from ruvera.crypto.group import IDENTITY, ORDER, Point, generate_scalar, sum_points
+from ruvera.crypto.group import IDENTITY, ORDER, Point, generate_scalars, sum_points
 from ruvera.errors import VerificationError
 
 
@@ -13,7 +13,7 @@ def generate_polynomial(constant: int, coefficient_count: int, rng: Random) -> l
     """Return the coefficients, lowest degree first, of a random f with f(0) = `constant`."""
     if coefficient_count < 1:
         raise ValueError(f"coefficient_count must be at least 1, got {coefficient_count}")
-    return [constant % ORDER, *(generate_scalar(rng) for _ in range(coefficient_count - 1))]
+    return [constant % ORDER, *generate_scalars(rng, coefficient_count - 1)]
 
 
 def evaluate_polynomial(coefficients: Sequence[int], position: int) -> int:
