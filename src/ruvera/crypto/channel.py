@@ -24,13 +24,13 @@ _SMALL_ORDER_COORDINATES = (
 class ExchangeKey:
     """The X25519 key pair whose private key is the 32-byte `seed`."""
 
-    __slots__ = ("_private_key", "public_key")
+    __slots__ = ("public_key", "seed")
 
     def __init__(self, seed: bytes) -> None:
         # The bindings read 32 bytes from each argument without checking its length.
         if len(seed) != EXCHANGE_KEY_SIZE:
             raise ValueError(f"seed has {len(seed)} bytes, expected {EXCHANGE_KEY_SIZE}")
-        self._private_key = seed
+        self.seed = seed
         self.public_key = crypto_scalarmult_base(seed)
 
     def derive_secret(self, peer_public_key: bytes) -> bytes:
@@ -40,7 +40,7 @@ class ExchangeKey:
                 f"X25519 public key has {len(peer_public_key)} bytes, expected {EXCHANGE_KEY_SIZE}"
             )
         try:
-            return crypto_scalarmult(self._private_key, peer_public_key)
+            return crypto_scalarmult(self.seed, peer_public_key)
         except CryptoError as error:
             raise VerificationError("X25519 public key has small order") from error
 

@@ -1,9 +1,9 @@
 """The state machine of a voter's device, from the cast to the verified receipt."""
 
-from dataclasses import dataclass
 from enum import Enum
-from functools import lru_cache
 from random import Random
+
+from msgspec import Struct
 
 from ruvera.crypto.channel import ExchangeKey
 from ruvera.crypto.elgamal import Opening
@@ -52,8 +52,7 @@ class Stage(Enum):
     SAVED = "saved"
 
 
-@dataclass(frozen=True, slots=True)
-class Step:
+class Step(Struct, frozen=True):
     """The driver's next actions, in order: persist `state`, send `frames`, report `result`.
 
     With `retry_after_s` the driver disconnects and tries another server after that delay. It also
@@ -87,8 +86,8 @@ class Device:
         self._response_time_ms = 0
         self._has_clock_refusal = False
         # Each key expansion costs a scalar multiplication. No other device shares these caches.
-        self._get_signing_key = lru_cache(maxsize=1)(SigningKey)
-        self._get_exchange_key = lru_cache(maxsize=1)(ExchangeKey)
+        self._signing_key: SigningKey | None = None
+        self._exchange_key: ExchangeKey | None = None
 
     @property
     def commitment_digests(self) -> tuple[bytes, ...]:
@@ -173,6 +172,16 @@ class Device:
             raise InvariantError("the device has no cast in progress")
         return self._state.attempt
 
+    def _get_signing_key(self, seed: bytes) -> SigningKey:
+        if self._signing_key is None or self._signing_key.seed != seed:
+            self._signing_key = SigningKey(seed)
+        return self._signing_key
+
+    def _get_exchange_key(self, seed: bytes) -> ExchangeKey:
+        if self._exchange_key is None or self._exchange_key.seed != seed:
+            self._exchange_key = ExchangeKey(seed)
+        return self._exchange_key
+
     def _encode_choice(self, choice: int) -> list[int]:
         return [int(choice == slot + 1) for slot in range(self._manifest.slot_count)]
 
@@ -205,15 +214,14 @@ class Device:
     def _handle_roster(self, roster: frames.Roster) -> Step:
         attempt = self._get_attempt()
         headers = [member.header for member in roster.members]
-        cluster = derive_cluster(self._manifest, roster.nonce, headers)
         if attempt.seat is not None:
-            if attempt.seat.cluster != cluster:
+            if attempt.seat.cluster != derive_cluster(self._manifest, roster.nonce, headers):
                 raise VerificationError("the server sent a second roster for one join")
             return Step(frames=(encode(attempt.seat.deal),))
         if attempt.join.header not in headers:
             raise VerificationError("the roster does not contain this device's join")
         position = headers.index(attempt.join.header) + 1
-        verify_members(self._manifest, roster, position)
+        cluster = verify_members(self._manifest, roster, position)
         pair_secrets = derive_pair_secrets(
             self._get_exchange_key(attempt.exchange_seed), headers, position, self._rng
         )
@@ -229,7 +237,7 @@ class Device:
         )
         attempt.seat = Seat(cluster, position, pair_secrets, deal)
         attempt.remainders = attempt.exchange_seed = b""
-        self._get_exchange_key.cache_clear()
+        self._exchange_key = None
         return Step(encode(self._state), (encode(deal),))
 
     def _split_ballot(

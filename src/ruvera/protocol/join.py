@@ -59,11 +59,16 @@ def sign_header(manifest: Manifest, header: JoinHeader, voter_key: SigningKey) -
 def verify_header(manifest: Manifest, header: JoinHeader, voter_key: bytes) -> bytes:
     """Verify that `voter_key` signed `header`, and return the join ID."""
     join_id = compute_join_id(manifest.digest, header)
+    verify_join_signature(header, join_id, voter_key)
+    return join_id
+
+
+def verify_join_signature(header: JoinHeader, join_id: bytes, voter_key: bytes) -> None:
+    """Verify that `voter_key` signed `header`, whose `join_id` the caller has computed."""
     try:
         verify_signature(voter_key, join_id, header.signature)
     except VerificationError as error:
         raise VerificationError(f"join of voter {header.voter_index}: {error}") from error
-    return join_id
 
 
 def verify_sealed_ballot(

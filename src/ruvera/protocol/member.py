@@ -1,7 +1,8 @@
 """A device's answers to its coordinator after the deal: confirm, release, report or dissolve."""
 
-from dataclasses import dataclass
 from random import Random
+
+from msgspec import Struct
 
 from ruvera.crypto.elgamal import encode_ciphertexts, seal
 from ruvera.crypto.proofs import prove_sealed
@@ -36,8 +37,7 @@ from ruvera.protocol.shares import (
 )
 
 
-@dataclass(frozen=True, slots=True)
-class Member:
+class Member(Struct, frozen=True):
     """Updates `seat` and returns replies. The caller persists `seat` before it sends a reply."""
 
     seat: Seat

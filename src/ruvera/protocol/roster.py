@@ -11,7 +11,7 @@ from ruvera.election.roll import Roll, verify_voter_keys
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_join_id, compute_set_digest
 from ruvera.protocol.frames import Certificate, JoinHeader, Roster, RosterMember
-from ruvera.protocol.join import verify_header
+from ruvera.protocol.join import verify_join_signature
 from ruvera.serialization import Record
 
 
@@ -40,18 +40,24 @@ class Cluster(Record, frozen=True):
 
 def derive_cluster(manifest: Manifest, nonce: bytes, headers: Sequence[JoinHeader]) -> Cluster:
     """Return the cluster of `headers`, after checking its size and that its voters are distinct."""
+    return _hash_roster(manifest, nonce, headers)[0]
+
+
+def _hash_roster(
+    manifest: Manifest, nonce: bytes, headers: Sequence[JoinHeader]
+) -> tuple[Cluster, list[bytes]]:
+    """Return the result of `derive_cluster` and the join ID of each of `headers`."""
     if not MIN_SET_SIZE <= len(headers) <= MAX_CLUSTER_SIZE:
         raise VerificationError(
             f"roster has {len(headers)} members, expected {MIN_SET_SIZE} to {MAX_CLUSTER_SIZE}"
         )
     if len({header.voter_index for header in headers}) != len(headers):
         raise VerificationError("roster lists a voter twice")
-    join_ids = b"".join(compute_join_id(manifest.digest, header) for header in headers)
-    keys = RosterKeys(
-        hash_fields("roster", nonce, join_ids), tuple(header.signing_key for header in headers)
-    )
+    join_ids = [compute_join_id(manifest.digest, header) for header in headers]
+    roster_digest = hash_fields("roster", nonce, b"".join(join_ids))
+    keys = RosterKeys(roster_digest, tuple(header.signing_key for header in headers))
     exposure_flags = tuple(header.is_exposed for header in headers)
-    return Cluster(compute_cluster_id(manifest.digest, keys), keys, exposure_flags)
+    return Cluster(compute_cluster_id(manifest.digest, keys), keys, exposure_flags), join_ids
 
 
 def map_positions(headers: Sequence[JoinHeader]) -> dict[int, int]:
@@ -72,16 +78,20 @@ def build_roster(roll: Roll, nonce: bytes, headers: Sequence[JoinHeader]) -> Ros
     return Roster(nonce, tuple(members), roll.prove_members(map_positions(headers)))
 
 
-def verify_members(manifest: Manifest, roster: Roster, own_position: int) -> None:
-    """Verify that every member of `roster` is on the roll and signed its keys and flag.
+def verify_members(manifest: Manifest, roster: Roster, own_position: int) -> Cluster:
+    """Return the cluster of `roster`, if every member is on the roll and signed its keys and flag.
 
     The caller has compared the header at `own_position` with the one that it signed itself.
     """
+    headers = [member.header for member in roster.members]
+    # This rejects a repeated voter index, for which the proof would cover only the last key.
+    cluster, join_ids = _hash_roster(manifest, roster.nonce, headers)
     voter_keys = {member.header.voter_index: member.voter_key for member in roster.members}
     verify_voter_keys(manifest, voter_keys, roster.roll_proof)
-    for member in roster.members[: own_position - 1] + roster.members[own_position:]:
-        # Not `member.voter_key`: of a repeated voter index, the proof covers only the last key.
-        verify_header(manifest, member.header, voter_keys[member.header.voter_index])
+    for position, (header, join_id) in enumerate(zip(headers, join_ids, strict=True), 1):
+        if position != own_position:
+            verify_join_signature(header, join_id, voter_keys[header.voter_index])
+    return cluster
 
 
 def verify_positions(cluster: Cluster, positions: Sequence[int]) -> None:

@@ -1,8 +1,9 @@
 """A member's side of the share exchange: dealing, decrypting and checking shares."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 from random import Random
+
+from msgspec import Struct
 
 from ruvera.crypto.channel import TAG_SIZE, ExchangeKey, decrypt_once, encrypt_once
 from ruvera.crypto.elgamal import Opening, commit
@@ -90,8 +91,7 @@ def derive_pair_secrets(
     )
 
 
-@dataclass(frozen=True, slots=True)
-class ShareExchange:
+class ShareExchange(Struct, frozen=True):
     """The share arithmetic of the member at `position`."""
 
     election_key: Point
