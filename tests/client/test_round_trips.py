@@ -112,7 +112,9 @@ def test_simulated_link_charges_three_round_trips(hello):
         link = DeviceLink(1.0, None, AsyncMock(return_value=server_connection))
         connection = await link.connect(None)
         await connection.send(hello)
-        return await connection.receive()
+        reply = await connection.receive()
+        await connection.close()
+        return reply
 
     clock = VirtualTimeSelector()
     loop = asyncio.SelectorEventLoop(clock)

@@ -2,9 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Coroutine
 from contextlib import suppress
-from typing import Any
+from typing import TypeAlias
 
 import msgspec
 
@@ -19,6 +18,9 @@ _SILENT_SOCKET_LIFETIME_S = 330
 
 # The event loop holds tasks only by weak references.
 _pending_tasks: set[asyncio.Task[None]] = set()
+
+# A linked list of sent frames. Each node is resolved when its frame is due, and None ends the list.
+_FrameNode: TypeAlias = "tuple[bytes, asyncio.Future[_FrameNode]] | None"
 
 
 class DeviceVanishedError(Exception):
@@ -89,13 +91,18 @@ class _DelayedConnection:
     def __init__(self, link: DeviceLink, connection: Connection) -> None:
         self._link = link
         self._connection = connection
-        self._last_send: asyncio.Task[None] | None = None
         self._is_silent = False
+        self._loop = asyncio.get_running_loop()
+        self._tail: asyncio.Future[_FrameNode] = self._loop.create_future()
+        task = self._loop.create_task(self._deliver_frames(self._tail))
+        _pending_tasks.add(task)
+        task.add_done_callback(_pending_tasks.discard)
 
     async def send(self, frame: bytes) -> None:
         self._check_dropout()
         self._link.record_frame(frame)
-        self._last_send = _start_task(self._deliver_frame(frame, self._last_send))
+        future, self._tail = self._tail, self._loop.create_future()
+        self._loop.call_later(self._link.round_trip_s, _resolve_node, future, (frame, self._tail))
 
     async def receive(self) -> bytes:
         self._check_dropout()
@@ -104,12 +111,15 @@ class _DelayedConnection:
         return frame
 
     async def close(self) -> None:
-        _start_task(self._close_after_sends())
+        _resolve_node(self._tail, None)
 
-    async def _close_after_sends(self) -> None:
+    async def _deliver_frames(self, head: asyncio.Future[_FrameNode]) -> None:
+        """Send each frame of the list `head` when it is due, then close the connection."""
         try:
-            if self._last_send is not None:
-                await self._last_send
+            while node := await head:
+                frame, head = node
+                with suppress(OSError):  # `receive` reports a broken connection.
+                    await self._connection.send(frame)
             if self._is_silent:
                 await asyncio.sleep(_SILENT_SOCKET_LIFETIME_S)
         finally:
@@ -120,16 +130,8 @@ class _DelayedConnection:
             self._is_silent = True
             raise DeviceVanishedError
 
-    async def _deliver_frame(self, frame: bytes, previous_send: asyncio.Task[None] | None) -> None:
-        await asyncio.sleep(self._link.round_trip_s)
-        if previous_send is not None:
-            await previous_send
-        with suppress(OSError):  # `receive` reports a broken connection.
-            await self._connection.send(frame)
 
-
-def _start_task(coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-    task = asyncio.create_task(coroutine)
-    _pending_tasks.add(task)
-    task.add_done_callback(_pending_tasks.discard)
-    return task
+def _resolve_node(future: asyncio.Future[_FrameNode], node: _FrameNode) -> None:
+    # The event loop's shutdown cancels the future that `_deliver_frames` awaits.
+    if not future.done():
+        future.set_result(node)
