@@ -5,7 +5,7 @@ import sys
 import time
 from pathlib import Path
 from queue import SimpleQueue
-from typing import Any
+from typing import Any, BinaryIO
 
 import msgspec
 import uvloop
@@ -20,20 +20,23 @@ from ruvera.simulator.worker_pool import WorkerJob, WorkerMessage, WorkerReady
 from ruvera.simulator.workload import TraceRow
 
 _USAGE_INTERVAL_S = 2.0
+# Each write to the pipe wakes the driver, so records are buffered for up to _USAGE_INTERVAL_S.
+_OUTPUT_BUFFER_BYTES = 16 * 2**10
 
 
-async def _run_job(job: WorkerJob, commands: SimpleQueue[str]) -> None:
+async def _run_job(job: WorkerJob, commands: SimpleQueue[str], output: BinaryIO) -> None:
     manifest = load_manifest(Path(job.election_directory))
     asyncio.get_running_loop().set_exception_handler(_log_loop_exception)
     reduce_collection_pauses()
-    _send_message(WorkerReady())
+    _write_message(output, WorkerReady())
+    output.flush()
     election_key = Point.decode(bytes.fromhex(commands.get()))
 
     async def run_row(row_index: int, row: TraceRow) -> None:
-        _send_message(await run_device(manifest, election_key, job.seed, row_index, row))
+        _write_message(output, await run_device(manifest, election_key, job.seed, row_index, row))
 
     usage = WorkerUsage(cpu_s=-time.process_time(), peak_cpu_share=0)
-    usage_task = asyncio.create_task(_track_peak_usage(usage))
+    usage_task = asyncio.create_task(_track_usage_and_flush(usage, output))
     async with asyncio.TaskGroup() as group:
         for row_index, row in job.rows:
             # Yielding even when late lets started devices proceed during a burst.
@@ -43,17 +46,19 @@ async def _run_job(job: WorkerJob, commands: SimpleQueue[str]) -> None:
             group.create_task(run_row(row_index, row))
     usage_task.cancel()
     usage.cpu_s += time.process_time()
-    _send_message(usage)
+    _write_message(output, usage)
+    output.flush()
     # The sockets of vanished devices stay open until the driver ends this process.
     await asyncio.Event().wait()
 
 
-async def _track_peak_usage(usage: WorkerUsage) -> None:
+async def _track_usage_and_flush(usage: WorkerUsage, output: BinaryIO) -> None:
     while True:
         start_s, start_cpu_s = time.monotonic(), time.process_time()
         await asyncio.sleep(_USAGE_INTERVAL_S)
         share = (time.process_time() - start_cpu_s) / (time.monotonic() - start_s)
         usage.peak_cpu_share = max(usage.peak_cpu_share, share)
+        output.flush()
 
 
 def _log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -62,9 +67,8 @@ def _log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]
         loop.default_exception_handler(context)
 
 
-def _send_message(message: WorkerMessage) -> None:
-    sys.stdout.buffer.write(msgspec.json.encode(message) + b"\n")
-    sys.stdout.buffer.flush()
+def _write_message(output: BinaryIO, message: WorkerMessage) -> None:
+    output.write(msgspec.json.encode(message) + b"\n")
 
 
 def main() -> None:
@@ -72,7 +76,9 @@ def main() -> None:
     commands = SimpleQueue[str]()
     exit_with_parent(commands.put)
     job = msgspec.msgpack.decode(Path(sys.argv[1]).read_bytes(), type=WorkerJob)
-    uvloop.run(_run_job(job, commands))
+    # Not `sys.stdout.buffer`, which PYTHONUNBUFFERED turns into a raw file.
+    with open(sys.stdout.fileno(), "wb", _OUTPUT_BUFFER_BYTES, closefd=False) as output:
+        uvloop.run(_run_job(job, commands, output))
 
 
 if __name__ == "__main__":
