@@ -1,7 +1,7 @@
 # Device CPU in the simulator
 
 **Problem.** A ballot cost a simulated device about 17.4 ms at 40,000 a minute. The target is 12 ms.
-Release 0.1.0 missed it; the [third profile](#third-profile) has the current state.
+Release 0.1.0 missed it; the [fourth profile](#fourth-profile) has the current state.
 The protocol alone, with hot caches and no network, takes 6.8 to 7.9 ms on the
 same machine (`benchmarks/device_cpu.py`; one run of six took 11.0).
 
@@ -123,6 +123,46 @@ The total, with [clusters of 21](cluster-size.md#21-under-steady-traffic), alter
 
 Only one of these runs meets the target. The machine's cores waited 4, 1 and 85 s for their host in them.
 They predate the lower bound on the rate for clusters of 21.
+
+## Fourth profile
+
+We looked for 1 ms and found 0.6. Each variant ran on two workers of the same six simulations, at 40,000
+a minute on the dedicated machine. The first four rows come from one series and the others from a second.
+
+| Change | Mean gain (range), ms | Kept |
+| --- | --- | --- |
+| Break the reference cycle that retained a closed connection's TLS buffers | 0.07 (-0.07 to 0.35) | yes |
+| One frame timer for each connection | 0.08 (0.01 to 0.17) | yes |
+| Structs instead of frozen dataclasses, and no `lru_cache` for each device | 0.05 (-0.02 to 0.14) | yes |
+| One `getrandom` for each polynomial, and tighter scalar decoding | 0.07 (-0.04 to 0.17) | yes |
+| Those four together | 0.28 (-0.05 to 0.52) | |
+| Hash each join ID once | 0.19 (0.06 to 0.38) | yes |
+| Simulator: one delivery task for each connection | 0.08 (-0.05 to 0.12) | yes |
+| Simulator: buffer the worker's records | 0.06 (-0.05 to 0.14) | yes |
+| **All kept changes** | **0.60 (0.50 to 0.78)** | |
+| Our own transport on `ssl.SSLSocket` | -0.16 (-0.31 to -0.02) | no |
+| Our own transport on pyOpenSSL, with P-256 and AES-128 | 0.14 (0.01 to 0.23) | no |
+
+In the first series the two simulator changes gained 0.02 and -0.01 ms, which is noise. They do not make
+a real device faster. pyOpenSSL's gain does not justify a transport of our own.
+
+- **Allocator.** Huge pages and a larger thread cache in glibc gained 0.09 ms, for the simulator only.
+  Not kept.
+- **aiofastnet** on its `ssl` engine lost 0.4 ms in one run on the shared machine.
+- **Certificate key.** A handshake with cold caches took 0.92 ms with P-256, 0.83 with RSA-2048 and 0.81
+  with Ed25519. RSA moves the cost to the server, and browsers do not accept Ed25519 certificates.
+- **Wrong guess.** A commitment takes 42 to 54 us with cold tables and 22 to 29 with cached entries. We
+  expected gathering, prefetching, alignment or huge pages to close that gap. None gained over 5 us.
+
+The total, alternating with 191fde6 on `ruvera trace --voters 20000`:
+
+| Seed | Before, ms | After, ms |
+| --- | --- | --- |
+| 63 | 13.28, 12.62, 12.71 | 11.83, 11.91, 11.77 |
+| 64 | 13.21, 11.83, 11.65 | 11.44, 11.41, 12.66 |
+
+Five of six runs meet the target. In the sixth the machine's cores waited 243 s for their host, against
+at most 5 s in any other. The margin is smaller than the variation between runs.
 
 ## What devices in one worker share
 
