@@ -139,6 +139,16 @@ describe("VoterClient", () => {
     expect(sentTags).toEqual([["hello"], ["hello"]]);
   });
 
+  test("tells the next gateway how long the cast has waited", async () => {
+    vi.useRealTimers();
+    mockGateways([encode(["retry_after", 200]), encode(["refused", "too_few_voters"])]);
+    const client = createClient();
+    const buildHello = vi.spyOn(client.device, "buildHello");
+    await client.cast(0);
+    const hello = buildHello.mock.results[1]?.value as { earlierWaitMs: number };
+    expect(hello.earlierWaitMs).toBeGreaterThan(190);
+  });
+
   test("sends no deal that it could not persist", async () => {
     const { frame, state } = getDeviceVector("roster");
     const sentTags = mockGateways([frame]);
