@@ -197,7 +197,7 @@ async def test_overload_refuses_new_connections_and_keeps_sessions(deployment, s
 
 
 def test_admission_keeps_a_handshake_budget_and_reserves_descriptors():
-    gateway = SimpleNamespace(is_overloaded=False)
+    gateway = SimpleNamespace(is_overloaded=False, should_prioritize_replay=False)
     control = admission.AdmissionControl(SimpleNamespace(call_later=lambda *_: None), gateway, 100)
     assert not control.should_admit(SimpleNamespace(fileno=lambda: 75))
     tcp_socket = SimpleNamespace(fileno=lambda: 74)
@@ -205,6 +205,16 @@ def test_admission_keeps_a_handshake_budget_and_reserves_descriptors():
     gateway.is_overloaded = True
     admitted_count = sum(control.should_admit(tcp_socket) for _ in range(1000))
     assert admitted_count == admission.OVERLOAD_HANDSHAKES_PER_S
+
+
+def test_admission_limits_handshakes_during_the_replay():
+    gateway = SimpleNamespace(is_overloaded=False, should_prioritize_replay=True)
+    control = admission.AdmissionControl(SimpleNamespace(call_later=lambda *_: None), gateway, 100)
+    tcp_socket = SimpleNamespace(fileno=lambda: 10)
+    admitted_count = sum(control.should_admit(tcp_socket) for _ in range(1000))
+    assert admitted_count == admission.REPLAY_HANDSHAKES_PER_S
+    gateway.should_prioritize_replay = False
+    assert all(control.should_admit(tcp_socket) for _ in range(1000))
 
 
 async def test_upgrade_header_that_is_not_utf_8_logs_no_error(deployment, sessions, caplog):

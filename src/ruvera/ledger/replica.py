@@ -88,6 +88,11 @@ class Replica:
         self._subscribe(FetchReply, self._catch_up.handle_fetch_reply)
 
     @property
+    def is_replaying(self) -> bool:
+        """Whether this server is still loading its stored log."""
+        return not self._is_replayed
+
+    @property
     def is_ready(self) -> bool:
         """Whether this server has rejoined and caught up since its start, and so may answer."""
         return self._context.is_member

@@ -19,7 +19,7 @@ from ruvera.node.roster_cache import RosterCache
 from ruvera.node.session import MIN_HEARTBEAT_INTERVAL_S, Connection, Session
 from ruvera.node.slow_voters import SlowVoters
 from ruvera.node.ticket_sender import TicketSender
-from ruvera.node.voting_period import VotingPeriod
+from ruvera.node.voting_period import TOKEN_WINDOW_S, VotingPeriod
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import extract_certificate
 from ruvera.runtime import call_periodically
@@ -100,6 +100,12 @@ class Gateway:
             or self.session_count > MAX_SESSION_COUNT
             or not self._limit.admits_connection(len(self._joins_by_id))
         )
+
+    @property
+    def should_prioritize_replay(self) -> bool:
+        """Whether a device can only be redirected, and needs no arrival token."""
+        is_near_close = self._period.is_close_within(TOKEN_WINDOW_S)
+        return self._context.replica.is_replaying and not is_near_close
 
     def start(self) -> None:
         """Start the timers."""

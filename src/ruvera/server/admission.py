@@ -11,6 +11,8 @@ MAX_FILE_DESCRIPTORS = 8192
 # Under overload this many connections a second still get a handshake, so that the API stays
 # reachable and some devices get an explicit retry-after, at about 2% of a core.
 OVERLOAD_HANDSHAKES_PER_S = 10
+# After a cold start, the retries of all waiting devices would take most of the replay's CPU time.
+REPLAY_HANDSHAKES_PER_S = 100
 LAG_SAMPLE_INTERVAL_S = 0.05
 LAG_SMOOTHING_FACTOR = 0.25
 # One long stall, such as a paused process, is not sustained overload: one sample of this size
@@ -47,12 +49,19 @@ class AdmissionControl:
         """Return whether to serve the newly accepted `tcp_socket`."""
         # POSIX assigns the lowest free descriptor, so its number is a count of open ones.
         is_at_capacity = tcp_socket.fileno() >= self._max_descriptor
-        required_tokens = 1 if self._gateway.is_overloaded else 0
+        required_tokens = self._get_required_tokens()
         if is_at_capacity or self._handshake_tokens < required_tokens:
             self.refused_count += 1
             return False
         self._handshake_tokens -= required_tokens
         return True
+
+    def _get_required_tokens(self) -> float:
+        if self._gateway.is_overloaded:
+            return 1.0
+        if self._gateway.should_prioritize_replay:
+            return OVERLOAD_HANDSHAKES_PER_S / REPLAY_HANDSHAKES_PER_S
+        return 0.0
 
     def _sample_lag(self) -> None:
         elapsed_s = time.monotonic() - self._last_sample_s

@@ -105,7 +105,6 @@ async def start_components(
     node = TallyNode(runtime, storage, manifest, configuration.roll, configuration.identity)
     call_or_abort(node.start)
 
-    # Listening starts after the ledger's replay, so that until then clients fail over at once.
     peer_socket, public_socket = (
         resources.enter_context(create_listening_socket(options.listen_host, port))
         for port in (server.peer_port, server.port)
