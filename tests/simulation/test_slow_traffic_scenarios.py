@@ -45,3 +45,30 @@ def test_lobby_waits_for_every_overdue_voter_after_a_long_outage(
     end_outage(election)
     wait_for_receipts(election, devices)
     finish_election(election)
+
+
+def test_hold_for_close_respects_the_timeout_of_the_three_oldest_voters(
+    election: SimulatedElection,
+) -> None:
+    election.schedule_close(delay_s=310)
+    election.add_devices(3)
+    election.world.run_for(99)
+    start_outage(election, "kill")
+    election.world.run_for(1)
+    election.add_devices(20)
+    election.world.run_for(50)
+    end_outage(election)
+    wait_for_receipts(election, election.devices)
+    finish_election(election)
+
+
+def test_voters_who_cast_together_in_an_outage_are_not_held_for_close(
+    election: SimulatedElection,
+) -> None:
+    election.schedule_close(delay_s=205)
+    start_outage(election, "kill")
+    devices = election.add_devices(30)
+    election.world.run_for(50)
+    end_outage(election)
+    wait_for_receipts(election, devices, timeout_s=30)
+    finish_election(election)

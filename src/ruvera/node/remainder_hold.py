@@ -10,7 +10,7 @@ from ruvera.node.drain_clock import DrainClock
 from ruvera.node.failover_window import FAILOVER_DURATION_S, FAULT_DETECTION_S, FailoverWindow
 from ruvera.node.majority_clock import MajorityClock
 from ruvera.node.messages import ExpectVoters
-from ruvera.node.seating import WaitingVoter, estimate_first_cast_s
+from ruvera.node.seating import WaitingVoter
 from ruvera.node.session import compute_heartbeat_interval_s
 from ruvera.node.slow_voters import MAX_RESPONSE_TIME_MS, SlowVoters
 
@@ -97,12 +97,13 @@ class RemainderHold:
         now_s, after_close_s = self._runtime.get_monotonic_s(), self._clock.get_time_after_close_s()
         if -HOLD_BEFORE_CLOSE_S <= after_close_s < FAULT_DETECTION_S:
             return True
-        join_times_s = [item.joined_s for item in waiting.values()]
-        first_join_s = min(join_times_s)
+        first_join_s = min(item.joined_s for item in waiting.values())
         may_wait_for_pending = now_s - self._last_arrival_s < PENDING_WAIT_S
         if after_close_s < 0:
-            first_cast_s = estimate_first_cast_s(waiting.values())
-            is_filling_slowly = max(join_times_s) - first_cast_s >= SLOW_FILL_S
+            # Every report counts here, because this hold must not outlast any client's timeout.
+            cast_times_s = [item.reported_cast_s for item in waiting.values()]
+            first_cast_s = min(cast_times_s)
+            is_filling_slowly = max(cast_times_s) - first_cast_s >= SLOW_FILL_S
             if is_filling_slowly and now_s - first_cast_s - after_close_s <= MAX_WAIT_FOR_CLOSE_S:
                 return True
         else:

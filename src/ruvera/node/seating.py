@@ -48,6 +48,11 @@ class WaitingVoter:
     arrived_s: float
     expires_s: float
 
+    @property
+    def reported_cast_s(self) -> float:
+        """The time of the cast, according to the device."""
+        return self.joined_s - self.ticket.earlier_wait_ms / 1000
+
 
 def get_standing(state: ElectionState, ticket: Ticket) -> Standing:
     """Return the standing of the voter of `ticket`."""
@@ -86,8 +91,7 @@ def select_full_clusters(
 def estimate_first_cast_s(waiting: Collection[WaitingVoter]) -> float:
     """Return when the longest wait in the nonempty `waiting` began, on any gateway."""
     reported_times_s = nsmallest(
-        IGNORED_WAIT_REPORT_COUNT + 1,
-        (voter.joined_s - voter.ticket.earlier_wait_ms / 1000 for voter in waiting),
+        IGNORED_WAIT_REPORT_COUNT + 1, (voter.reported_cast_s for voter in waiting)
     )
     join_times_s = [voter.joined_s for voter in waiting]
     return min(join_times_s + reported_times_s[IGNORED_WAIT_REPORT_COUNT:])
