@@ -277,3 +277,35 @@ Two further findings are open at efdd9f9. Both were seen only in simulation.
 | --- | --- | --- |
 | 18 | A server that crashes about 110 s into a drain can cost 1 to 5 of the 20 voters their vote. These are the table's small counts. It needs no fault of the lobby: 2 of 66 runs that only shifted the follower's crashes refused voters, the same two as at 0c59ef2. The documents permit the refusal. | From 110 s on, no hold waits for a failover. In the five traced runs, a roster of all 20 was never opened, and the lobby sealed another of 15 to 17. |
 | 19 | One malicious follower can end the drain. It sent `MajorityDrainTime(151)` to every server 10 s after close. The election closed within 1 s, and all 20 voters got `closed`, in 6 of 6 seeds. New in efdd9f9. The threat model excludes Byzantine faults of the ledger. | A server adopts that time from any sender, not only from the leader. |
+
+## A second checker, at 191fde6 and 4244407
+
+Another model wrote a new checker from the documents: 92 checks, 38,197 casts, 3 to 9 real servers. Its judge
+imports nothing from Ruvera, and detects all 15 mutations planted in a record. It adds up to 8 options,
+corrupt databases, failed disk writes, clock skew, one-way partitions and a killed `ruvera vote`. It does not
+cover browsers, power loss, overload or faults during key generation, and tests only necessary conditions of P2.
+
+It passed 89 checks at 191fde6, and 91 at 4244407, where a further model ran it. No run violated P1 to P8.
+Finding 19 is fixed in a7ebaf2, and the rest of finding 15 in 72dab12.
+
+| | Finding | State |
+| --- | --- | --- |
+| 20 | A failover restarted a voter's lobby wait, but not the client's timeout. After a rolling restart, all of 10 voters, and 3 of 31, were told to vote again. | Fixed in 5aced29: the Hello states the earlier wait. |
+| 21 | That fix made the hold for close ignore the three oldest voters, who then timed out. It also held 30 voters who had cast together in an outage for 208 s instead of 58 s. Found by review. | Fixed in 9c8146b. |
+| 22 | Ten voters still time out if their cluster dissolves at 150 s, or if only three of them had waited long before a restart. | Open and documented. They are told to vote again within 5 minutes. |
+
+For finding 20, we first wanted the lobby to remember each join's first time. That fails whenever a leader
+election takes over 1.5 s, because gateways then withdraw every ticket. Only the device survives all faults.
+Its report cannot be verified, so the minimum cluster size follows the fourth longest one.
+
+The remaining failure, `slow-4-per-minute-3`, required receipts for 5 voters who cast after the last cluster.
+Its author and the further model both judged it wrong: serving them needs a hold of 244 s, and the documented
+limit is 215 s. The replacement keeps the workload and seed, and requires receipts for the first 11 voters and
+exactly `too_few_voters` for those 5. It passes, and detects 4 of 4 mutations.
+
+No changed test is weaker. Three load tests lower `MIN_LOCAL_REGION_SIZE` to keep their workloads. The fault
+scenarios on 8 real servers no longer reach gateway-local clusters.
+
+**Finding 14 stays.** Bursts of 37, 40, 44, 62, 65, 69, 87 and 90 voters left 12 to 19 waiting for 61 s; 18 other
+sizes took at most 9.3 s. A reserve of 20 would add 8 arrivals to every voter's wait, 2.4 s at 200 a minute.
+Sealing the remainder sooner would strand the few who arrive in that minute. Neither was built.

@@ -50,3 +50,6 @@ chosen here, `04b59fc` has p50 1.26 / 1.26 / 1.25 and p99 2.71 / 3.13 / 2.74.
 The decisions: [dropout repair](dropout-repair.md), [forwarding](gateway-forwarding.md),
 [grace](deal-grace.md), [slow devices](slow-devices.md), [cluster size](cluster-size.md),
 [lobby order](lobby-order.md), [commit latency](commit-latency.md), [placement](placement.md).
+
+The benchmark later crashed unnoticed, because `verify_draft` had gained a parameter that its cache did not
+accept. The tests now run it, and six other benchmarks, on small inputs (`7146b53`).
