@@ -309,3 +309,15 @@ scenarios on 8 real servers no longer reach gateway-local clusters.
 **Finding 14 stays.** Bursts of 37, 40, 44, 62, 65, 69, 87 and 90 voters left 12 to 19 waiting for 61 s; 18 other
 sizes took at most 9.3 s. A reserve of 20 would add 8 arrivals to every voter's wait, 2.4 s at 200 a minute.
 Sealing the remainder sooner would strand the few who arrive in that minute. Neither was built.
+
+## Repeat at 9c8146b
+
+Another model ran the second checker and the fault scenarios once each, unchanged. **All 92 checks and all 55
+scenarios passed.** We also ran simulation seeds 20,000 to 22,999 on that code, without a failure.
+
+Its review found two refusals in the hold for close, each in 3 of 3 simulated seeds. Neither breaks a promise.
+
+| | Finding | State |
+| --- | --- | --- |
+| 23 | Nine voters whose cluster had dissolved were held for close past their timeout, although 29 were waiting. The cause is that of finding 22: a new attempt reports no earlier wait. | Open. They are told to vote again before close. |
+| 24 | The fix for finding 21 is a trade-off. Its 30 voters are sealed early, so five more who cast 95 s before close get `too_few_voters`. The accidental hold had served all 35. | Accepted. It is the documented refusal of fewer than 10 voters after the last cluster. |
