@@ -3,17 +3,17 @@
 import json
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
-REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+from tests.end_to_end.commands import run_ruvera
+from tests.end_to_end.harness import REPOSITORY_ROOT
 
 
 def run_module(*arguments):
     result = subprocess.run(
         [sys.executable, "-m", *arguments],
-        cwd=REPOSITORY_DIRECTORY,
+        cwd=REPOSITORY_ROOT,
         capture_output=True,
         text=True,
         check=False,
@@ -39,7 +39,7 @@ def test_benchmark_prints_its_last_figure(command, expected):
 
 def test_virtual_latency_serves_every_device(tmp_path):
     trace_path = tmp_path / "trace.csv"
-    run_module("ruvera", "trace", "--voters", "50", "--dropouts", "0", "--output", trace_path)
+    run_ruvera(tmp_path, f"trace --voters 50 --dropouts 0 --output {trace_path.name}")
     output = run_module(
         "benchmarks.virtual_latency", trace_path, "--servers", "4", "--window-s", "0", "10"
     )

@@ -16,6 +16,8 @@ from ruvera.election.receipt import verify_election_key
 from ruvera.ledger.replica import initialize_storage
 from ruvera.ledger.state import ElectionState
 from ruvera.node.node import TallyNode
+from ruvera.protocol.device import Device
+from ruvera.protocol.frames import Hello, decode_device_frame
 from ruvera.protocol.outcome import CastResult
 from ruvera.runtime import Runtime, Storage
 from ruvera.simulator.behaviors import DEVICE_CLASSES
@@ -121,6 +123,13 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                 self._election_key = verify_election_key(self.manifest, replica.prove_entry(index))
                 break
         return self._election_key
+
+    def create_hello(self, voter_index: int, response_time_ms: int = 70) -> Hello:
+        """Return the Hello of a new cast that no client drives."""
+        credential = self.configuration.credentials[voter_index]
+        device = Device(self.manifest, self.fetch_election_key(), credential, None, self.rng)
+        device.cast(0)
+        return decode_device_frame(device.build_hello(response_time_ms))
 
     def add_devices(self, count: int, spread_s: float = 0, **columns: Any) -> list[SimulatedDevice]:
         """Let `count` devices cast within `spread_s`. `columns` override their `TraceRow`."""

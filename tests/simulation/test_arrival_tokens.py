@@ -11,14 +11,7 @@ from ruvera.protocol.device import Device
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
-
-
-def create_hello(election, voter_index):
-    credential = election.configuration.credentials[voter_index]
-    election_key = election.fetch_election_key()
-    device = Device(election.manifest, election_key, credential, None, election.rng)
-    device.cast(0)
-    return frames.decode_device_frame(device.build_hello(70))
+from tests.simulation.outages import end_outage, start_outage
 
 
 def send_hello(election, server_index, hello):
@@ -33,7 +26,7 @@ def send_hello(election, server_index, hello):
 @pytest.mark.parametrize("before_close_s", [5, 0.01])
 def test_token_admits_only_its_own_voter_after_close(election, before_close_s):
     election.schedule_close(delay_s=before_close_s)
-    hello, other_hello = create_hello(election, 0), create_hello(election, 1)
+    hello, other_hello = election.create_hello(0), election.create_hello(1)
     [token] = send_hello(election, 0, hello)
     election.world.run_for(before_close_s + 3)
     for invalid_hello in (
@@ -51,7 +44,7 @@ def test_token_admits_only_its_own_voter_after_close(election, before_close_s):
 def test_claimed_cluster_yields_no_token_after_close(election):
     election.schedule_close(delay_s=5)
     election.world.run_for(8)
-    hello = replace(create_hello(election, 0), cluster_id=bytes(32))
+    hello = replace(election.create_hello(0), cluster_id=bytes(32))
     assert send_hello(election, 0, hello) == []
 
 
@@ -71,11 +64,9 @@ def test_voters_who_waited_long_before_an_outage_across_close_are_admitted(elect
     election.schedule_close(delay_s=40)
     devices = election.add_devices(12, rtt_ms=70)
     election.world.run_for(5)
-    for host in election.world.hosts:
-        election.crash_server(host.index, is_power_loss=True)
+    start_outage(election, "power_loss")
     election.world.run_for(50)
-    for host in election.world.hosts:
-        host.start()
+    end_outage(election)
     wait_for_receipts(election, devices)
     finish_election(election)
 
@@ -93,6 +84,6 @@ def test_backlog_of_voters_near_close_adds_nothing_to_what_the_leader_sends(elec
     election.world.run_for(5)
     idle_bytes = sent_bytes.pop(leader)
     for voter_index in range(1000):
-        send_hello(election, leader - 1, create_hello(election, voter_index))
+        send_hello(election, leader - 1, election.create_hello(voter_index))
     election.world.run_for(5)
     assert sent_bytes[leader] == pytest.approx(idle_bytes, rel=0.2)

@@ -7,8 +7,7 @@ from ruvera.election.entries import ClusterAborted
 from ruvera.ledger.state import ElectionState
 from ruvera.node.concurrency_limit import ConcurrencyLimit
 from ruvera.node.messages import StartCluster
-from ruvera.protocol.device import Device
-from ruvera.protocol.frames import ClusterReply, Proposal, Report, decode_device_frame
+from ruvera.protocol.frames import ClusterReply, Proposal, Report
 from ruvera.protocol.member import Member
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import Record, encode
@@ -304,12 +303,7 @@ def test_reported_dealers_dissolve_at_most_two_clusters_after_close(
 def test_voter_who_invents_clusters_delays_neither_receipts_nor_close_without_bound(
     election: SimulatedElection,
 ) -> None:
-    credential = election.configuration.credentials[-1]
-    device = Device(
-        election.manifest, election.fetch_election_key(), credential, None, election.rng
-    )
-    device.cast(0)
-    hello = decode_device_frame(device.build_hello(60_000))
+    hello = election.create_hello(-1, response_time_ms=60_000)
 
     def send_hello() -> None:
         socket = DeviceSocket(election.rng.choice(election.world.hosts), lambda *_: None)

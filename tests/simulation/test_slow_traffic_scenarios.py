@@ -7,14 +7,15 @@ from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.outages import end_outage, start_outage
 
 
-@pytest.mark.parametrize("action", ["pause", "power_loss"])
-def test_ten_voters_keep_their_wait_across_an_outage(
-    election: SimulatedElection, action: str
+@pytest.mark.parametrize("action", ["kill", "pause", "partition", "power_loss"])
+@pytest.mark.parametrize(("voter_count", "wait_s", "outage_s"), [(10, 140, 30), (16, 5, 160)])
+def test_small_group_keeps_its_wait_and_its_members_across_an_outage(
+    election: SimulatedElection, action: str, voter_count: int, wait_s: float, outage_s: float
 ) -> None:
-    devices = election.add_devices(10)
-    election.world.run_for(140)
+    devices = election.add_devices(voter_count)
+    election.world.run_for(wait_s)
     start_outage(election, action)
-    election.world.run_for(30)
+    election.world.run_for(outage_s)
     end_outage(election)
     wait_for_receipts(election, devices)
     finish_election(election)
@@ -31,19 +32,6 @@ def test_voters_who_failed_over_are_not_held_for_close_past_their_timeout(
             end_outage(election)
         election.world.run_for(10)
     wait_for_receipts(election, election.devices)
-    finish_election(election)
-
-
-@pytest.mark.parametrize("action", ["kill", "pause", "partition", "power_loss"])
-def test_lobby_waits_for_every_overdue_voter_after_a_long_outage(
-    election: SimulatedElection, action: str
-) -> None:
-    devices = election.add_devices(16)
-    election.world.run_for(5)
-    start_outage(election, action)
-    election.world.run_for(160)
-    end_outage(election)
-    wait_for_receipts(election, devices)
     finish_election(election)
 
 

@@ -4,8 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterReassigned
-from ruvera.protocol.device import Device
-from ruvera.protocol.frames import decode_device_frame
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
@@ -109,10 +107,7 @@ def test_malicious_devices_neither_block_nor_expose_honest_voters(
 def test_invented_cluster_ids_of_one_voter_are_adopted_at_a_bounded_rate(
     election: SimulatedElection,
 ) -> None:
-    election_key, credential = election.fetch_election_key(), election.configuration.credentials[0]
-    device = Device(election.manifest, election_key, credential, None, election.rng)
-    device.cast(0)
-    hello = decode_device_frame(device.build_hello(100))
+    hello = election.create_hello(0, response_time_ms=100)
     for host in 20 * election.world.hosts:
         socket = DeviceSocket(host, lambda *_: None)
         socket.deliver_to_server(encode(replace(hello, cluster_id=election.rng.randbytes(32))))
