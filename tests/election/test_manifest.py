@@ -30,7 +30,7 @@ def test_majority_of_an_even_server_count_is_more_than_half():
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
-        (b'"version": 1', b'"version": 2, "new_field": 0', "has version 2"),
+        (b'"version": 2', b'"version": 3, "new_field": 0', "has version 3"),
         (b"\n", b"\r\n", "edited or reformatted"),
         (b'"question"', b'"title"', "unknown field `title`"),
         (b"}", b"", "malformed manifest"),
@@ -50,6 +50,8 @@ def test_modified_file_is_refused(old, new, message):
         ({"closes_at_s": 0}, "not after"),
         ({"rules": Rules(blank_option=2)}, "blank_option 2"),
         ({"roll_size": 2**40}, "roll_size"),
+        ({"grace_s": 0}, "grace_s is 0"),
+        ({"malicious_server_count": 1}, "4 servers tolerate 0 to 0"),
         ({"servers": ()}, "1 to 1000 servers"),
         (
             {"servers": (*MANIFEST.servers, replace(MANIFEST.servers[0], name="copy"))},

@@ -7,7 +7,13 @@ from random import Random
 
 from ruvera.election.credentials import Credential, generate_credential
 from ruvera.election.identity import ServerIdentity, generate_identity
-from ruvera.election.manifest import MANIFEST_FILE, Manifest, Rules, encode_manifest
+from ruvera.election.manifest import (
+    DEFAULT_GRACE_S,
+    MANIFEST_FILE,
+    Manifest,
+    Rules,
+    encode_manifest,
+)
 from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
 
 HOST = "127.0.0.1"
@@ -41,6 +47,7 @@ def create_test_election(
     closes_at_s: float = 4_000_000_000,
     ports: Sequence[tuple[int, int]] | None = None,
     rules: Rules | None = None,
+    grace_s: float = DEFAULT_GRACE_S,
 ) -> TestElection:
     """Return an election that depends only on the arguments. Server i is in region i mod 4.
 
@@ -63,6 +70,7 @@ def create_test_election(
         options=tuple(f"Option {index}" for index in range(option_count)),
         opens_at_s=opens_at_s,
         closes_at_s=closes_at_s,
+        grace_s=grace_s,
         rules=rules or Rules(),
         roll_size=roll.size,
         roll_root=roll.root,

@@ -37,16 +37,15 @@ def read_bounded_file(path: Path, description: str, max_bytes: int = MAX_SMALL_F
 
 
 def decode_versioned_json(
-    data: bytes, document_type: type[T], expected_version: int, description: str
+    data: bytes, document_type: type[T], latest_version: int, description: str
 ) -> T:
     """Return the document in `data`, or raise an InputError that names `description`."""
     data = data.removeprefix(BOM_UTF8)
     try:
         version = msgspec.json.decode(data, type=_VersionedDocument).version
-        if version != expected_version:
+        if not 1 <= version <= latest_version:
             raise InputError(
-                f"{description} has version {version}; this program reads version "
-                f"{expected_version}"
+                f"{description} has version {version}; this program reads version {latest_version}"
             )
         return msgspec.json.decode(data, type=document_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -13,13 +13,16 @@ from ruvera.election.files import decode_versioned_json, encode_json_document, r
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
 
-MANIFEST_VERSION = 1
+MANIFEST_VERSION = 2
 MANIFEST_FILE = "manifest.json"
 MIN_OPTION_COUNT = 2
 MAX_OPTION_COUNT = 8
 MAX_SERVER_COUNT = 1000
 MAX_ROLL_SIZE = 2**24
 MAX_MANIFEST_BYTES = 4 * 2**20
+DEFAULT_GRACE_S = 300
+MAX_GRACE_S = 3600
+_VERSION_2_FIELDS = ("grace_s", "malicious_server_count")
 _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
 
@@ -64,13 +67,18 @@ class ServerInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
-    """Everything that devices, servers and auditors agree on. Times are Unix seconds."""
+    """Everything that devices, servers and auditors agree on. Times are Unix seconds.
+
+    A version 1 file lacks the fields that version 2 added, which then have their defaults.
+    """
 
     version: int = MANIFEST_VERSION
     question: str
     options: tuple[str, ...]
     opens_at_s: int | float
     closes_at_s: int | float
+    grace_s: int | float = DEFAULT_GRACE_S
+    malicious_server_count: int | None = None
     rules: Rules = Rules()
     roll_size: int
     roll_root: Bytes32
@@ -86,6 +94,16 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             )
         if not 1 <= self.roll_size <= MAX_ROLL_SIZE:
             raise InputError(f"roll_size is {self.roll_size}, expected 1 to {MAX_ROLL_SIZE}")
+        if not 0 < self.grace_s <= MAX_GRACE_S:
+            raise InputError(f"grace_s is {self.grace_s}, expected over 0 and up to {MAX_GRACE_S}")
+        max_fault_limit = (self.server_count - 1) // 4
+        if not 0 <= self.fault_limit <= max_fault_limit:
+            raise InputError(
+                f"malicious_server_count is {self.fault_limit}, but {self.server_count} servers "
+                f"tolerate 0 to {max_fault_limit}"
+            )
+        # The file states the number even if its author left it to the default.
+        msgspec.structs.force_setattr(self, "malicious_server_count", self.fault_limit)
 
     @cached_property
     def digest(self) -> bytes:
@@ -107,10 +125,20 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         """The smallest number of servers that is more than half of all."""
         return len(self.servers) // 2 + 1
 
+    @property
+    def fault_limit(self) -> int:
+        """`f`: the number of malicious servers that the election tolerates."""
+        if self.malicious_server_count is None:
+            return min(4, (self.server_count - 1) // 4)
+        return self.malicious_server_count
+
 
 def encode_manifest(manifest: Manifest) -> bytes:
     """Return the canonical content of the manifest file."""
-    return encode_json_document(manifest)
+    fields = msgspec.structs.asdict(manifest)
+    if manifest.version == 1:
+        fields = {name: value for name, value in fields.items() if name not in _VERSION_2_FIELDS}
+    return encode_json_document(fields)
 
 
 def decode_manifest(data: bytes) -> Manifest:
