@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from ruvera.node.round import Round, Stage
+from ruvera.node.coordinator.round import Round, Stage
 from ruvera.simulator import server_main
 
 BREAKPOINT_FILE = "breakpoint"

@@ -23,7 +23,7 @@ from ruvera.election.manifest import decode_manifest, encode_manifest
 from ruvera.election.receipt import decode_receipt, encode_receipt, verify_receipt
 from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.ledger.machine import ElectionMachine
-from ruvera.node.session import Session
+from ruvera.node.gateway.session import Session
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import compute_draft_digest, decode_evidence, verify_evidence
 from ruvera.protocol.join import sign_header

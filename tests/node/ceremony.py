@@ -5,13 +5,13 @@ from random import Random
 from ruvera.election.entries import ClusterOpened, decode_entry, encode_entry
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.replica import Replica, initialize_storage
-from ruvera.node.closing import Closing
 from ruvera.node.context import NodeContext
-from ruvera.node.decryption import Decryption
-from ruvera.node.drain_clock import DrainClock
-from ruvera.node.key_generation import KeyGeneration
-from ruvera.node.majority_clock import MajorityClock
-from ruvera.node.sampled_audit import SampledAudit
+from ruvera.node.evidence.sampled_audit import SampledAudit
+from ruvera.node.lifecycle.closing import Closing
+from ruvera.node.lifecycle.decryption import Decryption
+from ruvera.node.lifecycle.drain_clock import DrainClock
+from ruvera.node.lifecycle.key_generation import KeyGeneration
+from ruvera.node.lifecycle.majority_clock import MajorityClock
 from tests.simulation.world import START_WALL_TIME_S, World
 from tests.support.elections import create_test_election
 from tests.support.ledgers import attest_subtotal, create_subtotal

@@ -8,7 +8,7 @@ from ruvera.election.entries import DecryptionShared, ElectionClosed, compute_cl
 from ruvera.errors import VerificationError
 from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import Phase
-from ruvera.node.closing import CloseStatement, MajorityDrainTime
+from ruvera.node.lifecycle.closing import CloseStatement, MajorityDrainTime
 from ruvera.runtime import Table
 from tests.node.ceremony import Ceremony
 from tests.support.ledgers import sign_as_servers

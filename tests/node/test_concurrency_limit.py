@@ -2,7 +2,7 @@
 
 from itertools import count
 
-from ruvera.node.concurrency_limit import MAX_LIMIT, MIN_LIMIT, ConcurrencyLimit
+from ruvera.node.gateway.concurrency_limit import MAX_LIMIT, MIN_LIMIT, ConcurrencyLimit
 
 
 def get_capacity(limit: ConcurrencyLimit) -> int:

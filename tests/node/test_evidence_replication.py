@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
-from ruvera.node.messages import EvidenceStored
+from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.protocol.evidence import VerifiedDraft
 from ruvera.serialization import Record
 from tests.simulation.election import SimulatedElection

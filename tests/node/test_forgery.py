@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from ruvera.crypto.elgamal import Ciphertext, decode_ciphertexts, encode_ciphertexts
 from ruvera.crypto.group import BASE, IDENTITY, VALUE_GENERATOR
-from ruvera.node.forgery import Finding, classify_evidence
+from ruvera.node.evidence.forgery import Finding, classify_evidence
 from ruvera.protocol.evidence import compute_draft_digest, encode_evidence
 from ruvera.serialization import encode
 from tests.support.clusters import ScriptedCluster, create_open_ledger, start_voters

@@ -3,7 +3,7 @@ import pytest
 from ruvera.crypto.threshold import create_dealing
 from ruvera.election.entries import KeyDealt, compute_key_context
 from ruvera.ledger.state import Phase
-from ruvera.node import key_generation
+from ruvera.node.lifecycle import key_generation
 from tests.node.ceremony import Ceremony
 from tests.support.ledgers import corrupt_key_share
 

@@ -4,8 +4,8 @@ from msgspec.structs import replace
 from ruvera.election.entries import DecryptionShared
 from ruvera.errors import InputError
 from ruvera.ledger.state import Phase
-from ruvera.node import sampled_audit
-from ruvera.node.forgery import Finding
+from ruvera.node.evidence import sampled_audit
+from ruvera.node.evidence.forgery import Finding
 from ruvera.protocol.evidence import compute_draft_digest, encode_evidence
 from ruvera.runtime import Put, Table
 from tests.node.ceremony import Ceremony

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
 from ruvera.ledger.state import ElectionState
-from ruvera.node.messages import Ticket
-from ruvera.node.placement import SURGE_CLUSTERS_PER_S
-from ruvera.node.seating import (
+from ruvera.node.lobby.messages import Ticket
+from ruvera.node.lobby.placement import SURGE_CLUSTERS_PER_S
+from ruvera.node.lobby.seating import (
     CLUSTER_SIZE,
     LAST_RESORT_WAIT_S,
     MIN_SIZE_WITH_SPARE,

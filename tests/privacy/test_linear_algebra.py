@@ -5,7 +5,7 @@ from itertools import combinations
 import pytest
 
 from ruvera.crypto.group import VALUE_GENERATOR
-from ruvera.node.messages import ForwardReply
+from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.protocol import frames, roster
 from ruvera.protocol.member import Member
 from tests.privacy.adversary import Adversary, solve_ballots

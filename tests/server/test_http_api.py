@@ -15,8 +15,8 @@ from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import decode_receipt, verify_election_key, verify_receipt
 from ruvera.election.roll import verify_membership
-from ruvera.node.evidence_fetcher import EvidenceFetcher
-from ruvera.node.evidence_repair import EvidenceRepair
+from ruvera.node.evidence.fetcher import EvidenceFetcher
+from ruvera.node.evidence.repair import EvidenceRepair
 from ruvera.server import views
 from ruvera.server.api_types import LedgerPage, RollMembership
 from ruvera.server.loop_runtime import LoopRuntime

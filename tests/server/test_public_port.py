@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import WSCloseCode, WSMsgType, WSServerHandshakeError
 
-from ruvera.node.gateway import Gateway
+from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
 from ruvera.protocol.upgrade import HELLO_HEADER, MAX_HELLO_BYTES, encode_hello_header
 from ruvera.server import admission, device_socket, public_port, sockets

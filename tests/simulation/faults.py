@@ -5,7 +5,9 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from ruvera.ledger.messages import Append, Commit, FetchReply, RejoinRequest, Submit, VoteRequest
-from ruvera.node.messages import EvidenceStored, ForwardRequest, StartCluster, StoreEvidence
+from ruvera.node.coordinator.messages import ForwardRequest
+from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
+from ruvera.node.lobby.messages import StartCluster
 from ruvera.serialization import Record
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import MAX_CLOCK_ERROR_S

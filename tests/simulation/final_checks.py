@@ -1,7 +1,7 @@
 """The checks at the end of every simulated election."""
 
 from ruvera.election.entries import SubtotalCommitted
-from ruvera.node.evidence_store import read_evidence
+from ruvera.node.evidence.store import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
 from ruvera.simulator.checker import check_history
 from ruvera.simulator.device_runner import extract_ballot

@@ -14,7 +14,7 @@ from ruvera.election.entries import (
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.messages import AcknowledgementBatch, Append, Submit, VoteReply
 from ruvera.ledger.store import LedgerStore
-from ruvera.node.evidence_store import read_evidence
+from ruvera.node.evidence.store import read_evidence
 from ruvera.node.node import TallyNode
 from ruvera.protocol import frames
 from ruvera.serialization import Record

@@ -10,7 +10,7 @@ from ruvera.election.entries import (
     compute_subtotal_digest,
     encode_entry,
 )
-from ruvera.node.messages import EvidenceStored
+from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.protocol import frames
 from ruvera.protocol.collectors import DealCollector
 from ruvera.serialization import Record, encode

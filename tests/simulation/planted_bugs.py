@@ -13,7 +13,7 @@ from ruvera.ledger.incarnations import Incarnations
 from ruvera.ledger.leader import Leader
 from ruvera.ledger.state import ElectionState
 from ruvera.ledger.store import LedgerStore
-from ruvera.node.gateway import Gateway
+from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.protocol.member import Member

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from ruvera.node.concurrency_limit import ConcurrencyLimit
+from ruvera.node.gateway.concurrency_limit import ConcurrencyLimit
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.serialization import encode

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted
 from ruvera.ledger.state import ElectionState
-from ruvera.node.concurrency_limit import ConcurrencyLimit
-from ruvera.node.messages import StartCluster
+from ruvera.node.gateway.concurrency_limit import ConcurrencyLimit
+from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.frames import ClusterReply, Proposal, Report
 from ruvera.protocol.member import Member
 from ruvera.protocol.outcome import Outcome

@@ -5,8 +5,8 @@ from itertools import repeat
 import pytest
 
 from ruvera.client import voter
-from ruvera.node import placement
-from ruvera.node.messages import ForwardReply
+from ruvera.node.coordinator.messages import ForwardReply
+from ruvera.node.lobby import placement
 from ruvera.serialization import Record
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts

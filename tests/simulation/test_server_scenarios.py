@@ -5,7 +5,9 @@ from collections.abc import Callable
 import pytest
 
 from ruvera.ledger.messages import Submit
-from ruvera.node.messages import EvidenceStored, ForwardReply, ForwardRequest, StartCluster
+from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
+from ruvera.node.evidence.messages import EvidenceStored
+from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.frames import decode_device_frame, decode_server_frame
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import Record

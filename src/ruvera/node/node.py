@@ -6,25 +6,25 @@ from ruvera.election.receipt import Receipt
 from ruvera.election.roll import Roll
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.replica import Replica
-from ruvera.node.closing import Closing
 from ruvera.node.context import NodeContext
-from ruvera.node.coordinator import Coordinator
-from ruvera.node.decryption import Decryption
-from ruvera.node.drain_clock import DrainClock
-from ruvera.node.evidence_fetcher import EvidenceFetcher
-from ruvera.node.evidence_repair import EvidenceRepair
-from ruvera.node.evidence_store import EvidenceStore
-from ruvera.node.gateway import Gateway
-from ruvera.node.key_generation import KeyGeneration
-from ruvera.node.lobby import Lobby
-from ruvera.node.majority_clock import MajorityClock
-from ruvera.node.placement import Placement
-from ruvera.node.receipts import build_receipt
-from ruvera.node.roster_cache import RosterCache
-from ruvera.node.sampled_audit import SampledAudit
-from ruvera.node.slow_voters import SlowVoters
-from ruvera.node.supervisor import Supervisor
-from ruvera.node.voting_period import VotingPeriod
+from ruvera.node.coordinator.coordinator import Coordinator
+from ruvera.node.coordinator.roster_cache import RosterCache
+from ruvera.node.coordinator.supervisor import Supervisor
+from ruvera.node.evidence.fetcher import EvidenceFetcher
+from ruvera.node.evidence.repair import EvidenceRepair
+from ruvera.node.evidence.sampled_audit import SampledAudit
+from ruvera.node.evidence.store import EvidenceStore
+from ruvera.node.gateway.gateway import Gateway
+from ruvera.node.gateway.receipts import build_receipt
+from ruvera.node.gateway.slow_voters import SlowVoters
+from ruvera.node.gateway.voting_period import VotingPeriod
+from ruvera.node.lifecycle.closing import Closing
+from ruvera.node.lifecycle.decryption import Decryption
+from ruvera.node.lifecycle.drain_clock import DrainClock
+from ruvera.node.lifecycle.key_generation import KeyGeneration
+from ruvera.node.lifecycle.majority_clock import MajorityClock
+from ruvera.node.lobby.lobby import Lobby
+from ruvera.node.lobby.placement import Placement
 from ruvera.runtime import Runtime, Storage
 
 

@@ -4,7 +4,7 @@ import resource
 import socket
 import time
 
-from ruvera.node.gateway import Gateway
+from ruvera.node.gateway.gateway import Gateway
 from ruvera.runtime import Runtime, call_periodically
 
 MAX_FILE_DESCRIPTORS = 8192

@@ -16,7 +16,7 @@ from picows import (
 )
 
 from ruvera.errors import VerificationError
-from ruvera.node.gateway import Gateway
+from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import HELLO_HEADER, decode_hello_header
 from ruvera.server.fatal import call_or_abort

@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from ruvera.errors import InvariantError
-from ruvera.node.gateway import Gateway
+from ruvera.node.gateway.gateway import Gateway
 from ruvera.server.admission import MAX_FILE_DESCRIPTORS, AdmissionControl
 from ruvera.server.device_socket import create_device_protocol
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout

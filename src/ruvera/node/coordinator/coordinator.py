@@ -1,0 +1,144 @@
+"""The rounds that this server coordinates, and the dispatch of their messages."""
+
+from ruvera.election.entries import ClusterReassigned, Entry, Verdict
+from ruvera.ledger.state import Phase
+from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.dealing import Dealing
+from ruvera.node.coordinator.finishing import Dissolving
+from ruvera.node.coordinator.messages import AttachMember, ForwardReply
+from ruvera.node.coordinator.roster_cache import RosterCache
+from ruvera.node.coordinator.round import Round, Route, Stage
+from ruvera.node.coordinator.takeover import Polling
+from ruvera.node.evidence.fetcher import EvidenceFetcher
+from ruvera.node.evidence.messages import EvidenceStored
+from ruvera.node.live_clock import LiveClock
+from ruvera.node.lobby.messages import StartCluster
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.pause_detector import PauseDetector
+from ruvera.protocol.collectors import DealCollector
+from ruvera.protocol.frames import Hello, Present, decode_device_frame
+from ruvera.runtime import call_periodically
+
+TICK_INTERVAL_S = 0.05
+ORPHAN_SCAN_INTERVAL_S = 0.5
+MAX_ROUND_COUNT = 500
+# A former coordinator's certificate can overtake a dissolve, which then has to be reconsidered.
+REPOLL_AFTER_S = 5.0
+
+
+class Coordinator:
+    """Starts a round for each roster from a lobby and each cluster that the ledger assigns here."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        placement: Placement,
+        fetcher: EvidenceFetcher,
+        rosters: RosterCache,
+    ) -> None:
+        self.rounds: dict[bytes, Round] = {}
+        self._context = context
+        self._placement = placement
+        self._fetcher = fetcher
+        self._rosters = rosters
+        self._clock = LiveClock(context)
+        self._pause_detector = PauseDetector(context)
+        context.runtime.subscribe(StartCluster, self._handle_start)
+        context.runtime.subscribe(ForwardReply, self._handle_reply)
+        context.runtime.subscribe(AttachMember, self._handle_attach)
+        context.runtime.subscribe(EvidenceStored, self._handle_stored)
+        context.machine.subscribe(self._handle_entry)
+
+    def start(self) -> None:
+        """Start the timers."""
+        call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+        call_periodically(self._context.runtime, ORPHAN_SCAN_INTERVAL_S, self._take_over_clusters)
+
+    def _handle_start(self, _sender: int, message: StartCluster) -> None:
+        context = self._context
+        is_stale = self._pause_detector.detect_backlog()
+        if is_stale or not context.replica.is_live or len(self.rounds) >= MAX_ROUND_COUNT:
+            return
+        joins = [ticket.join for ticket in message.tickets]
+        deals = DealCollector(context.manifest, message.nonce, joins)
+        cluster_id = deals.cluster.cluster_id
+        is_known = cluster_id in self.rounds or cluster_id in context.state.open_clusters
+        if is_known or not self._is_responsible(cluster_id):
+            return
+        routes = {
+            ticket.join.header.voter_index: Route(ticket.gateway, ticket.join_id)
+            for ticket in message.tickets
+        }
+        cluster_round = self._create_round(cluster_id, routes)
+        cluster_round.enter_stage(Dealing(cluster_round, message, deals))
+
+    def _handle_reply(self, _sender: int, message: ForwardReply) -> None:
+        reply = decode_device_frame(message.frame)
+        if not isinstance(reply, Hello | Present) and reply.cluster_id in self.rounds:
+            self.rounds[reply.cluster_id].handle_reply(message.voter_index, reply)
+
+    def _handle_attach(self, sender: int, message: AttachMember) -> None:
+        if cluster_round := self.rounds.get(message.cluster_id):
+            cluster_round.attach_member(sender, message)
+        else:
+            # The gateway may have learned of a reassignment a moment before this server.
+            self._context.runtime.call_later(0.2, lambda: self._attach_member(sender, message))
+
+    def _attach_member(self, sender: int, message: AttachMember) -> None:
+        if cluster_round := self.rounds.get(message.cluster_id):
+            cluster_round.attach_member(sender, message)
+
+    def _handle_stored(self, sender: int, message: EvidenceStored) -> None:
+        cluster_round = self.rounds.get(message.cluster_id)
+        if cluster_round is not None and cluster_round.replication is not None:
+            cluster_round.replication.handle_acknowledgement(sender, message)
+            cluster_round.stage.advance()
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if isinstance(entry, ClusterReassigned) and verdict.is_accepted:
+            self._take_over_cluster(entry.cluster_id, entry.coordinator)
+
+    def _handle_tick(self) -> None:
+        self._pause_detector.detect_backlog()
+        for cluster_id, cluster_round in list(self.rounds.items()):
+            stage = cluster_round.stage
+            if not self._is_responsible(cluster_id):
+                # Dropping the stage frees the encrypted shares without waiting for the collector.
+                self.rounds.pop(cluster_id).stage = Stage(cluster_round)
+                cluster_round.replication = None
+            elif (
+                isinstance(stage, Dissolving)
+                and stage.has_released_member
+                and stage.get_age_s() >= REPOLL_AFTER_S
+            ):
+                self._poll_members(cluster_round)
+            else:
+                cluster_round.check_timers()
+
+    def _is_responsible(self, cluster_id: bytes) -> bool:
+        state = self._context.state
+        if cluster := state.open_clusters.get(cluster_id):
+            return cluster.coordinator == self._context.runtime.server_index
+        return state.phase is Phase.OPEN and state.get_cluster_end_index(cluster_id) is None
+
+    def _take_over_clusters(self) -> None:
+        """Recover clusters that were reassigned here, or that this server forgot in a restart."""
+        for cluster_id, cluster in list(self._context.state.open_clusters.items()):
+            self._take_over_cluster(cluster_id, cluster.coordinator)
+
+    def _take_over_cluster(self, cluster_id: bytes, coordinator: int) -> None:
+        if (
+            coordinator == self._context.runtime.server_index
+            and cluster_id not in self.rounds
+            and self._context.replica.is_live
+        ):
+            self._poll_members(self._create_round(cluster_id, {}))
+
+    def _poll_members(self, cluster_round: Round) -> None:
+        holders = self._context.state.open_clusters[cluster_round.cluster_id].holders
+        cluster_round.enter_stage(Polling(cluster_round, self._fetcher, self._rosters, holders))
+
+    def _create_round(self, cluster_id: bytes, routes: dict[int, Route]) -> Round:
+        cluster_round = Round(self._context, self._placement, self._clock, cluster_id, routes)
+        self.rounds[cluster_id] = cluster_round
+        return cluster_round

@@ -1,0 +1,94 @@
+"""The stages that finish or dissolve a cluster, under its first coordinator or a successor."""
+
+from ruvera.node.coordinator.round import Ending, Round, Stage
+from ruvera.node.evidence.replication import EvidenceReplication
+from ruvera.protocol.collectors import ConfirmationCollector, ReleaseCollector
+from ruvera.protocol.frames import ClusterReply, DissolveRequest, Progress, Release
+from ruvera.protocol.roster import map_positions
+from ruvera.serialization import encode
+
+
+class Certifying(Stage):
+    """Withholds the certificate until a successor could finish the cluster with it."""
+
+    def __init__(
+        self,
+        cluster_round: Round,
+        replication: EvidenceReplication,
+        confirmations: ConfirmationCollector,
+    ) -> None:
+        super().__init__(cluster_round)
+        self._replication = replication
+        self._confirmations = confirmations
+
+    def advance(self) -> None:
+        if self._replication.is_draft_replicated:
+            self.round.enter_stage(Releasing(self.round, self._replication, self._confirmations))
+        else:
+            self._replication.retry_if_overdue()
+
+
+class Releasing(Stage):
+    """Sends the certificate and waits for a threshold of correct releases."""
+
+    stall_timeout_s = 15.0
+
+    def __init__(
+        self,
+        cluster_round: Round,
+        replication: EvidenceReplication,
+        confirmations: ConfirmationCollector,
+    ) -> None:
+        super().__init__(cluster_round)
+        self._confirmations = confirmations
+        self._certificate = confirmations.build_certificate()
+        self._replication = replication
+        self._positions = map_positions(replication.verified_draft.draft.headers)
+        self._releases = ReleaseCollector(replication.verified_draft, self._certificate)
+
+    def build_request(self, voter: int) -> bytes | None:
+        position = self._positions.get(voter)
+        if position is None or position in self._releases.partial_sums:
+            return None
+        return encode(self._confirmations.attach_macs(self._certificate, position))
+
+    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
+        if isinstance(reply, Release) and voter in self._positions:
+            self._releases.add_release(self._positions[voter], reply)
+
+    def advance(self) -> None:
+        if self._releases.result is not None:
+            subtotal, completion = self._releases.result
+            self._replication.send_completion(subtotal, encode(completion))
+            self.round.enter_stage(Attesting(self.round, self._replication))
+
+
+class Attesting(Stage):
+    """Waits until the evidence is durable and attested."""
+
+    def __init__(self, cluster_round: Round, replication: EvidenceReplication) -> None:
+        super().__init__(cluster_round)
+        self._replication = replication
+
+    def advance(self) -> None:
+        if entry := self._replication.build_entry():
+            self.round.enter_stage(Ending(self.round, entry))
+        else:
+            self._replication.retry_if_overdue()
+
+
+class Dissolving(Stage):
+    """Asks every member for its Dissolve statement."""
+
+    stall_timeout_s = 8.0
+
+    def __init__(self, cluster_round: Round) -> None:
+        super().__init__(cluster_round)
+        self.has_released_member = False
+        self._request = encode(DissolveRequest(cluster_round.cluster_id))
+
+    def build_request(self, voter: int) -> bytes | None:
+        return self._request
+
+    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
+        self.has_released_member |= isinstance(reply, Progress) and reply.has_released

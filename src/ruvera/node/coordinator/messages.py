@@ -1,0 +1,35 @@
+"""Messages between gateways and coordinators."""
+
+from ruvera.serialization import Bytes32, Index, Record
+
+
+class ForwardRequest(Record, frozen=True, tag="forward_request"):
+    """Asks a gateway to pass `frame` to the devices of `join_ids`."""
+
+    cluster_id: Bytes32
+    join_ids: tuple[Bytes32, ...]
+    frame: bytes
+    is_roster: bool
+
+
+class ForwardReply(Record, frozen=True, tag="forward_reply"):
+    """Passes a device's frame to its coordinator."""
+
+    voter_index: Index
+    frame: bytes
+
+
+class AttachMember(Record, frozen=True, tag="attach_member"):
+    """Tells a coordinator that the sender serves a member, and asks for the pending request."""
+
+    cluster_id: Bytes32
+    voter_index: Index
+    join_id: Bytes32
+    has_roster: bool
+
+
+class AdoptionRequest(Record, frozen=True, tag="adoption_request"):
+    """Asks the leader to assign the sender a cluster that a voter names and the ledger lacks."""
+
+    cluster_id: Bytes32
+    voter_index: Index

@@ -1,0 +1,93 @@
+"""Recent roster frames, for a successor whose predecessor reached only some of the gateways.
+
+A device can sign Dissolve only after it has seen the roster. Without these copies, such a cluster
+could neither finish nor dissolve, and all of its members would be exposed.
+"""
+
+from ruvera.election.limits import compute_dissolve_quorum
+from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.confirming import SPARE_MEMBER_COUNT
+from ruvera.node.coordinator.messages import ForwardRequest
+from ruvera.protocol.digests import compute_join_id
+from ruvera.protocol.frames import Roster
+from ruvera.serialization import Bytes32, Decoder, Record
+
+# A gateway sees about 35 rosters a second at ten times the peak, each of about 25 KB.
+MAX_ROSTER_COUNT = 256
+REQUEST_INTERVAL_S = 3.0
+
+_decode_roster = Decoder[Roster](Roster, "roster").decode
+
+
+class RosterRequest(Record, frozen=True, tag="roster_request"):
+    """Asks for a RosterCopy. A server without one does not answer."""
+
+    cluster_id: Bytes32
+
+
+class RosterCopy(Record, frozen=True, tag="roster_copy"):
+    """The encoded Roster frame of a cluster."""
+
+    cluster_id: Bytes32
+    frame: bytes
+
+
+class RosterCache:
+    """Keeps the rosters that this server's gateway forwarded, and resends them for a successor."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._frames: dict[bytes, bytes] = {}
+        self._request_times_s: dict[bytes, float] = {}
+        context.runtime.subscribe(RosterRequest, self._handle_request)
+        context.runtime.subscribe(RosterCopy, self._handle_copy)
+
+    def add_roster(self, cluster_id: bytes, frame: bytes) -> None:
+        """Keep `frame`, and evict the oldest one beyond MAX_ROSTER_COUNT."""
+        self._frames[cluster_id] = frame
+        if len(self._frames) > MAX_ROSTER_COUNT:
+            del self._frames[next(iter(self._frames))]
+
+    def send_roster(self, cluster_id: bytes, join_id: bytes, gateway: int) -> None:
+        """Send the roster to a reserved member. If it is missing, request it for a later call."""
+        if join_id in self._list_join_ids(cluster_id).values():
+            request = ForwardRequest(cluster_id, (join_id,), self._frames[cluster_id], True)
+            self._context.runtime.send(gateway, request)
+
+    def broadcast_roster(self, cluster_id: bytes) -> None:
+        """Send the roster of a cluster without reservations to its members, on any gateway."""
+        context, join_ids = self._context, self._list_join_ids(cluster_id)
+        free_join_ids = tuple(join_ids[voter] for voter in join_ids if context.state.is_free(voter))
+        # With too few members left for a dissolve, a deal would only expose the dealer.
+        if len(free_join_ids) >= compute_dissolve_quorum(len(join_ids)) + SPARE_MEMBER_COUNT:
+            request = ForwardRequest(cluster_id, free_join_ids, self._frames[cluster_id], True)
+            context.runtime.broadcast(context.replica.live_servers, request)
+
+    def _list_join_ids(self, cluster_id: bytes) -> dict[int, bytes]:
+        """Return the members' join IDs by voter index, or none while the roster is missing."""
+        if cluster_id not in self._frames:
+            self._request_roster(cluster_id)
+            return {}
+        digest, roster = self._context.manifest.digest, _decode_roster(self._frames[cluster_id])
+        return {
+            member.header.voter_index: compute_join_id(digest, member.header)
+            for member in roster.members
+        }
+
+    def _request_roster(self, cluster_id: bytes) -> None:
+        context, now_s = self._context, self._context.runtime.get_monotonic_s()
+        self._request_times_s = {
+            key: time_s
+            for key, time_s in self._request_times_s.items()
+            if now_s - time_s < REQUEST_INTERVAL_S
+        }
+        if cluster_id not in self._request_times_s:
+            self._request_times_s[cluster_id] = now_s
+            context.runtime.broadcast(context.replica.live_servers, RosterRequest(cluster_id))
+
+    def _handle_request(self, sender: int, message: RosterRequest) -> None:
+        if frame := self._frames.get(message.cluster_id):
+            self._context.runtime.send(sender, RosterCopy(message.cluster_id, frame))
+
+    def _handle_copy(self, _sender: int, message: RosterCopy) -> None:
+        self.add_roster(message.cluster_id, message.frame)

@@ -1,0 +1,181 @@
+"""One cluster on its coordinator: the routes to its members, its stage and its deadline."""
+
+from collections.abc import Iterable
+from math import inf
+from typing import NamedTuple
+
+from ruvera.election.cluster import (
+    DissolveProof,
+    MemberSignature,
+    compute_cluster_id,
+    compute_dissolve_digest,
+    verify_member_signatures,
+)
+from ruvera.election.entries import ClusterAborted, SubtotalCommitted, encode_entry
+from ruvera.election.limits import compute_dissolve_quorum
+from ruvera.errors import VerificationError
+from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.messages import AttachMember, ForwardRequest
+from ruvera.node.evidence.replication import EvidenceReplication
+from ruvera.node.live_clock import LiveClock
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.submission import RetryingSubmitter
+from ruvera.protocol.frames import ClusterReply, Dissolve
+
+ROUND_TIMEOUT_S = 60.0
+# Once other clusters have counted this many ballots during a stage, fresh voters are plentiful. An
+# abort with exposure then delays the members less than waiting for dropouts to return.
+BUSY_BALLOT_COUNT = 50
+# A successor does not know the roster, so it bounds the devices that claim a seat.
+MAX_ROUTE_COUNT = 200
+
+
+class Route(NamedTuple):
+    """How to reach a member."""
+
+    gateway: int
+    join_id: bytes
+
+
+class Stage:
+    """One step of a round. The base class requests nothing and ignores replies."""
+
+    is_roster = False
+    stall_timeout_s = inf
+
+    def __init__(self, cluster_round: "Round") -> None:
+        self.round = cluster_round
+        self._started_s = cluster_round.clock.get_time_s()
+        self._initial_ballot_count = cluster_round.context.state.ballot_count
+
+    def get_age_s(self) -> float:
+        """Return the live time since this stage began."""
+        return self.round.clock.get_time_s() - self._started_s
+
+    def is_stalled(self) -> bool:
+        """Return whether to abort the cluster before the round's deadline."""
+        if self.get_age_s() < self.stall_timeout_s:
+            return False
+        state = self.round.context.state
+        cluster = state.open_clusters.get(self.round.cluster_id)
+        # Members without a reservation who missed the roster have joined other clusters.
+        is_unreserved = cluster is not None and not cluster.reserved_voters
+        return is_unreserved or state.ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
+
+    def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
+        """Serve a reserved voter whose device has no roster."""
+
+    def build_request(self, voter: int) -> bytes | None:
+        """Return the frame that `voter` still has to answer in this stage, if any."""
+        return None
+
+    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
+        """Record a member's frame, or raise VerificationError."""
+
+    def advance(self) -> None:
+        """Enter the next stage if its conditions hold. Called after every event and on a timer."""
+
+
+class Ending(Stage):
+    """Submits the entry that ends the cluster until the ledger holds it."""
+
+    def __init__(self, cluster_round: "Round", entry: SubtotalCommitted | ClusterAborted) -> None:
+        super().__init__(cluster_round)
+        self.is_abort = isinstance(entry, ClusterAborted)
+        self._payload = encode_entry(entry)
+        self._submitter = RetryingSubmitter(cluster_round.context)
+
+    def advance(self) -> None:
+        self._submitter.submit_if_due(self._payload)
+
+
+class Round:
+    """Drives the stages of one cluster. A quorum of Dissolve statements ends it in any stage."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        placement: Placement,
+        clock: LiveClock,
+        cluster_id: bytes,
+        routes: dict[int, Route],
+    ) -> None:
+        self.context = context
+        self.placement = placement
+        self.clock = clock
+        self.cluster_id = cluster_id
+        self.replication: EvidenceReplication | None = None
+        self.dissolve_signatures: dict[int, MemberSignature] = {}
+        self.absent_voters: tuple[int, ...] = ()
+        self.reported_voters: tuple[int, ...] = ()
+        self.stage = Stage(self)
+        self._routes = routes
+        self._has_roster = bool(routes)
+        self._deadline_s = clock.get_time_s() + ROUND_TIMEOUT_S
+
+    def enter_stage(self, stage: Stage) -> None:
+        """Make `stage` current and send its requests."""
+        self.stage = stage
+        self._send_requests(self._routes)
+        stage.advance()
+
+    def attach_member(self, gateway: int, message: AttachMember) -> None:
+        """Update the route to a member, and repeat the request that it has not answered."""
+        route = self._routes.get(message.voter_index)
+        if self._has_roster:
+            is_member = route is not None and route.join_id == message.join_id
+        elif message.has_roster:
+            is_member = len(self._routes) < MAX_ROUTE_COUNT
+        else:
+            self.stage.handle_unseated_voter(gateway, message)
+            return
+        if is_member:
+            self._routes[message.voter_index] = Route(gateway, message.join_id)
+            self.send_request(message.voter_index)
+
+    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
+        """Process a member's frame."""
+        if isinstance(reply, Dissolve):
+            self._handle_dissolve(reply)
+        elif voter in self._routes:
+            self.stage.handle_reply(voter, reply)
+        self.stage.advance()
+
+    def check_timers(self) -> None:
+        """Advance the stage, or abort the cluster if it is stalled or past its deadline."""
+        is_aborting = isinstance(self.stage, Ending) and self.stage.is_abort
+        is_overdue = self.clock.get_time_s() >= self._deadline_s or self.stage.is_stalled()
+        if is_overdue and not is_aborting:
+            self._abort_cluster(None)
+        else:
+            self.stage.advance()
+
+    def send_request(self, voter: int) -> None:
+        """Send `voter` its pending request of the current stage."""
+        self._send_requests([voter])
+
+    def _send_requests(self, voters: Iterable[int]) -> None:
+        receivers: dict[tuple[int, bytes], list[bytes]] = {}
+        for voter in voters:
+            if frame := self.stage.build_request(voter):
+                gateway, join_id = self._routes[voter]
+                receivers.setdefault((gateway, frame), []).append(join_id)
+        for (gateway, frame), join_ids in receivers.items():
+            message = ForwardRequest(self.cluster_id, tuple(join_ids), frame, self.stage.is_roster)
+            self.context.runtime.send(gateway, message)
+
+    def _handle_dissolve(self, frame: Dissolve) -> None:
+        signatures = self.dissolve_signatures
+        if isinstance(self.stage, Ending) or frame.signature.position in signatures:
+            return
+        if compute_cluster_id(self.context.manifest.digest, frame.keys) != self.cluster_id:
+            raise VerificationError("the keys of a Dissolve belong to another cluster")
+        digest = compute_dissolve_digest(self.cluster_id)
+        verify_member_signatures(frame.keys, digest, [frame.signature], 1)
+        signatures[frame.signature.position] = frame.signature
+        if len(signatures) >= compute_dissolve_quorum(len(frame.keys.signing_keys)):
+            self._abort_cluster(DissolveProof(frame.keys, tuple(signatures.values())))
+
+    def _abort_cluster(self, proof: DissolveProof | None) -> None:
+        entry = ClusterAborted(self.cluster_id, proof, self.absent_voters, self.reported_voters)
+        self.enter_stage(Ending(self, entry))

@@ -1,0 +1,145 @@
+"""A successor's first stage: poll the members, then finish the cluster or else dissolve it."""
+
+from contextlib import suppress
+from statistics import median_low
+
+from ruvera.election.limits import compute_dissolve_quorum
+from ruvera.errors import VerificationError
+from ruvera.node.coordinator.confirming import SPARE_MEMBER_COUNT
+from ruvera.node.coordinator.finishing import Certifying, Dissolving
+from ruvera.node.coordinator.messages import AttachMember
+from ruvera.node.coordinator.roster_cache import RosterCache
+from ruvera.node.coordinator.round import Round, Stage
+from ruvera.node.evidence.fetcher import EvidenceFetcher, Search
+from ruvera.node.evidence.messages import EvidenceResponse
+from ruvera.node.evidence.replication import EvidenceReplication
+from ruvera.protocol.collectors import ConfirmationCollector
+from ruvera.protocol.frames import ClusterReply, Poll, Progress
+from ruvera.protocol.roster import map_positions
+from ruvera.serialization import encode
+
+# The decision waits this long after the latest answer, and longer while the draft may still arrive.
+POLL_IDLE_S = 0.7
+DRAFT_WAIT_S = 3.0
+SEARCH_INTERVAL_S = 2.0
+FIRST_ROSTER_BROADCAST_S = 1.0
+
+
+class Polling(Stage):
+    """Takes a step only if the members who answered can complete it.
+
+    A certificate that too few can release, or a dissolve that too few can sign, would split the
+    members so that neither succeeds, and expose them all.
+    """
+
+    stall_timeout_s = 8.0
+
+    def __init__(
+        self,
+        cluster_round: Round,
+        fetcher: EvidenceFetcher,
+        rosters: RosterCache,
+        holders: tuple[int, ...],
+    ) -> None:
+        super().__init__(cluster_round)
+        self._fetcher = fetcher
+        self._rosters = rosters
+        self._holders = holders
+        self._request = encode(Poll(cluster_round.cluster_id))
+        self._answers: dict[int, Progress] = {}
+        self._last_answer_age_s = 0.0
+        self._recovered: tuple[EvidenceReplication, ConfirmationCollector] | None = None
+        self._is_searching = False
+        self._next_search_age_s = 0.0
+        self._next_broadcast_age_s = FIRST_ROSTER_BROADCAST_S
+
+    def build_request(self, voter: int) -> bytes | None:
+        return None if voter in self._answers else self._request
+
+    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
+        if isinstance(reply, Progress) and voter not in self._answers:
+            self._answers[voter] = reply
+            self._last_answer_age_s = self.get_age_s()
+            self._add_confirmation(voter)
+
+    def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
+        # After the deal, the gateway attaches the voter again, as a member.
+        self._rosters.send_roster(message.cluster_id, message.join_id, gateway)
+
+    def advance(self) -> None:
+        idle_s = self.get_age_s() - self._last_answer_age_s
+        if self._recovered is None:
+            self._search_draft()
+        else:
+            replication, confirmations = self._recovered
+            spare_count = 0 if idle_s >= POLL_IDLE_S else SPARE_MEMBER_COUNT
+            threshold = replication.verified_draft.cluster.threshold
+            if len(confirmations.signatures) >= threshold + spare_count:
+                self.round.replication = replication
+                replication.send_draft()
+                self.round.enter_stage(Certifying(self.round, replication, confirmations))
+                return
+        if idle_s >= (DRAFT_WAIT_S if self._is_searching else POLL_IDLE_S) and self._can_dissolve():
+            self.round.enter_stage(Dissolving(self.round))
+        elif idle_s >= POLL_IDLE_S and self.get_age_s() >= self._next_broadcast_age_s:
+            # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
+            self._next_broadcast_age_s = 2 * self.get_age_s() + FIRST_ROSTER_BROADCAST_S
+            if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
+                self._rosters.broadcast_roster(self.round.cluster_id)
+
+    def _can_dissolve(self) -> bool:
+        answers = self._answers.values()
+        if not answers:
+            return False
+        signer_count = len(self.round.dissolve_signatures)
+        signer_count += sum(not answer.has_released for answer in answers)
+        member_count = median_low(answer.member_count for answer in answers)
+        return signer_count >= compute_dissolve_quorum(member_count)
+
+    def _search_draft(self) -> None:
+        answers = self._answers.values()
+        if (
+            self._is_searching
+            or self.get_age_s() < self._next_search_age_s
+            or all(answer.confirmation is None for answer in answers)
+        ):
+            return
+        context = self.round.context
+        candidates = [holder for holder in self._holders if holder in context.replica.live_servers]
+        if self._next_search_age_s > 0 and any(answer.has_released for answer in answers):
+            # The draft exists, perhaps only on a server that replaced a slow holder.
+            candidates = list(context.replica.live_servers)
+        self._is_searching = True
+        self._fetcher.start_search(
+            Search(self.round.cluster_id, candidates, self._accept_draft, self._end_search)
+        )
+
+    def _end_search(self) -> None:
+        self._is_searching = False
+        self._next_search_age_s = self.get_age_s() + SEARCH_INTERVAL_S
+
+    def _accept_draft(self, response: EvidenceResponse) -> bool:
+        if response.draft is None:
+            return False
+        context, placement = self.round.context, self.round.placement
+        replication = EvidenceReplication(
+            context, placement, response.cluster_id, response.draft, self._holders
+        )
+        try:
+            draft = replication.verified_draft
+        except VerificationError:
+            return False
+        self._recovered = replication, ConfirmationCollector(draft.cluster, draft.draft.positions)
+        self._end_search()
+        for voter in self._answers:
+            self._add_confirmation(voter)
+        return True
+
+    def _add_confirmation(self, voter: int) -> None:
+        signature = self._answers[voter].confirmation
+        if self._recovered is None or signature is None:
+            return
+        replication, confirmations = self._recovered
+        if position := map_positions(replication.verified_draft.draft.headers).get(voter):
+            with suppress(VerificationError):
+                confirmations.add_confirmation(position, signature)

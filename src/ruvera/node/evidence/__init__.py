@@ -1,0 +1,1 @@
+"""Storage, attestation, replication and repair of clusters' evidence."""

@@ -1,0 +1,115 @@
+"""Retrieval of a cluster's evidence from whichever server has a copy."""
+
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass
+
+from ruvera.election.entries import SubtotalCommitted
+from ruvera.node.context import NodeContext
+from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
+from ruvera.protocol.evidence import compute_draft_digest, encode_evidence
+
+REQUEST_TIMEOUT_S = 2.0
+MAX_SEARCH_COUNT = 4096
+
+
+def find_substitutes(
+    holders: Sequence[int], live_servers: Collection[int], server_count: int
+) -> dict[int, int]:
+    """Return for each holder that is not live the next live server that has no copy yet."""
+    substitutes: dict[int, int] = {}
+    for holder in holders:
+        if holder in live_servers:
+            continue
+        for offset in range(1, server_count):
+            server = (holder + offset) % server_count
+            if server in live_servers and server not in (*holders, *substitutes.values()):
+                substitutes[holder] = server
+                break
+    return substitutes
+
+
+@dataclass(slots=True, eq=False)
+class Search:
+    """Asks `candidates` one at a time, until `accept` returns True for a response."""
+
+    cluster_id: bytes
+    candidates: list[int]
+    accept: Callable[[EvidenceResponse], bool]
+    on_failure: Callable[[], None]
+    current_server: int | None = None
+
+
+class EvidenceFetcher:
+    """Runs a bounded number of searches. Callbacks never run inside the call that starts one."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._searches: dict[bytes, list[Search]] = {}
+        self._search_count = 0
+        context.runtime.subscribe(EvidenceResponse, self._handle_response)
+
+    def fetch(self, entry: SubtotalCommitted, callback: Callable[[bytes | None], None]) -> None:
+        """Call `callback` with the evidence of `entry`, or with None if no copy is reachable."""
+        context, subtotal = self._context, entry.subtotal
+
+        def accept_response(response: EvidenceResponse) -> bool:
+            if response.draft is None or response.completion is None:
+                return False
+            if compute_draft_digest(response.draft) != subtotal.draft_digest:
+                return False
+            callback(encode_evidence(response.draft, response.completion))
+            return True
+
+        substitutes = find_substitutes(
+            entry.holders, context.replica.live_servers, context.manifest.server_count
+        )
+        candidates = [*entry.holders, *substitutes.values()]
+        self.start_search(
+            Search(subtotal.cluster_id, candidates, accept_response, lambda: callback(None))
+        )
+
+    def start_search(self, search: Search) -> None:
+        """Ask this server first, then live servers, and those of this region before others."""
+        context = self._context
+        if self._search_count >= MAX_SEARCH_COUNT or not search.candidates:
+            context.runtime.call_later(0, search.on_failure)
+            return
+        own_index, servers = context.runtime.server_index, context.manifest.servers
+        search.candidates.sort(
+            key=lambda server: (
+                server != own_index,
+                server not in context.replica.live_servers,
+                servers[server].region != servers[own_index].region,
+            )
+        )
+        self._searches.setdefault(search.cluster_id, []).append(search)
+        self._search_count += 1
+        self._ask_next_candidate(search)
+
+    def _ask_next_candidate(self, search: Search) -> None:
+        if not search.candidates:
+            self._end_search(search)
+            search.on_failure()
+            return
+        server = search.current_server = search.candidates.pop(0)
+
+        def handle_timeout() -> None:
+            if search.current_server == server:
+                self._ask_next_candidate(search)
+
+        self._context.runtime.send(server, EvidenceRequest(search.cluster_id))
+        self._context.runtime.call_later(REQUEST_TIMEOUT_S, handle_timeout)
+
+    def _handle_response(self, sender: int, response: EvidenceResponse) -> None:
+        for search in list(self._searches.get(response.cluster_id, ())):
+            if search.accept(response):
+                self._end_search(search)
+            elif search.current_server == sender:
+                self._ask_next_candidate(search)
+
+    def _end_search(self, search: Search) -> None:
+        search.current_server = None
+        self._search_count -= 1
+        self._searches[search.cluster_id].remove(search)
+        if not self._searches[search.cluster_id]:
+            del self._searches[search.cluster_id]

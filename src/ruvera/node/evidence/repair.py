@@ -1,0 +1,111 @@
+"""Background re-replication of evidence that this server lost or whose holder stays down."""
+
+from functools import partial
+
+from ruvera.election.entries import SubtotalCommitted, decode_entry
+from ruvera.node.context import NodeContext
+from ruvera.node.evidence.fetcher import EvidenceFetcher, find_substitutes
+from ruvera.node.evidence.store import build_evidence_writes, read_evidence
+from ruvera.node.live_clock import LiveClock
+from ruvera.protocol.evidence import decode_evidence
+from ruvera.runtime import call_periodically
+
+TICK_INTERVAL_S = 0.25
+SUBTOTALS_PER_TICK = 400
+# The first scan is faster, because an operator waits for it before replacing another disk.
+FIRST_SCAN_SUBTOTALS_PER_TICK = 2000
+MAX_CONCURRENT_FETCH_COUNT = 64
+HOLDER_LOSS_TIMEOUT_S = 60.0
+RESCAN_DELAY_S = 30.0
+
+
+class EvidenceRepair:
+    """Scans the subtotals after each start, and again whenever a server is considered lost.
+
+    `is_restored` becomes true once a scan has left all of this server's copies on its disk.
+    """
+
+    def __init__(self, context: NodeContext, fetcher: EvidenceFetcher) -> None:
+        self.is_restored = False
+        self._context = context
+        self._fetcher = fetcher
+        self._clock = LiveClock(context)
+        self._down_since_s: dict[int, float] = {}
+        self._lost_servers: set[int] = set()
+        self._unscanned = range(0)
+        # The second scan covers clusters that were still open when this server lost its disk.
+        self._scan_times_s = [0.0, RESCAN_DELAY_S]
+        self._fetch_count = 0
+        self._is_scan_successful = False
+
+    def start(self) -> None:
+        """Start the timer."""
+        call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        now_s, context = self._clock.get_time_s(), self._context
+        if not context.replica.is_live:
+            return
+        live_servers = set(context.replica.live_servers)
+        self._update_lost_servers(live_servers, now_s)
+        if not self._unscanned and not self._fetch_count:
+            self.is_restored |= self._is_scan_successful
+        if not self._unscanned and self._scan_times_s and self._scan_times_s[0] <= now_s:
+            self._scan_times_s.pop(0)
+            self._is_scan_successful = True
+            self._unscanned = range(len(context.state.subtotal_indexes))
+        scan_count = SUBTOTALS_PER_TICK if self.is_restored else FIRST_SCAN_SUBTOTALS_PER_TICK
+        for ordinal in self._unscanned[:scan_count]:
+            if self._fetch_count >= MAX_CONCURRENT_FETCH_COUNT:
+                return
+            self._unscanned = self._unscanned[1:]
+            self._repair_subtotal(context.state.subtotal_indexes[ordinal], live_servers)
+
+    def _update_lost_servers(self, live_servers: set[int], now_s: float) -> None:
+        self._down_since_s = {
+            server: self._down_since_s.get(server, now_s)
+            for server in range(self._context.manifest.server_count)
+            if server not in live_servers
+        }
+        lost_servers = {
+            server
+            for server, since_s in self._down_since_s.items()
+            if now_s - since_s >= HOLDER_LOSS_TIMEOUT_S
+        }
+        if lost_servers - self._lost_servers:
+            self._schedule_scan(now_s)
+        self._lost_servers = lost_servers
+
+    def _schedule_scan(self, time_s: float) -> None:
+        self._scan_times_s = self._scan_times_s or [time_s]
+
+    def _repair_subtotal(self, index: int, live_servers: set[int]) -> None:
+        context = self._context
+        entry = decode_entry(context.replica.read_entries(index, 1)[0][0])
+        if not isinstance(entry, SubtotalCommitted):
+            return
+        substitutes = find_substitutes(entry.holders, live_servers, context.manifest.server_count)
+        responsible_servers = [
+            substitutes.get(holder) if holder in self._lost_servers else holder
+            for holder in entry.holders
+        ]
+        if context.runtime.server_index not in responsible_servers:
+            return
+        stored = read_evidence(context.storage, entry.subtotal.cluster_id)
+        if stored.draft is None or stored.completion is None:
+            self._fetch_count += 1
+            self._fetcher.fetch(entry, partial(self._store_evidence, stored.cluster_id))
+
+    def _store_evidence(self, cluster_id: bytes, evidence: bytes | None) -> None:
+        if evidence is None:
+            self._is_scan_successful = False
+            self._end_fetch()
+            self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
+            return
+        parts = decode_evidence(evidence)
+        self._context.storage.write(
+            build_evidence_writes(cluster_id, parts.draft, parts.completion), self._end_fetch
+        )
+
+    def _end_fetch(self) -> None:
+        self._fetch_count -= 1

@@ -1,0 +1,154 @@
+"""The coordinator's side of evidence storage: enough durable copies and enough attestations."""
+
+from collections.abc import Sequence
+from functools import cached_property
+
+from ruvera.crypto.signing import verify_signature
+from ruvera.election.checkpoint import ServerSignature
+from ruvera.election.entries import Subtotal, SubtotalCommitted, compute_subtotal_digest
+from ruvera.election.limits import compute_attester_count, compute_holder_count
+from ruvera.node.context import NodeContext
+from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
+from ruvera.node.evidence.store import attest_subtotal, verify_cluster_draft
+from ruvera.node.lobby.placement import Placement
+from ruvera.protocol.evidence import VerifiedDraft
+
+FIRST_RETRY_DELAY_S = 1.0
+MAX_RETRY_DELAY_S = 4.0
+
+
+class EvidenceReplication:
+    """Sends one cluster's evidence to its holders, and replaces holders that do not answer."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        placement: Placement,
+        cluster_id: bytes,
+        draft: bytes,
+        holders: Sequence[int],
+    ) -> None:
+        self._context = context
+        self._placement = placement
+        self._cluster_id = cluster_id
+        self._draft = draft
+        self._completion: bytes | None = None
+        self._subtotal: Subtotal | None = None
+        self._holder_count = compute_holder_count(context.manifest)
+        self._attester_count = compute_attester_count(context.manifest)
+        self._own_index = context.runtime.server_index
+        live_holders = [holder for holder in holders if holder in context.replica.live_servers]
+        self._targets = list(dict.fromkeys([self._own_index, *live_holders]))
+        self._add_targets(self._holder_count - len(self._targets))
+        self._draft_holders: set[int] = set()
+        self._complete_holders: set[int] = set()
+        self._attesters: set[int] = set()
+        self._attestations: dict[int, bytes] = {}
+        self._retry_delay_s = FIRST_RETRY_DELAY_S
+        self._last_send_s = context.runtime.get_monotonic_s()
+
+    @cached_property
+    def verified_draft(self) -> VerifiedDraft:
+        """The draft, verified on first use."""
+        return verify_cluster_draft(self._context, self._cluster_id, self._draft)
+
+    @property
+    def is_draft_replicated(self) -> bool:
+        """Whether a successor could find the draft if this server's region were lost."""
+        return self._has_enough_copies(self._draft_holders, min(2, self._holder_count))
+
+    def send_draft(self) -> None:
+        """Send the draft, which attesters verify while the members confirm and release."""
+        self._send_parts(self._targets, self._draft, None)
+
+    def send_completion(self, subtotal: Subtotal, completion: bytes) -> None:
+        """Attest `subtotal` and send the `completion` that yields it."""
+        self._subtotal, self._completion = subtotal, completion
+        self._attestations[self._own_index] = attest_subtotal(self._context, subtotal)
+        self._send_parts(self._targets, None, completion)
+
+    def handle_acknowledgement(self, sender: int, message: EvidenceStored) -> None:
+        """Count a durable copy."""
+        self._draft_holders.add(sender)
+        if not message.is_complete or self._subtotal is None:
+            return
+        self._complete_holders.add(sender)
+        if message.attestation is not None:
+            manifest = self._context.manifest
+            digest = compute_subtotal_digest(manifest.digest, self._subtotal)
+            verify_signature(manifest.servers[sender].signing_key, digest, message.attestation)
+            self._attestations[sender] = message.attestation
+
+    def build_entry(self) -> SubtotalCommitted | None:
+        """Return the ledger entry, or None while copies or attestations are missing."""
+        if (
+            self._subtotal is None
+            or not self._has_enough_copies(self._complete_holders, self._holder_count)
+            or len(self._attestations) < self._attester_count
+        ):
+            return None
+        attestations = sorted(self._attestations.items())[: self._attester_count]
+        holders = sorted(self._complete_holders, key=lambda item: (self._is_local(item), item))
+        return SubtotalCommitted(
+            self._subtotal,
+            tuple(sorted(holders[: self._holder_count])),
+            tuple(ServerSignature(*item) for item in attestations),
+            int(self._context.runtime.get_wall_time_s()),
+        )
+
+    def retry_if_overdue(self) -> None:
+        """Send everything again, to one more server for each holder that has not answered."""
+        if self._context.runtime.get_monotonic_s() - self._last_send_s < self._retry_delay_s:
+            return
+        self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
+        holders = self._draft_holders if self._completion is None else self._complete_holders
+        live_servers = self._context.replica.live_servers
+        self._targets = [item for item in self._targets if item in live_servers or item in holders]
+        if len(self._targets) < 3 * self._holder_count:
+            self._add_targets(max(1, self._holder_count - len(holders)))
+        if self._completion is not None:
+            self._add_attesters(self._attester_count - len(self._attestations))
+        pending = [
+            server
+            for server in self._targets
+            if server not in holders or server not in self._attestations
+        ]
+        self._send_parts(pending, self._draft, self._completion)
+
+    def _has_enough_copies(self, holders: set[int], required_count: int) -> bool:
+        """Also require a copy in another region, unless this one is a majority by itself."""
+        if len(holders) < required_count:
+            return False
+        replica = self._context.replica
+        return not all(map(self._is_local, holders)) or (
+            replica.is_live and all(map(self._is_local, replica.live_servers))
+        )
+
+    def _is_local(self, server: int) -> bool:
+        servers = self._context.manifest.servers
+        return servers[server].region == servers[self._own_index].region
+
+    def _add_targets(self, count: int) -> None:
+        if count > 0:
+            self._targets += self._placement.select_holders(count, self._targets)
+
+    def _add_attesters(self, count: int) -> None:
+        """Select `count` more attesters, first among the holders that have acknowledged.
+
+        Asking every target would multiply the verification work of servers that are overloaded.
+        """
+        candidates = sorted(
+            (server for server in self._targets if server not in self._attesters),
+            key=lambda server: server not in self._complete_holders,
+        )
+        self._attesters.update(candidates[: max(0, count)])
+
+    def _send_parts(
+        self, servers: list[int], draft: bytes | None, completion: bytes | None
+    ) -> None:
+        self._last_send_s = self._context.runtime.get_monotonic_s()
+        self._attesters.update(self._targets[: self._attester_count])
+        for server in servers:
+            should_attest = server in self._attesters and server != self._own_index
+            message = StoreEvidence(self._cluster_id, draft, completion, should_attest)
+            self._context.runtime.send(server, message)

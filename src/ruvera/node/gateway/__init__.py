@@ -1,0 +1,1 @@
+"""Device sessions, their admission, and the relaying of their frames."""

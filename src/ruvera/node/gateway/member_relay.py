@@ -1,0 +1,81 @@
+"""Connects one join on a gateway to whichever server coordinates its cluster."""
+
+from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
+from ruvera.node.coordinator.supervisor import request_adoption
+from ruvera.node.live_clock import LiveClock
+
+ATTACH_INTERVAL_S = 1.5
+# A coordinator can fail between sending the roster and committing ClusterOpened. After these live
+# times, with and without a live coordinator, a gateway adopts the cluster in order to dissolve it.
+ADOPTION_TIMEOUT_S = 8.0
+ORPHAN_ADOPTION_TIMEOUT_S = 1.0
+
+
+class MemberRelay:
+    """Forwards frames, follows takeovers, and repairs lost messages by attaching again."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        clock: LiveClock,
+        voter_index: int,
+        join_id: bytes,
+        cluster_id: bytes | None,
+    ) -> None:
+        self.voter_index = voter_index
+        self.join_id = join_id
+        self.cluster_id = cluster_id
+        self._context = context
+        self._clock = clock
+        self._coordinator: int | None = None
+        self._last_request = b""
+        self._last_reply: bytes | None = None
+        self._last_contact_s = self._unknown_since_s = clock.get_time_s()
+
+    def accept_request(self, sender: int, message: ForwardRequest) -> bool:
+        """Return whether the device should get `message`. A repeated request is answered here."""
+        cluster = self._context.state.open_clusters.get(message.cluster_id)
+        if cluster is not None and cluster.coordinator != sender:
+            return False
+        now_s = self._clock.get_time_s()
+        if self.cluster_id is None and message.is_roster:
+            self.cluster_id, self._unknown_since_s = message.cluster_id, now_s
+        if self.cluster_id != message.cluster_id:
+            return False
+        self._coordinator, self._last_contact_s = sender, now_s
+        if message.frame != self._last_request:
+            self._last_request, self._last_reply = message.frame, None
+            return True
+        if self._last_reply is not None:
+            self.forward_reply(self._last_reply)
+        return False
+
+    def forward_reply(self, frame: bytes) -> None:
+        """Pass the device's `frame` to the coordinator."""
+        self._last_reply = frame
+        if self._coordinator is not None:
+            self._context.runtime.send(self._coordinator, ForwardReply(self.voter_index, frame))
+
+    def follow_cluster(self, cluster_id: bytes, now_s: float) -> None:
+        """Keep this member attached to the coordinator of `cluster_id`, which has not ended."""
+        context = self._context
+        is_due = now_s - self._last_contact_s >= ATTACH_INTERVAL_S
+        if cluster := context.state.open_clusters.get(cluster_id):
+            is_due |= cluster.coordinator != self._coordinator
+            self._coordinator = cluster.coordinator
+        else:
+            self._adopt_if_overdue(cluster_id, now_s)
+        if is_due and self._coordinator is not None:
+            self._last_contact_s = now_s
+            has_roster = self.cluster_id is not None
+            message = AttachMember(cluster_id, self.voter_index, self.join_id, has_roster)
+            context.runtime.send(self._coordinator, message)
+
+    def _adopt_if_overdue(self, cluster_id: bytes, now_s: float) -> None:
+        context = self._context
+        is_orphan = self._coordinator not in context.replica.live_servers
+        timeout_s = ORPHAN_ADOPTION_TIMEOUT_S if is_orphan else ADOPTION_TIMEOUT_S
+        if now_s - self._unknown_since_s >= timeout_s:
+            self._unknown_since_s = now_s
+            request_adoption(context, cluster_id, self.voter_index)

@@ -1,0 +1,1 @@
+"""The election clock, key generation, closing and decryption."""

@@ -1,0 +1,1 @@
+"""Tickets, the forming of rosters, and the placement of roles on servers."""
