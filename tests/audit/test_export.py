@@ -58,7 +58,7 @@ class MockApi:
         return msgspec.json.encode(LedgerPage(entries, len(log), end if end < len(log) else None))
 
     def _encode_status(self, server_index):
-        status = dict.fromkeys(StatusResponse.__struct_fields__, 0)
+        status = {item.name: 0 for item in msgspec.structs.fields(StatusResponse) if item.required}
         status.update(server_index=server_index, manifest_digest=self.manifest.digest.hex())
         status.update(is_ready=True, has_quorum=True, phase="decrypted", regions=[], blockers=[])
         return msgspec.json.encode(status)

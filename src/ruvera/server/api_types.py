@@ -6,8 +6,10 @@ from msgspec import Struct
 
 DEFAULT_PAGE_LIMIT = 100
 MAX_PAGE_LIMIT = 1000
+MIN_REFRESH_INTERVAL_S = 5.0
 
 PhaseName = Literal["key_generation", "open", "closed", "decrypted"]
+PeriodName = Literal["before_opening", "open", "grace", "closed"]
 
 
 class ErrorResponse(Struct, frozen=True):
@@ -18,11 +20,13 @@ class ErrorResponse(Struct, frozen=True):
 
 
 class ServerStatus(Struct, frozen=True):
-    """One server, as the leader last saw it."""
+    """One server as the leader reports it. `version` is None without a connection to it."""
 
     index: int
     name: str
     is_live: bool
+    is_lagging: bool = False
+    version: str | None = None
 
 
 class RegionStatus(Struct, frozen=True):
@@ -34,8 +38,16 @@ class RegionStatus(Struct, frozen=True):
     servers: list[ServerStatus]
 
 
+class Condition(Struct, frozen=True):
+    """A blocker or a warning: a stable `code`, and an English `message` for operators."""
+
+    code: str
+    message: str
+    required_server_count: int | None = None
+
+
 class StatusResponse(Struct, frozen=True):
-    """GET /v1/status. `phase`, `ballot_count` and `ledger_size` are None until `is_ready`."""
+    """GET /v1/status. Fields from the ledger are None or empty until `is_ready`."""
 
     server_index: int
     manifest_digest: str
@@ -55,6 +67,21 @@ class StatusResponse(Struct, frozen=True):
     has_quorum: bool
     regions: list[RegionStatus]
     blockers: list[str]
+    blocker_details: list[Condition] = []
+    warnings: list[Condition] = []
+    version: str | None = None
+    period: PeriodName | None = None
+    grace_s: float | None = None
+    remaining_grace_s: float | None = None
+    grace_ended_at_s: float | None = None
+    grace_ballot_count: int | None = None
+    electorate_size: int | None = None
+    amendment_counts: dict[str, int] = {}
+    recovery_count: int | None = None
+    good_key_share_count: int | None = None
+    queued_device_count: int = 0
+    wait_reasons: list[str] = []
+    refresh_after_s: float = MIN_REFRESH_INTERVAL_S
 
 
 class TurnoutSample(Struct, frozen=True):
