@@ -8,6 +8,7 @@ import msgspec
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import verify_signature
 from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_dissolve_quorum
+from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Index, Record, Signature
 
@@ -69,10 +70,10 @@ def verify_member_signatures(
             verify_signature(keys.signing_keys[item.position - 1], digest, item.signature)
 
 
-def verify_dissolve_proof(manifest_digest: bytes, cluster_id: bytes, proof: DissolveProof) -> None:
+def verify_dissolve_proof(manifest: Manifest, cluster_id: bytes, proof: DissolveProof) -> None:
     """Require that a dissolve quorum of the members of `cluster_id` signed `proof`."""
-    if compute_cluster_id(manifest_digest, proof.keys) != cluster_id:
+    if compute_cluster_id(manifest.digest, proof.keys) != cluster_id:
         raise VerificationError(f"dissolve proof is not for cluster {cluster_id.hex()}")
-    quorum = compute_dissolve_quorum(len(proof.keys.signing_keys))
+    quorum = compute_dissolve_quorum(manifest, len(proof.keys.signing_keys))
     digest = compute_dissolve_digest(cluster_id)
     verify_member_signatures(proof.keys, digest, proof.signatures, quorum)

@@ -156,6 +156,8 @@ class Device:
             case frames.ArrivalToken():
                 self._state.arrival_token = frame
                 return Step(encode(self._state))
+            case frames.Welcome():
+                raise VerificationError("the server sent Welcome without an Open")
             case frames.RetryAfter():
                 return Step(retry_after_s=frame.delay_ms / 1000)
             case frames.Refused():
@@ -198,7 +200,7 @@ class Device:
             attempt=state.attempt_count,
             signing_key=signing_key,
             exchange_key=self._get_exchange_key(exchange_seed).public_key,
-            is_exposed=state.is_exposed,
+            exposure_count=int(state.is_exposed),
             ballot_digest=compute_ballot_digest(ballot),
             signature=b"",
         )
@@ -304,7 +306,7 @@ class Device:
         if entry.dissolve_proof is None:
             return False
         try:
-            verify_dissolve_proof(self._manifest.digest, entry.cluster_id, entry.dissolve_proof)
+            verify_dissolve_proof(self._manifest, entry.cluster_id, entry.dissolve_proof)
         except VerificationError:
             return False
         return True

@@ -23,7 +23,7 @@ def compute_join_id(manifest_digest: bytes, header: JoinHeader) -> bytes:
         header.attempt,
         header.signing_key,
         header.exchange_key,
-        int(header.is_exposed),
+        int(header.exposure_count),
         header.ballot_digest,
     )
 

@@ -11,32 +11,46 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.receipt import Receipt
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 
 # The largest frames are a Deal (40 KB) and DealerCommitments (780 KB) at 50 members and 8 options.
 MAX_DEVICE_FRAME_BYTES = 64 * 1024
 MAX_SERVER_FRAME_BYTES = 1024 * 1024
 
-# A gateway sends its next frame within this time, unless a Waiting frame announces a longer one.
-DEFAULT_NEXT_FRAME_S = 2.0
+# A gateway sends its next frame within this time, unless a frame announces a longer one.
+DEFAULT_NEXT_FRAME_S = 1.25
+# A casting device starts a connection at least this often while it has none.
+MAX_BACKOFF_S = 5.0
+# After failed connections, Chromium delays each new WebSocket by up to 5 s more.
+MAX_RECONNECT_DELAY_S = MAX_BACKOFF_S + 5.0
 
 CHALLENGE_SIZE = 16
 
 Position = Annotated[int, Meta(ge=1, le=MAX_CLUSTER_SIZE)]
 Positions = Annotated[tuple[Position, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
+DelayMs = Annotated[int, Meta(ge=0, le=30_000)]
 MemberSignatures = Annotated[tuple[MemberSignature, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 
 
 class JoinHeader(Record, frozen=True):
-    """The part of a join that clustermates see. The voter's roll key signs the other fields."""
+    """The part of a join that clustermates see. The voter's roll key signs the other fields.
+
+    `exposure_count` is the number of possibly released sums with an earlier ballot of the voter.
+    Version 1 evidence and device states hold it as a boolean.
+    """
 
     voter_index: Index
     attempt: Index
     signing_key: Bytes32
     exchange_key: Bytes32
-    is_exposed: bool
+    exposure_count: Index | bool
     ballot_digest: Bytes32
     signature: Signature
+
+    @property
+    def is_exposed(self) -> bool:
+        """Whether `exposure_count` is positive."""
+        return self.exposure_count > 0
 
 
 class SealedBallot(Record, frozen=True):
@@ -56,10 +70,11 @@ class Join(Record, frozen=True):
 
 
 class RosterMember(Record, frozen=True):
-    """A join header with the roll key of its voter."""
+    """A join header with its voter's key, and the officer's `grant` if that key is amended."""
 
     header: JoinHeader
     voter_key: Bytes32
+    grant: bytes = b""
 
 
 class SignedCommitments(Record, frozen=True):
@@ -73,8 +88,39 @@ class SignedCommitments(Record, frozen=True):
 # Frames from the gateway.
 
 
+class Period(Enum):
+    """The state of the election clock."""
+
+    BEFORE_OPENING = "before_opening"
+    OPEN = "open"
+    GRACE = "grace"
+    CLOSED = "closed"
+
+
+class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
+    """The answer to Open.
+
+    `period` and `time_until_close_ms`, which is negative after the closing time, are the gateway's
+    unproven statements. `voter_key` is None for an index without a key, and is otherwise proven by
+    `roll_proof` or the officer's `grant`. `extension` is the officer's latest signed extension.
+    `opening_entry` is ElectionOpened. `grace_entry` is GraceEnded or ElectionClosed if the ledger
+    has one, or else the GraceStarted of a running grace.
+    """
+
+    next_frame_ms: DelayMs
+    period: Period
+    time_until_close_ms: int
+    voter_key: Bytes32 | None
+    roll_proof: bytes = b""
+    grant: bytes = b""
+    extension: bytes = b""
+    opening_entry: ProvenEntry | None = None
+    grace_entry: ProvenEntry | None = None
+    receipt: Receipt | None = None
+
+
 class Roster(Record, frozen=True, tag="roster"):
-    """The members of a cluster in position order, with one Merkle multiproof of their keys."""
+    """The members of a cluster in position order, and one multiproof of keys without a grant."""
 
     nonce: Bytes32
     members: Annotated[tuple[RosterMember, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
@@ -151,22 +197,33 @@ class RefusalReason(Enum):
 
 
 class Refused(Record, frozen=True, tag="refused"):
-    """A final refusal of the join."""
+    """A final refusal. CLOSED needs `entry`, which is GraceEnded or ElectionClosed."""
 
     reason: RefusalReason
+    entry: ProvenEntry | None = None
 
 
 class RetryAfter(Record, frozen=True, tag="retry_after"):
     """This server cannot serve the device. The delay is 0 if another server may do so at once."""
 
-    delay_ms: Annotated[int, Meta(ge=0, le=30_000)]
+    delay_ms: DelayMs
+
+
+class WaitReason(Enum):
+    """What a device waits for: its voter's cast, admission, a seat, or its cluster's next step."""
+
+    IDLE = "idle"
+    QUEUED = "queued"
+    LOBBY = "lobby"
+    CLUSTER = "cluster"
 
 
 class Waiting(Record, frozen=True, tag="waiting"):
     """A heartbeat. A device answers with Present if `is_reply_required`."""
 
-    next_frame_ms: Annotated[int, Meta(ge=0, le=30_000)]
+    next_frame_ms: DelayMs
     is_reply_required: bool
+    reason: WaitReason = WaitReason.LOBBY
 
 
 class ArrivalToken(Record, frozen=True, tag="arrival_token"):
@@ -179,10 +236,19 @@ class ArrivalToken(Record, frozen=True, tag="arrival_token"):
 # Frames from the device.
 
 
-class Hello(Record, frozen=True, tag="hello"):
-    """The first frame of a connection or attempt. `cluster_id` is set once the device has dealt.
+class Open(Record, frozen=True, tag="open"):
+    """The first frame of a connection that precedes the cast, or that lacks the election key."""
 
-    `earlier_wait_ms` is the duration of the cast so far, or 0 in a connection's later Hellos.
+    version: Index
+    manifest_digest: Bytes32
+    voter_index: Index
+
+
+class Hello(Record, frozen=True, tag="hello"):
+    """The first frame of an attempt on a connection. `cluster_id` is set once the device has dealt.
+
+    `earlier_wait_ms` is the duration of the cast so far, across reloads and dissolves. A gateway
+    answers the first Hello after a Welcome at once, so that the device detects a dead connection.
     """
 
     version: Index
@@ -254,9 +320,11 @@ class Present(Record, frozen=True, tag="present"):
 
 
 ClusterRequest = Proposal | Certificate | DealerCommitments | Poll | DissolveRequest | Excluded
-ServerFrame = Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting | ArrivalToken
+ServerFrame = (
+    Welcome | Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting | ArrivalToken
+)
 ClusterReply = Deal | Confirm | Release | Complaint | Report | Progress | Dissolve
-DeviceFrame = Hello | ClusterReply | Present
+DeviceFrame = Open | Hello | ClusterReply | Present
 
 decode_server_frame = Decoder[ServerFrame](ServerFrame, "server frame").decode
 decode_device_frame = Decoder[DeviceFrame](DeviceFrame, "device frame").decode

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.cluster import RosterKeys, compute_cluster_id, verify_member_signatures
+from ruvera.election.exposure import compute_required_unexposed, is_balanced
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll, verify_voter_keys
@@ -16,21 +17,20 @@ from ruvera.serialization import Record
 
 
 class Cluster(Record, frozen=True):
-    """What the steps after the roster need to know about it."""
+    """What the steps after the roster need to know about it.
+
+    `threshold` is t, the number of confirmations and of releases that complete the cluster.
+    """
 
     cluster_id: bytes
     keys: RosterKeys
-    exposure_flags: tuple[bool, ...]
+    exposure_counts: tuple[int, ...]
+    threshold: int
 
     @property
     def size(self) -> int:
         """The number of members, n."""
-        return len(self.exposure_flags)
-
-    @property
-    def threshold(self) -> int:
-        """The number of confirmations and of releases that complete the cluster, t."""
-        return compute_threshold(self.size)
+        return len(self.exposure_counts)
 
     @property
     def positions(self) -> tuple[int, ...]:
@@ -56,8 +56,10 @@ def _hash_roster(
     join_ids = [compute_join_id(manifest.digest, header) for header in headers]
     roster_digest = hash_fields("roster", nonce, b"".join(join_ids))
     keys = RosterKeys(roster_digest, tuple(header.signing_key for header in headers))
-    exposure_flags = tuple(header.is_exposed for header in headers)
-    return Cluster(compute_cluster_id(manifest.digest, keys), keys, exposure_flags), join_ids
+    exposure_counts = tuple(int(header.exposure_count) for header in headers)
+    threshold = compute_threshold(manifest, len(headers))
+    cluster = Cluster(compute_cluster_id(manifest.digest, keys), keys, exposure_counts, threshold)
+    return cluster, join_ids
 
 
 def map_positions(headers: Sequence[JoinHeader]) -> dict[int, int]:
@@ -109,15 +111,16 @@ def verify_set(cluster: Cluster, positions: tuple[int, ...]) -> None:
         raise VerificationError(
             f"set has {len(positions)} members, expected at least {MIN_SET_SIZE}"
         )
-    verify_freshness(cluster, positions)
+    verify_balance(cluster, positions)
 
 
-def verify_freshness(cluster: Cluster, positions: tuple[int, ...]) -> None:
-    """Verify that enough ballots at `positions` appear in no other sum, to prevent differencing."""
-    unexposed_count = sum(not cluster.exposure_flags[position - 1] for position in positions)
-    if unexposed_count < MIN_SET_SIZE:
+def verify_balance(cluster: Cluster, positions: tuple[int, ...]) -> None:
+    """Verify that enough ballots at `positions` appear in no other sum, to bound differencing."""
+    counts = [cluster.exposure_counts[position - 1] for position in positions]
+    if not is_balanced(counts):
         raise VerificationError(
-            f"set has {unexposed_count} unexposed members, expected at least {MIN_SET_SIZE}"
+            f"set has {counts.count(0)} unexposed members, "
+            f"expected at least {compute_required_unexposed(counts)}"
         )
 
 
