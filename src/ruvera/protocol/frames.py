@@ -28,7 +28,7 @@ CHALLENGE_SIZE = 16
 
 Position = Annotated[int, Meta(ge=1, le=MAX_CLUSTER_SIZE)]
 Positions = Annotated[tuple[Position, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
-DelayMs = Annotated[int, Meta(ge=0, le=30_000)]
+DelayMs = Annotated[int, Meta(ge=0, le=60_000)]
 MemberSignatures = Annotated[tuple[MemberSignature, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 
 
@@ -210,12 +210,13 @@ class RetryAfter(Record, frozen=True, tag="retry_after"):
 
 
 class WaitReason(Enum):
-    """What a device waits for: its voter's cast, admission, a seat, or its cluster's next step."""
+    """What a device waits for: the cast, admission, a seat, its cluster, or the ledger."""
 
     IDLE = "idle"
     QUEUED = "queued"
     LOBBY = "lobby"
     CLUSTER = "cluster"
+    OUTAGE = "outage"
 
 
 class Waiting(Record, frozen=True, tag="waiting"):
@@ -247,8 +248,9 @@ class Open(Record, frozen=True, tag="open"):
 class Hello(Record, frozen=True, tag="hello"):
     """The first frame of an attempt on a connection. `cluster_id` is set once the device has dealt.
 
-    `earlier_wait_ms` is the duration of the cast so far, across reloads and dissolves. A gateway
-    answers the first Hello after a Welcome at once, so that the device detects a dead connection.
+    `earlier_wait_ms` is the duration of the cast so far, across reloads and dissolves, and
+    `seated_ms` the time since the deal. A gateway answers the first Hello after an Open at once,
+    so that the device detects a dead connection.
     """
 
     version: Index
@@ -258,6 +260,7 @@ class Hello(Record, frozen=True, tag="hello"):
     response_time_ms: Index
     arrival_token: ArrivalToken | None = None
     earlier_wait_ms: Index = 0
+    seated_ms: Index = 0
 
 
 class Deal(Record, frozen=True, tag="deal"):
