@@ -139,7 +139,7 @@ def _judge_cluster_aborted(state: ElectionState, entry: entries.ClusterAborted) 
     if entry.dissolve_proof is None:
         return _ACCEPTED
     try:
-        verify_dissolve_proof(state.manifest.digest, entry.cluster_id, entry.dissolve_proof)
+        verify_dissolve_proof(state.manifest, entry.cluster_id, entry.dissolve_proof)
     except VerificationError:
         return _ACCEPTED
     return Verdict(is_dissolved=True)
