@@ -91,13 +91,18 @@ class Subtotal(Record, frozen=True):
         return self.commitment_digests[offset : offset + COMMITMENT_DIGEST_SIZE]
 
 
-class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
-    """Counts a subtotal. `wall_time_s`, the coordinator's Unix time, only feeds the turnout."""
+class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed", omit_defaults=True):
+    """Counts a subtotal. `wall_time_s`, the coordinator's Unix time, only feeds the turnout.
+
+    With the subtotal's `draft_digest`, `completion_digest` identifies the attested evidence.
+    Version 1 entries have none.
+    """
 
     subtotal: Subtotal
     holders: tuple[Index, ...]
     attestations: tuple[ServerSignature, ...]
     wall_time_s: int
+    completion_digest: Bytes32 | None = None
 
 
 class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
@@ -201,9 +206,17 @@ def decode_verdict(data: bytes) -> Verdict:
     return _VERDICT_DECODER.decode(data)
 
 
-def compute_subtotal_digest(manifest_digest: bytes, subtotal: Subtotal) -> bytes:
-    """Return the message that a server signs after it verified the evidence of `subtotal`."""
-    return hash_fields("subtotal", manifest_digest, encode(subtotal))
+def compute_completion_digest(completion: bytes) -> bytes:
+    """Return the digest by which an entry names the encoded completion of its evidence."""
+    return hash_fields("completion", completion)
+
+
+def compute_subtotal_digest(
+    manifest_digest: bytes, subtotal: Subtotal, completion_digest: bytes | None = None
+) -> bytes:
+    """Return the message that a server signs after it verified and stored the evidence."""
+    optional_fields = () if completion_digest is None else (completion_digest,)
+    return hash_fields("subtotal", manifest_digest, encode(subtotal), *optional_fields)
 
 
 def compute_dealing_digest(manifest_digest: bytes, dealer: int, dealing: Dealing) -> bytes:

@@ -112,7 +112,7 @@ def _judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommi
     if len(subtotal.commitment_digests) != expected_size:
         return Verdict(Rejection.VERIFICATION_FAILED)
     decode_points(subtotal.ciphertexts, 2 * manifest.slot_count)
-    digest = entries.compute_subtotal_digest(manifest.digest, subtotal)
+    digest = entries.compute_subtotal_digest(manifest.digest, subtotal, entry.completion_digest)
     verify_server_signatures(manifest, digest, entry.attestations, compute_attester_count(manifest))
     return _ACCEPTED
 
