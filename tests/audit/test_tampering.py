@@ -171,7 +171,7 @@ def test_changed_proof_in_evidence(record_path, item_name):
         ({"ballot_count": 35}, "ballot_count is 35, expected 34"),
         ({"options": ["Option 1", "Option 0", "Option 2"]}, "options is"),
         ({"outcome": {"decision": "tied", "winning_option": None, "summary": ""}}, "outcome is"),
-        ({"version": 2}, "has version 2"),
+        ({"version": 3}, "has version 3"),
     ],
 )
 def test_changed_result(record_path, changes, expected_text):

@@ -1,7 +1,7 @@
 import pytest
 
 from ruvera.election.manifest import MajorityRule, Rules, TieRule
-from ruvera.election.result import Decision, decide_outcome
+from ruvera.election.result import Decision, build_result
 from ruvera.errors import VerificationError
 from tests.support.elections import create_test_election
 
@@ -9,7 +9,7 @@ from tests.support.elections import create_test_election
 def decide_with_rules(counts, **rule_values):
     """Decide `counts` of the options (no, yes, blank)."""
     rules = Rules(motion_option=1, blank_option=2, **rule_values)
-    return decide_outcome(create_test_election(1, 1, 3, rules=rules).manifest, counts)
+    return build_result(create_test_election(1, 1, 3, rules=rules).manifest, counts).outcome
 
 
 @pytest.mark.parametrize(

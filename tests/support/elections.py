@@ -5,7 +5,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.amendments import AmendmentLog
 from ruvera.election.credentials import Credential, generate_credential
+from ruvera.election.electorate import Electorate
 from ruvera.election.identity import ServerIdentity, generate_identity
 from ruvera.election.manifest import (
     DEFAULT_GRACE_S,
@@ -17,6 +20,7 @@ from ruvera.election.manifest import (
 from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
 
 HOST = "127.0.0.1"
+OFFICER_KEY = SigningKey(Random("officer").randbytes(32))
 REGION_NAMES = ("north", "east", "south", "west")
 
 
@@ -30,6 +34,11 @@ class TestElection:
     roll: Roll
     identities: tuple[ServerIdentity, ...]
     credentials: tuple[Credential, ...]
+
+    @property
+    def electorate(self) -> Electorate:
+        """The roll without amendments."""
+        return Electorate(self.roll, AmendmentLog(self.manifest))
 
     def write(self, election_directory: Path) -> None:
         """Write the manifest and the roll to `election_directory`."""
@@ -74,6 +83,7 @@ def create_test_election(
         rules=rules or Rules(),
         roll_size=roll.size,
         roll_root=roll.root,
+        officer_key=OFFICER_KEY.public_key,
         region_names=REGION_NAMES[:server_count],
         servers=servers,
     )

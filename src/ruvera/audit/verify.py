@@ -12,7 +12,7 @@ from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
 from ruvera.election.manifest import MANIFEST_FILE, Manifest
 from ruvera.election.receipt import Receipt, verify_receipt
 from ruvera.election.record import CHECKPOINT_FILE, RESULT_FILE
-from ruvera.election.result import ElectionResult, build_result
+from ruvera.election.result import ElectionResult, build_result, upgrade_result
 from ruvera.election.roll import ROLL_FILE, Roll, verify_roll
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.ledger.state import ElectionState
@@ -121,6 +121,7 @@ def _verify_result(result: ElectionResult | None, state: ElectionState) -> Elect
                     f"{RESULT_FILE}: the count of option {index} ({option!r}) is "
                     f"{result.counts[index]}, but the ledger decrypts to {expected.counts[index]}"
                 )
+    result = upgrade_result(state.manifest, result)
     for field_name in ElectionResult.__struct_fields__:
         value, expected_value = getattr(result, field_name), getattr(expected, field_name)
         if value != expected_value:

@@ -1,8 +1,10 @@
 """The manifest: the public, immutable definition of one election."""
 
+import math
 import re
 import unicodedata
 from enum import Enum
+from fractions import Fraction
 from functools import cached_property
 from hashlib import sha256
 from pathlib import Path
@@ -22,7 +24,16 @@ MAX_ROLL_SIZE = 2**24
 MAX_MANIFEST_BYTES = 4 * 2**20
 DEFAULT_GRACE_S = 300
 MAX_GRACE_S = 3600
-_VERSION_2_FIELDS = ("grace_s", "malicious_server_count")
+MAX_DENOMINATOR = 10**18
+_VERSION_2_FIELDS = (
+    "grace_s",
+    "malicious_server_count",
+    "officer_key",
+    "member_list_digest",
+    "help_contact",
+    "majority_fraction",
+    "quorum_fraction",
+)
 _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
 
@@ -33,7 +44,16 @@ class MajorityRule(Enum):
     ABSOLUTE = "absolute"
     TWO_THIRDS = "two-thirds"
     THREE_QUARTERS = "three-quarters"
+    FRACTION = "fraction"
     PLURALITY = "plurality"
+
+
+_NAMED_FRACTIONS = {
+    MajorityRule.SIMPLE: Fraction(1, 2),
+    MajorityRule.ABSOLUTE: Fraction(1, 2),
+    MajorityRule.TWO_THIRDS: Fraction(2, 3),
+    MajorityRule.THREE_QUARTERS: Fraction(3, 4),
+}
 
 
 class TieRule(Enum):
@@ -44,13 +64,43 @@ class TieRule(Enum):
 
 
 class Rules(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """How counts become an outcome. `motion_option` approves the motion; PLURALITY ignores it."""
+    """How counts become an outcome. `motion_option` approves the motion; PLURALITY ignores it.
+
+    A fraction is (numerator, denominator). Only the rule FRACTION has a `majority_fraction`.
+    `quorum_ballot_count` is the quorum of the unamended roll.
+    """
 
     majority: MajorityRule = MajorityRule.PLURALITY
     motion_option: int = 0
     blank_option: int | None = None
     quorum_ballot_count: int = 0
     tie: TieRule = TieRule.REJECT
+    majority_fraction: tuple[int, int] | None = None
+    quorum_fraction: tuple[int, int] | None = None
+
+    def __post_init__(self) -> None:
+        if (self.majority is MajorityRule.FRACTION) != (self.majority_fraction is not None):
+            raise InputError('majority_fraction must be set exactly if majority is "fraction"')
+        for name in ("majority_fraction", "quorum_fraction"):
+            numerator, denominator = getattr(self, name) or (1, 1)
+            if not 0 < numerator <= denominator <= MAX_DENOMINATOR:
+                raise InputError(
+                    f"{name} is {numerator}/{denominator}, expected over 0 and up to 1, with a "
+                    f"denominator of at most {MAX_DENOMINATOR}"
+                )
+
+    @property
+    def required_fraction(self) -> Fraction | None:
+        """The fraction of the votes that the motion needs, or None for PLURALITY."""
+        if self.majority_fraction is not None:
+            return Fraction(*self.majority_fraction)
+        return _NAMED_FRACTIONS.get(self.majority)
+
+    def compute_quorum(self, member_count: int) -> int:
+        """Return the ballots that a decision needs in an electorate of `member_count`."""
+        if self.quorum_fraction is None:
+            return self.quorum_ballot_count
+        return math.ceil(Fraction(*self.quorum_fraction) * member_count)
 
 
 class ServerInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -82,6 +132,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     rules: Rules = Rules()
     roll_size: int
     roll_root: Bytes32
+    member_list_digest: Bytes32 | None = None
+    officer_key: Bytes32 | None = None
+    help_contact: str = ""
     region_names: tuple[str, ...]
     servers: tuple[ServerInfo, ...]
 
@@ -135,10 +188,15 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 def encode_manifest(manifest: Manifest) -> bytes:
     """Return the canonical content of the manifest file."""
-    fields = msgspec.structs.asdict(manifest)
-    if manifest.version == 1:
-        fields = {name: value for name, value in fields.items() if name not in _VERSION_2_FIELDS}
-    return encode_json_document(fields)
+    if manifest.version > 1:
+        return encode_json_document(manifest)
+    rules = _select_version_1_fields(manifest.rules)
+    return encode_json_document(_select_version_1_fields(manifest) | {"rules": rules})
+
+
+def _select_version_1_fields(document: msgspec.Struct) -> dict[str, object]:
+    fields = msgspec.structs.asdict(document)
+    return {name: value for name, value in fields.items() if name not in _VERSION_2_FIELDS}
 
 
 def decode_manifest(data: bytes) -> Manifest:

@@ -12,12 +12,13 @@ import asyncio
 import io
 import zipfile
 from collections import deque
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Sequence
 from contextlib import ExitStack, aclosing
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
+from ruvera.election.amendments import Amended, AmendmentLog
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.entries import SubtotalCommitted, decode_entry, decode_verdict
 from ruvera.election.files import encode_json_document
@@ -26,6 +27,8 @@ from ruvera.election.record_lines import EvidenceLine, build_ledger_line
 from ruvera.election.result import build_result
 from ruvera.election.roll import ROLL_FILE, Roll
 from ruvera.errors import VerificationError
+
+T = TypeVar("T")
 
 CHECKPOINT_FILE = "checkpoint.json"
 LEDGER_FILE = "ledger.jsonl"
@@ -70,7 +73,10 @@ async def generate_record(
     for offset in range(0, len(roll.data), _ROLL_CHUNK_BYTES):
         yield RecordChunk(ROLL_FILE, bytes(roll.data[offset : offset + _ROLL_CHUNK_BYTES]))
     yield RecordChunk(CHECKPOINT_FILE, encode_json_document(checkpoint))
+    amendments = AmendmentLog(manifest)
     async for page in _read_ledger_pages(source, checkpoint.size):
+        for _, amendment in _select_accepted_entries(page, Amended):
+            amendments.append(amendment)
         lines = [build_ledger_line(*item) for item in page]
         yield RecordChunk(LEDGER_FILE, _JSON_ENCODER.encode_lines(lines))
     # An election without ballots still has the file.
@@ -79,7 +85,8 @@ async def generate_record(
         async for line in evidence_lines:
             yield RecordChunk(EVIDENCE_FILE, line)
     if counts is not None:
-        yield RecordChunk(RESULT_FILE, encode_json_document(build_result(manifest, counts)))
+        result = build_result(manifest, counts, amendments.member_count)
+        yield RecordChunk(RESULT_FILE, encode_json_document(result))
 
 
 async def generate_archive(
@@ -131,6 +138,15 @@ async def _read_ledger_pages(
         await asyncio.sleep(0)
 
 
+def _select_accepted_entries(
+    page: list[tuple[int, bytes, bytes]], entry_type: type[T]
+) -> Iterator[tuple[int, T]]:
+    for index, payload, verdict in page:
+        entry = decode_entry(payload) if decode_verdict(verdict).is_accepted else None
+        if isinstance(entry, entry_type):
+            yield index, entry
+
+
 async def _generate_evidence_lines(source: RecordSource, size: int) -> AsyncGenerator[bytes, None]:
     async def fetch_line(index: int, entry: SubtotalCommitted) -> bytes:
         evidence = await source.fetch_evidence(entry)
@@ -140,10 +156,8 @@ async def _generate_evidence_lines(source: RecordSource, size: int) -> AsyncGene
     pending: deque[asyncio.Task[bytes]] = deque()
     try:
         async for page in _read_ledger_pages(source, size):
-            for index, payload, verdict in page:
-                entry = decode_entry(payload) if decode_verdict(verdict).is_accepted else None
-                if isinstance(entry, SubtotalCommitted):
-                    pending.append(asyncio.create_task(fetch_line(index, entry)))
+            for index, entry in _select_accepted_entries(page, SubtotalCommitted):
+                pending.append(asyncio.create_task(fetch_line(index, entry)))
                 if len(pending) >= _MAX_PENDING_FETCHES:
                     yield await pending.popleft()
         while pending:

@@ -8,6 +8,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import hash_ledger_leaf
 from ruvera.election.entries import (
     ENTRY_VERSION,
@@ -20,6 +21,7 @@ from ruvera.errors import VerificationError
 from ruvera.serialization import Index, Record, encode
 
 RAW_ENTRY_TYPE = "raw"
+_AMENDMENT_KINDS = frozenset(AmendmentKind)
 
 
 class LedgerLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -96,7 +98,7 @@ def _convert_to_json(value: Any) -> Any:
 
 def _convert_from_json(value: Any) -> Any:
     if isinstance(value, str):
-        return bytes.fromhex(value)
+        return value if value in _AMENDMENT_KINDS else bytes.fromhex(value)
     if isinstance(value, list):
         return [item if isinstance(item, int) else _convert_from_json(item) for item in value]
     if isinstance(value, dict):

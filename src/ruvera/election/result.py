@@ -6,16 +6,10 @@ from fractions import Fraction
 
 import msgspec
 
-from ruvera.election.manifest import MajorityRule, Manifest, TieRule
+from ruvera.election.manifest import MajorityRule, Manifest, Rules, TieRule
 from ruvera.errors import VerificationError
 
-RESULT_VERSION = 1
-_REQUIRED_FRACTIONS = {
-    MajorityRule.SIMPLE: Fraction(1, 2),
-    MajorityRule.ABSOLUTE: Fraction(1, 2),
-    MajorityRule.TWO_THIRDS: Fraction(2, 3),
-    MajorityRule.THREE_QUARTERS: Fraction(3, 4),
-}
+RESULT_VERSION = 2
 
 
 class Decision(Enum):
@@ -36,8 +30,24 @@ class ElectionOutcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     summary: str
 
 
+class DecidingFigure(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Each of `options` has `count` of the `vote_count` votes that the majority rule counts.
+
+    `options` is the motion's option, or the leading options of a plurality vote. `is_tie` means
+    that the tie rule applies, or that several options lead.
+    """
+
+    options: tuple[int, ...]
+    count: int
+    vote_count: int
+    is_tie: bool
+
+
 class ElectionResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The published result. `manifest_digest` is hexadecimal."""
+    """The published result. `manifest_digest` is hexadecimal.
+
+    Version 1 lacks the fields that have a default. `member_count` includes the amendments.
+    """
 
     version: int
     manifest_digest: str
@@ -46,10 +56,29 @@ class ElectionResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     counts: tuple[int, ...]
     ballot_count: int
     outcome: ElectionOutcome
+    member_count: int | None = None
+    quorum_ballot_count: int | None = None
+    deciding_figure: DecidingFigure | None = None
 
 
-def build_result(manifest: Manifest, counts: Sequence[int]) -> ElectionResult:
-    """Return the result of the election of `manifest` with the decrypted `counts`."""
+def build_result(
+    manifest: Manifest, counts: Sequence[int], member_count: int | None = None
+) -> ElectionResult:
+    """Return the result of the decrypted `counts`. `member_count` defaults to the roll's size."""
+    if len(counts) != len(manifest.options) or min(counts) < 0:
+        raise VerificationError(
+            f"counts {list(counts)} are not {len(manifest.options)} non-negative integers"
+        )
+    member_count = manifest.roll_size if member_count is None else member_count
+    quorum = manifest.rules.compute_quorum(member_count)
+    figure = _compute_deciding_figure(manifest.rules, counts)
+    if sum(counts) < quorum:
+        summary = f"No decision: the turnout of {sum(counts):,} is below the quorum of {quorum:,}."
+        outcome = ElectionOutcome(Decision.NO_QUORUM, None, summary)
+    elif manifest.rules.required_fraction is None:
+        outcome = _decide_plurality(manifest, figure)
+    else:
+        outcome = _decide_motion(manifest, figure, manifest.rules.required_fraction)
     return ElectionResult(
         version=RESULT_VERSION,
         manifest_digest=manifest.digest.hex(),
@@ -57,54 +86,79 @@ def build_result(manifest: Manifest, counts: Sequence[int]) -> ElectionResult:
         options=manifest.options,
         counts=tuple(counts),
         ballot_count=sum(counts),
-        outcome=decide_outcome(manifest, counts),
+        outcome=outcome,
+        member_count=member_count,
+        quorum_ballot_count=quorum,
+        deciding_figure=figure,
     )
 
 
-def decide_outcome(manifest: Manifest, counts: Sequence[int]) -> ElectionOutcome:
-    """Return the outcome of `counts`, one for each option. Blank ballots count as turnout."""
-    if len(counts) != len(manifest.options) or min(counts) < 0:
-        raise VerificationError(
-            f"counts {list(counts)} are not {len(manifest.options)} non-negative integers"
-        )
+def upgrade_result(manifest: Manifest, result: ElectionResult) -> ElectionResult:
+    """Return a stored `result` in the current version, with every stored value unchanged."""
+    if result.version == RESULT_VERSION:
+        return result
+    stored_fields = msgspec.structs.asdict(result) | {"version": RESULT_VERSION}
+    changes = {name: value for name, value in stored_fields.items() if value is not None}
+    return msgspec.structs.replace(build_result(manifest, result.counts), **changes)
+
+
+def describe_majority(manifest: Manifest) -> str:
+    """Return the majority rule in English, with its treatment of blank ballots and ties."""
     rules = manifest.rules
-    if sum(counts) < rules.quorum_ballot_count:
-        summary = (
-            f"No decision: the turnout of {sum(counts):,} is below the quorum of "
-            f"{rules.quorum_ballot_count:,}."
-        )
-        return ElectionOutcome(Decision.NO_QUORUM, None, summary)
+    if rules.required_fraction is None:
+        return "plurality (the option with the most votes wins)"
+    description = f"{_get_majority_name(rules)}, for {manifest.options[rules.motion_option]!r}"
+    if rules.required_fraction == Fraction(1, 2):
+        description += f"; on a tie: {rules.tie.value}"
+    else:
+        description += f"; exactly {rules.required_fraction} of the votes suffices"
+    if rules.blank_option is not None:
+        is_counted = rules.majority is MajorityRule.ABSOLUTE
+        description += f"; blank ballots count {'as votes' if is_counted else 'only as turnout'}"
+    return description
+
+
+def _get_majority_name(rules: Rules) -> str:
+    is_named = rules.majority is not MajorityRule.FRACTION
+    return rules.majority.value if is_named else str(rules.required_fraction)
+
+
+def _compute_deciding_figure(rules: Rules, counts: Sequence[int]) -> DecidingFigure:
     votes = {
         option: count
         for option, count in enumerate(counts)
         if option != rules.blank_option or rules.majority is MajorityRule.ABSOLUTE
     }
-    if rules.majority is MajorityRule.PLURALITY:
-        return _decide_plurality(manifest, votes)
-    return _decide_motion(manifest, votes[rules.motion_option], sum(votes.values()))
+    vote_count = sum(votes.values())
+    if rules.required_fraction is None:
+        highest_count = max(votes.values())
+        options = tuple(option for option, count in votes.items() if count == highest_count)
+        return DecidingFigure(options, highest_count, vote_count, len(options) > 1)
+    count = votes[rules.motion_option]
+    is_tie = rules.required_fraction == Fraction(1, 2) and 0 < 2 * count == vote_count
+    return DecidingFigure((rules.motion_option,), count, vote_count, is_tie)
 
 
-def _decide_plurality(manifest: Manifest, votes: dict[int, int]) -> ElectionOutcome:
-    highest_count = max(votes.values())
-    leading_options = [option for option, count in votes.items() if count == highest_count]
-    labels = " and ".join(f'"{manifest.options[option]}"' for option in leading_options)
-    if len(leading_options) > 1:
-        summary = f"No decision: {labels} are tied at {highest_count:,} votes each."
+def _decide_plurality(manifest: Manifest, figure: DecidingFigure) -> ElectionOutcome:
+    labels = " and ".join(f'"{manifest.options[option]}"' for option in figure.options)
+    if figure.is_tie:
+        summary = f"No decision: {labels} are tied at {figure.count:,} votes each."
         return ElectionOutcome(Decision.TIED, None, summary)
-    summary = f"{labels} won with {highest_count:,} of {sum(votes.values()):,} votes."
-    return ElectionOutcome(Decision.DECIDED, leading_options[0], summary)
+    summary = f"{labels} won with {figure.count:,} of {figure.vote_count:,} votes."
+    return ElectionOutcome(Decision.DECIDED, figure.options[0], summary)
 
 
-def _decide_motion(manifest: Manifest, approval_count: int, vote_count: int) -> ElectionOutcome:
+def _decide_motion(
+    manifest: Manifest, figure: DecidingFigure, required_fraction: Fraction
+) -> ElectionOutcome:
     rules = manifest.rules
-    required_fraction = _REQUIRED_FRACTIONS[rules.majority]
-    has_passed = approval_count > 0 and approval_count >= required_fraction * vote_count
-    rule = f"{rules.majority.value} majority required"
-    if has_passed and 2 * approval_count == vote_count:
-        has_passed = rules.tie is TieRule.PASS
-        rule = "decided by the tie rule"
+    if figure.is_tie:
+        has_passed, rule = rules.tie is TieRule.PASS, "decided by the tie rule"
+    else:
+        has_passed = figure.count > 0 and figure.count >= required_fraction * figure.vote_count
+        rule = f"{_get_majority_name(rules)} majority required"
     label = manifest.options[rules.motion_option]
-    details = f'"{label}" has {approval_count:,} of {vote_count:,} votes ({rule}).'
+    details = f'"{label}" has {figure.count:,} of {figure.vote_count:,} votes ({rule}).'
     if has_passed:
         summary = f"The motion passed: {details}"
         return ElectionOutcome(Decision.PASSED, rules.motion_option, summary)
