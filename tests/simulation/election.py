@@ -11,7 +11,7 @@ from typing import Any
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.crypto.group import Point
-from ruvera.election.manifest import ServerInfo
+from ruvera.election.manifest import DEFAULT_GRACE_S, ServerInfo
 from ruvera.election.receipt import verify_election_key
 from ruvera.ledger.replica import initialize_storage
 from ruvera.ledger.state import ElectionState
@@ -57,21 +57,24 @@ class SimulatedDevice:
 
 
 @cache
-def _create_configuration(server_count: int, option_count: int) -> TestElection:
+def _create_configuration(server_count: int, option_count: int, grace_s: float) -> TestElection:
     return create_test_election(
         server_count,
         ROLL_SIZE,
         option_count,
         opens_at_s=START_WALL_TIME_S - OPENED_BEFORE_START_S,
         closes_at_s=START_WALL_TIME_S + VOTING_PERIOD_S,
+        grace_s=grace_s,
     )
 
 
 class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     """Starts initialized servers. The monitors check every event until the context exits."""
 
-    def __init__(self, seed: int, server_count: int, option_count: int = 2) -> None:
-        self.configuration = _create_configuration(server_count, option_count)
+    def __init__(
+        self, seed: int, server_count: int, option_count: int = 2, grace_s: float = DEFAULT_GRACE_S
+    ) -> None:
+        self.configuration = _create_configuration(server_count, option_count, grace_s)
         self.manifest = self.configuration.manifest
         self.rng = Random(f"election/{seed}")
         self.world = World(

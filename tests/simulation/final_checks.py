@@ -34,7 +34,7 @@ def finish_election(election: SimulatedElection) -> None:
         election.schedule_close()
     election.wait_until(
         lambda: all(h.program and h.program.context.state.counts for h in world.hosts),
-        RESULT_TIMEOUT_S,
+        election.manifest.grace_s + RESULT_TIMEOUT_S,
         "result on every server",
     )
     election.wait_for_devices(election.devices)
