@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import pytest
 
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from tests.simulation.election import SimulatedElection
 
 
@@ -15,8 +16,15 @@ def server_count() -> int:
 
 
 @pytest.fixture
-def election(server_count: int) -> Iterator[SimulatedElection]:
+def grace_s() -> float:
+    """The default, which a test overrides by parametrizing `grace_s`."""
+    return DEFAULT_GRACE_S
+
+
+@pytest.fixture
+def election(server_count: int, grace_s: float) -> Iterator[SimulatedElection]:
     """An open election. The environment variable SCENARIO_SEED selects other random timings."""
-    with SimulatedElection(int(os.environ.get("SCENARIO_SEED", "0")), server_count) as election:
+    seed = int(os.environ.get("SCENARIO_SEED", "0"))
+    with SimulatedElection(seed, server_count, grace_s=grace_s) as election:
         election.wait_until_open()
         yield election
