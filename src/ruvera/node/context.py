@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from ruvera.election.electorate import Electorate
 from ruvera.election.identity import ServerIdentity
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
@@ -31,3 +32,8 @@ class NodeContext:
     def state(self) -> ElectionState:
         """The election state after the committed entries."""
         return self.machine.committed
+
+    @property
+    def electorate(self) -> Electorate:
+        """The voters' keys after the committed amendments."""
+        return Electorate(self.roll, self.state.amendments)
