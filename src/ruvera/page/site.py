@@ -11,7 +11,7 @@ from string import Template
 
 import msgspec
 
-from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
+from ruvera.election.manifest import MANIFEST_FILE, MajorityRule, Manifest, Rules, encode_manifest
 from ruvera.errors import InputError
 from ruvera.page.translation import Translation, load_english
 
@@ -84,14 +84,16 @@ def build_site(
 def pin_manifest(manifest: Manifest, server_urls: Sequence[str]) -> dict[str, object]:
     """Return the digest of `manifest` and the fields that web/src/election/manifest.ts reads."""
     return {
+        "version": manifest.version,
         "digest": manifest.digest,
         "question": manifest.question,
         "options": manifest.options,
         "slotCount": manifest.slot_count,
         "opensAtS": manifest.opens_at_s,
         "closesAtS": manifest.closes_at_s,
-        "majorityRule": manifest.rules.majority,
-        "quorumBallotCount": manifest.rules.quorum_ballot_count,
+        "rules": _describe_rules(manifest.rules),
+        "helpContact": manifest.help_contact,
+        "officerKey": manifest.officer_key,
         "rollSize": manifest.roll_size,
         "rollRoot": manifest.roll_root,
         "majority": manifest.majority,
@@ -99,6 +101,18 @@ def pin_manifest(manifest: Manifest, server_urls: Sequence[str]) -> dict[str, ob
             {"name": item.name, "region": item.region, "url": url, "signingKey": item.signing_key}
             for item, url in zip(manifest.servers, server_urls, strict=True)
         ],
+    }
+
+
+def _describe_rules(rules: Rules) -> dict[str, object]:
+    fraction = rules.required_fraction
+    return {
+        "requiredFraction": fraction and list(map(str, fraction.as_integer_ratio())),
+        "blankOption": rules.blank_option,
+        "areBlanksCounted": rules.majority is MajorityRule.ABSOLUTE,
+        "tie": rules.tie,
+        "quorumBallotCount": rules.quorum_ballot_count,
+        "quorumFraction": rules.quorum_fraction and list(map(str, rules.quorum_fraction)),
     }
 
 

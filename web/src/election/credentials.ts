@@ -8,13 +8,15 @@ import { importKeyPair, type KeyPair } from "../crypto/key-pair.ts";
 export interface Credential {
   voterIndex: number;
   signingKey: KeyPair;
+  /** The key material that encrypts the secrets in the device state. */
+  stateSecret: Uint8Array;
 }
 
-export type CodeDefect = "length" | "character" | "checksum";
+export type CodeDefect = "length" | "character" | "checksum" | "ambiguous";
 
 export class InvalidCodeError extends Error {
   constructor(readonly defect: CodeDefect) {
-    super(`voting code has an invalid ${defect}`);
+    super(`invalid voting code: ${defect}`);
   }
 }
 
@@ -22,21 +24,55 @@ const CODE_LENGTH = 28;
 const PAYLOAD_LENGTH = 24;
 const INDEX_SIZE = 3;
 
-/** Returns the credential in a voting code or personal link, or throws InvalidCodeError. */
+/** Returns the credential of the one voting code in `text`, or throws InvalidCodeError. */
 export async function parseCode(text: string): Promise<Credential> {
-  const characters = text
-    .replace(/^.*#code=/s, "")
-    .replace(/[\s\-\u2010-\u2015\u2212]/g, "")
-    .toUpperCase()
-    .replace(/O/g, "0")
-    .replace(/[IL]/g, "1");
-  if (characters.length !== CODE_LENGTH) throw new InvalidCodeError("length");
-  if (/[^0-9A-TV-Z]/.test(characters)) throw new InvalidCodeError("character");
-  const payload = base32crockford.decode(characters.slice(0, PAYLOAD_LENGTH));
-  const checksum = base32crockford.encode(hashFields("code-checksum", payload));
-  if (!checksum.startsWith(characters.slice(PAYLOAD_LENGTH)))
-    throw new InvalidCodeError("checksum");
+  const payload = decodePayload(extractCode(text));
   const voterIndex = Number(bytesToNumberBE(payload.subarray(0, INDEX_SIZE)));
-  const seed = hashFields("credential", voterIndex, payload.subarray(INDEX_SIZE));
-  return { voterIndex, signingKey: await importKeyPair("Ed25519", seed) };
+  const secret = payload.subarray(INDEX_SIZE);
+  return {
+    voterIndex,
+    signingKey: await importKeyPair("Ed25519", hashFields("credential", voterIndex, secret)),
+    stateSecret: hashFields("state-secret", voterIndex, secret),
+  };
+}
+
+/** Returns the canonical characters of the code in `text`: a code, a link or a pasted sentence. */
+function extractCode(text: string): string {
+  const linkValue = /^.*code=(.*)$/is.exec(text)?.[1] ?? "";
+  const decodedValue = new URLSearchParams(`code=${linkValue}`).get("code") ?? "";
+  const candidates = [decodedValue, text].flatMap(listCandidates);
+  const wellFormed = candidates.filter((candidate) => /^[0-9A-TV-Z]+$/.test(candidate));
+  const [code, otherCode] = new Set(wellFormed.filter(hasValidChecksum));
+  if (otherCode) throw new InvalidCodeError("ambiguous");
+  if (code) return code;
+  if (wellFormed.length > 0) throw new InvalidCodeError("checksum");
+  throw new InvalidCodeError(candidates.length > 0 ? "character" : "length");
+}
+
+/** Returns each run of consecutive alphanumeric tokens in `text` that has a code's length. */
+function listCandidates(text: string): string[] {
+  const tokens =
+    text
+      .normalize("NFKC")
+      .replace(/\p{Cf}/gu, "")
+      .toUpperCase()
+      .replace(/O/g, "0")
+      .replace(/[IL]/g, "1")
+      .match(/[\p{L}\p{N}]+/gu) ?? [];
+  return tokens
+    .map((_, index) =>
+      tokens
+        .slice(index, index + CODE_LENGTH)
+        .reduce((run, token) => (run.length < CODE_LENGTH ? run + token : run)),
+    )
+    .filter((run) => run.length === CODE_LENGTH);
+}
+
+function decodePayload(code: string): Uint8Array {
+  return base32crockford.decode(code.slice(0, PAYLOAD_LENGTH));
+}
+
+function hasValidChecksum(code: string): boolean {
+  const checksum = base32crockford.encode(hashFields("code-checksum", decodePayload(code)));
+  return checksum.startsWith(code.slice(PAYLOAD_LENGTH));
 }

@@ -11,15 +11,30 @@ const Server = z.object({
 });
 export type Server = z.output<typeof Server>;
 
+/** A numerator and a denominator in decimal, since either may exceed 2 ** 53. */
+const Fraction = z.tuple([z.string(), z.string()]);
+
+const Rules = z.object({
+  /** Null for a plurality vote. */
+  requiredFraction: z.nullable(Fraction),
+  blankOption: z.nullable(Index),
+  areBlanksCounted: z.boolean(),
+  tie: z.enum(["pass", "reject"]),
+  quorumBallotCount: Index,
+  quorumFraction: z.nullable(Fraction),
+});
+
 export const Manifest = z.object({
+  version: Index,
   digest: Base64Bytes,
   question: z.string(),
   options: z.array(z.string()),
   slotCount: Index,
   opensAtS: z.number(),
   closesAtS: z.number(),
-  majorityRule: z.enum(["simple", "absolute", "two-thirds", "three-quarters", "plurality"]),
-  quorumBallotCount: Index,
+  rules: Rules,
+  helpContact: z.string(),
+  officerKey: z.nullable(Base64Bytes),
   rollSize: Index,
   rollRoot: Base64Bytes,
   majority: Index,
