@@ -48,7 +48,7 @@ class Runtime(Protocol):
 
 
 class Table(Enum):
-    """The key-value tables of a data directory."""
+    """The key-value tables of a data directory. A corrupt row of EVIDENCE reads as missing."""
 
     METADATA = "metadata"
     LOG = "log"

@@ -1,6 +1,7 @@
 """The SQLite file of a data directory: schema, lock, checksums and error messages."""
 
 import fcntl
+import logging
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
@@ -9,6 +10,8 @@ from pathlib import Path
 
 from ruvera.errors import InputError, RuveraError
 from ruvera.runtime import DeleteRange, Put, Table
+
+logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 DATABASE_FILE_NAME = "tally.sqlite"
@@ -128,11 +131,16 @@ class Database:
             rows = self._reader.execute(
                 f"SELECT key, value, checksum FROM {table.value} WHERE {condition}", parameters
             ).fetchall()
+        valid_rows = []
         for key, value, checksum in rows:
             has_blobs = isinstance(key, bytes) and isinstance(value, bytes)
-            if not has_blobs or _compute_checksum(key, value) != checksum:
+            if has_blobs and _compute_checksum(key, value) == checksum:
+                valid_rows.append((key, value))
+            elif table is Table.EVIDENCE:
+                logger.warning("a copy of evidence fails its checksum and counts as missing")
+            else:
                 raise self._build_corruption_error(f"checksum mismatch in table {table.value}")
-        return [(key, value) for key, value, _ in rows]
+        return valid_rows
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

@@ -1,34 +1,62 @@
 """Messages to and from the holders of evidence."""
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from ruvera.serialization import Bytes32, Record, Signature
+
+# The draft of 50 members with 8 options has about 130 KB.
+MAX_PART_BYTES = 256 * 2**10
+
+Part = Annotated[bytes, Meta(max_length=MAX_PART_BYTES)]
 
 
 class StoreEvidence(Record, frozen=True, tag="store_evidence"):
-    """Asks a holder to store one or both parts of a cluster's evidence."""
+    """Asks a holder to store evidence. Without `draft`, the sender's previous one applies."""
 
     cluster_id: Bytes32
-    draft: bytes | None
-    completion: bytes | None
+    draft: Part | None
+    completion: Part | None
     should_attest: bool
 
 
 class EvidenceStored(Record, frozen=True, tag="evidence_stored"):
-    """Acknowledges the fsync of the draft, and of the completion too if `is_complete`."""
+    """Acknowledges the fsync of the parts with these digests."""
 
     cluster_id: Bytes32
-    is_complete: bool
+    draft_digest: Bytes32
+    completion_digest: Bytes32 | None
     attestation: Signature | None
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether the sender has stored both parts."""
+        return self.completion_digest is not None
 
 
 class EvidenceRequest(Record, frozen=True, tag="evidence_request"):
-    """Asks for the stored evidence of a cluster."""
+    """Asks for the stored parts with these digests. None matches any part."""
 
     cluster_id: Bytes32
+    draft_digest: Bytes32 | None = None
+    completion_digest: Bytes32 | None = None
 
 
 class EvidenceResponse(Record, frozen=True, tag="evidence_response"):
-    """The parts of a cluster's evidence that the sender has."""
+    """The requested parts that the sender has."""
 
     cluster_id: Bytes32
-    draft: bytes | None
-    completion: bytes | None
+    draft: Part | None
+    completion: Part | None
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether both parts are present."""
+        return self.draft is not None and self.completion is not None
+
+
+class EvidenceMissing(Record, frozen=True, tag="evidence_missing"):
+    """A server's message to itself: it was asked for a subtotal's evidence and has no copy."""
+
+    cluster_id: Bytes32

@@ -1,14 +1,17 @@
 """Background re-replication of evidence that this server lost or whose holder stays down."""
 
-from functools import partial
+import logging
 
 from ruvera.election.entries import SubtotalCommitted, decode_entry
 from ruvera.node.context import NodeContext
+from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
 from ruvera.node.evidence.fetcher import EvidenceFetcher, find_substitutes
-from ruvera.node.evidence.store import build_evidence_writes, read_evidence
+from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.live_clock import LiveClock
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.runtime import call_periodically
+
+logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.25
 SUBTOTALS_PER_TICK = 400
@@ -22,11 +25,13 @@ RESCAN_DELAY_S = 30.0
 class EvidenceRepair:
     """Scans the subtotals after each start, and again whenever a server is considered lost.
 
-    `is_restored` becomes true once a scan has left all of this server's copies on its disk.
+    `is_restored` becomes true once a scan has fetched each of this server's copies that a live
+    server has. `missing_clusters` are those that none had; later scans try them again.
     """
 
     def __init__(self, context: NodeContext, fetcher: EvidenceFetcher) -> None:
         self.is_restored = False
+        self.missing_clusters: set[bytes] = set()
         self._context = context
         self._fetcher = fetcher
         self._clock = LiveClock(context)
@@ -35,8 +40,9 @@ class EvidenceRepair:
         self._unscanned = range(0)
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
-        self._fetch_count = 0
+        self._fetching_clusters: set[bytes] = set()
         self._is_scan_successful = False
+        context.runtime.subscribe(EvidenceMissing, self._handle_missing_evidence)
 
     def start(self) -> None:
         """Start the timer."""
@@ -48,7 +54,7 @@ class EvidenceRepair:
             return
         live_servers = set(context.replica.live_servers)
         self._update_lost_servers(live_servers, now_s)
-        if not self._unscanned and not self._fetch_count:
+        if not self._unscanned and not self._fetching_clusters:
             self.is_restored |= self._is_scan_successful
         if not self._unscanned and self._scan_times_s and self._scan_times_s[0] <= now_s:
             self._scan_times_s.pop(0)
@@ -56,10 +62,21 @@ class EvidenceRepair:
             self._unscanned = range(len(context.state.subtotal_indexes))
         scan_count = SUBTOTALS_PER_TICK if self.is_restored else FIRST_SCAN_SUBTOTALS_PER_TICK
         for ordinal in self._unscanned[:scan_count]:
-            if self._fetch_count >= MAX_CONCURRENT_FETCH_COUNT:
+            if len(self._fetching_clusters) >= MAX_CONCURRENT_FETCH_COUNT:
                 return
             self._unscanned = self._unscanned[1:]
             self._repair_subtotal(context.state.subtotal_indexes[ordinal], live_servers)
+
+    def _handle_missing_evidence(self, sender: int, message: EvidenceMissing) -> None:
+        context = self._context
+        index = context.state.get_cluster_end_index(message.cluster_id)
+        if (
+            sender == context.runtime.server_index
+            and index is not None
+            and message.cluster_id not in self.missing_clusters
+            and len(self._fetching_clusters) < MAX_CONCURRENT_FETCH_COUNT
+        ):
+            self._repair_subtotal(index, set(context.replica.live_servers))
 
     def _update_lost_servers(self, live_servers: set[int], now_s: float) -> None:
         self._down_since_s = {
@@ -90,22 +107,35 @@ class EvidenceRepair:
             for holder in entry.holders
         ]
         if context.runtime.server_index not in responsible_servers:
+            self.missing_clusters.discard(entry.subtotal.cluster_id)
             return
-        stored = read_evidence(context.storage, entry.subtotal.cluster_id)
-        if stored.draft is None or stored.completion is None:
-            self._fetch_count += 1
-            self._fetcher.fetch(entry, partial(self._store_evidence, stored.cluster_id))
-
-    def _store_evidence(self, cluster_id: bytes, evidence: bytes | None) -> None:
-        if evidence is None:
-            self._is_scan_successful = False
-            self._end_fetch()
-            self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
-            return
-        parts = decode_evidence(evidence)
-        self._context.storage.write(
-            build_evidence_writes(cluster_id, parts.draft, parts.completion), self._end_fetch
+        subtotal = entry.subtotal
+        stored = read_evidence(
+            context.storage, subtotal.cluster_id, subtotal.draft_digest, entry.completion_digest
         )
+        if not stored.is_complete and subtotal.cluster_id not in self._fetching_clusters:
+            self._fetch_copy(entry)
 
-    def _end_fetch(self) -> None:
-        self._fetch_count -= 1
+    def _fetch_copy(self, entry: SubtotalCommitted) -> None:
+        context, cluster_id = self._context, entry.subtotal.cluster_id
+
+        def store_copy(evidence: bytes | None) -> None:
+            if evidence is None:
+                self._record_failure(cluster_id, search.pending_servers)
+                return
+            self.missing_clusters.discard(cluster_id)
+            parts = decode_evidence(evidence)
+            writes = build_evidence_writes(cluster_id, parts.draft, parts.completion)
+            context.storage.write(writes, lambda: self._fetching_clusters.remove(cluster_id))
+
+        self._fetching_clusters.add(cluster_id)
+        search = self._fetcher.fetch(entry, store_copy)
+
+    def _record_failure(self, cluster_id: bytes, silent_servers: set[int]) -> None:
+        if cluster_id not in self.missing_clusters:
+            logger.warning("no server sent the evidence of cluster %s", cluster_id.hex())
+        self.missing_clusters.add(cluster_id)
+        self._fetching_clusters.remove(cluster_id)
+        # A live server that timed out may have the last copy, so its disk must not be replaced.
+        self._is_scan_successful &= silent_servers.isdisjoint(self._context.replica.live_servers)
+        self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)

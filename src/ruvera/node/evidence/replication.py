@@ -5,13 +5,18 @@ from functools import cached_property
 
 from ruvera.crypto.signing import verify_signature
 from ruvera.election.checkpoint import ServerSignature
-from ruvera.election.entries import Subtotal, SubtotalCommitted, compute_subtotal_digest
+from ruvera.election.entries import (
+    Subtotal,
+    SubtotalCommitted,
+    compute_completion_digest,
+    compute_subtotal_digest,
+)
 from ruvera.election.limits import compute_attester_count, compute_holder_count
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
 from ruvera.node.evidence.store import attest_subtotal, verify_cluster_draft
 from ruvera.node.lobby.placement import Placement
-from ruvera.protocol.evidence import VerifiedDraft
+from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest
 
 FIRST_RETRY_DELAY_S = 1.0
 MAX_RETRY_DELAY_S = 4.0
@@ -32,7 +37,9 @@ class EvidenceReplication:
         self._placement = placement
         self._cluster_id = cluster_id
         self._draft = draft
+        self._draft_digest = compute_draft_digest(draft)
         self._completion: bytes | None = None
+        self._completion_digest = b""
         self._subtotal: Subtotal | None = None
         self._holder_count = compute_holder_count(context.manifest)
         self._attester_count = compute_attester_count(context.manifest)
@@ -62,22 +69,27 @@ class EvidenceReplication:
         self._send_parts(self._targets, self._draft, None)
 
     def send_completion(self, subtotal: Subtotal, completion: bytes) -> None:
-        """Attest `subtotal` and send the `completion` that yields it."""
+        """Send `completion`, which the caller has verified to yield `subtotal`."""
         self._subtotal, self._completion = subtotal, completion
-        self._attestations[self._own_index] = attest_subtotal(self._context, subtotal)
+        self._completion_digest = compute_completion_digest(completion)
         self._send_parts(self._targets, None, completion)
 
     def handle_acknowledgement(self, sender: int, message: EvidenceStored) -> None:
-        """Count a durable copy."""
-        self._draft_holders.add(sender)
-        if not message.is_complete or self._subtotal is None:
+        """Count a durable copy of exactly this evidence, on a server that was asked for one."""
+        if sender not in self._targets or message.draft_digest != self._draft_digest:
             return
-        self._complete_holders.add(sender)
-        if message.attestation is not None:
+        self._draft_holders.add(sender)
+        subtotal, completion_digest = self._subtotal, self._completion_digest
+        if subtotal is None or message.completion_digest != completion_digest:
+            return
+        if sender == self._own_index:
+            self._attestations[sender] = attest_subtotal(self._context, subtotal, completion_digest)
+        elif message.attestation is not None:
             manifest = self._context.manifest
-            digest = compute_subtotal_digest(manifest.digest, self._subtotal)
+            digest = compute_subtotal_digest(manifest.digest, subtotal, completion_digest)
             verify_signature(manifest.servers[sender].signing_key, digest, message.attestation)
             self._attestations[sender] = message.attestation
+        self._complete_holders.add(sender)
 
     def build_entry(self) -> SubtotalCommitted | None:
         """Return the ledger entry, or None while copies or attestations are missing."""
@@ -87,13 +99,19 @@ class EvidenceReplication:
             or len(self._attestations) < self._attester_count
         ):
             return None
-        attestations = sorted(self._attestations.items())[: self._attester_count]
-        holders = sorted(self._complete_holders, key=lambda item: (self._is_local(item), item))
+        servers = sorted(self._complete_holders, key=lambda item: (self._is_local(item), item))
+        attesters = [item for item in servers if item in self._attestations][: self._attester_count]
+        # The entry names every attester, one of which is honest, and a copy in another region.
+        holders = {*attesters, servers[0]}
+        for server in servers:
+            if len(holders) < self._holder_count:
+                holders.add(server)
         return SubtotalCommitted(
             self._subtotal,
-            tuple(sorted(holders[: self._holder_count])),
-            tuple(ServerSignature(*item) for item in attestations),
+            tuple(sorted(holders)),
+            tuple(ServerSignature(item, self._attestations[item]) for item in sorted(attesters)),
             int(self._context.runtime.get_wall_time_s()),
+            self._completion_digest,
         )
 
     def retry_if_overdue(self) -> None:

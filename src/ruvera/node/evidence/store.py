@@ -1,44 +1,39 @@
-"""A holder's copies of cluster evidence: it stores, attests and serves them."""
+"""A holder's side of evidence storage: it verifies, stores and attests what a coordinator sends."""
 
-from dataclasses import dataclass
+import logging
+from collections import Counter, defaultdict, deque
+from dataclasses import dataclass, field
+from functools import partial
 
 from ruvera.election.entries import (
     ClusterAborted,
+    ClusterOpened,
+    ClusterReassigned,
     Entry,
     Subtotal,
     SubtotalCommitted,
     Verdict,
+    compute_completion_digest,
     compute_subtotal_digest,
 )
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
+from ruvera.node.evidence.copies import ATTESTED_SUFFIX, build_evidence_writes, read_evidence
 from ruvera.node.evidence.messages import (
+    EvidenceMissing,
     EvidenceRequest,
-    EvidenceResponse,
     EvidenceStored,
     StoreEvidence,
 )
-from ruvera.protocol.evidence import VerifiedDraft, verify_draft
-from ruvera.runtime import DeleteRange, Put, Storage, Table
+from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest, verify_draft
+from ruvera.runtime import DeleteRange, Put, Table
 
-DRAFT_SUFFIX = b"/1"
-COMPLETION_SUFFIX = b"/2"
-MAX_PENDING_DRAFT_COUNT = 1024
+logger = logging.getLogger(__name__)
 
-
-def read_evidence(storage: Storage, cluster_id: bytes) -> EvidenceResponse:
-    """Return the stored parts of the evidence of `cluster_id`."""
-    draft = storage.get(Table.EVIDENCE, cluster_id + DRAFT_SUFFIX)
-    completion = storage.get(Table.EVIDENCE, cluster_id + COMPLETION_SUFFIX)
-    return EvidenceResponse(cluster_id, draft, completion)
-
-
-def build_evidence_writes(
-    cluster_id: bytes, draft: bytes | None, completion: bytes | None
-) -> list[Put]:
-    """Return the operations that store the given parts."""
-    parts = ((DRAFT_SUFFIX, draft), (COMPLETION_SUFFIX, completion))
-    return [Put(Table.EVIDENCE, cluster_id + suffix, part) for suffix, part in parts if part]
+# Both limits apply to each sender, so a malicious one exhausts only its own.
+MAX_OPEN_EVIDENCE_BYTES = 16 * 2**20
+MAX_DEFERRED_MESSAGE_COUNT = 16
+PART_OVERHEAD_BYTES = 1024
 
 
 def verify_cluster_draft(context: NodeContext, cluster_id: bytes, data: bytes) -> VerifiedDraft:
@@ -52,28 +47,39 @@ def verify_cluster_draft(context: NodeContext, cluster_id: bytes, data: bytes) -
     return draft
 
 
-def attest_subtotal(context: NodeContext, subtotal: Subtotal) -> bytes:
+def attest_subtotal(context: NodeContext, subtotal: Subtotal, completion_digest: bytes) -> bytes:
     """Return this server's signature on a `subtotal` that it derived from verified evidence."""
-    digest = compute_subtotal_digest(context.manifest.digest, subtotal)
+    digest = compute_subtotal_digest(context.manifest.digest, subtotal, completion_digest)
     return context.identity.signing_key.sign(digest)
 
 
 @dataclass(slots=True)
-class PendingDraft:
-    """The draft of an open cluster and its latest completion, each verified at most once."""
+class _Draft:
+    """A received draft. It and each completion are verified at most once."""
 
     data: bytes
     verified: VerifiedDraft | None = None
-    attested_completion: bytes | None = None
-    attestation: bytes | None = None
+    attestations: dict[bytes, bytes] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class _Upload:
+    """One coordinator's latest draft of an open cluster, and the size of each key that it wrote."""
+
+    draft: _Draft
+    sizes: dict[bytes, int] = field(default_factory=dict)
 
 
 class EvidenceStore:
-    """Acknowledges evidence only after fsync."""
+    """Accepts evidence only from a cluster's coordinator, and acknowledges it only after fsync."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._pending: dict[bytes, PendingDraft] = {}
+        self._uploads: dict[bytes, dict[int, _Upload]] = {}
+        self._open_bytes: Counter[int] = Counter()
+        self._deferred: dict[int, deque[StoreEvidence]] = defaultdict(
+            lambda: deque(maxlen=MAX_DEFERRED_MESSAGE_COUNT)
+        )
         context.runtime.subscribe(StoreEvidence, self._handle_store)
         context.runtime.subscribe(EvidenceRequest, self._handle_request)
         context.machine.subscribe(self._handle_entry)
@@ -82,37 +88,89 @@ class EvidenceStore:
         context, cluster_id = self._context, message.cluster_id
         if not context.replica.is_ready or context.state.get_cluster_end_index(cluster_id):
             return
-        if message.draft is not None and cluster_id not in self._pending:
-            if len(self._pending) >= MAX_PENDING_DRAFT_COUNT:
-                del self._pending[next(iter(self._pending))]
-            self._pending[cluster_id] = PendingDraft(message.draft)
-        draft = self._pending.get(cluster_id)
-        if draft is None or message.draft not in (None, draft.data):
+        cluster = context.state.open_clusters.get(cluster_id)
+        if cluster is None or cluster.coordinator != sender:
+            # The entry that appoints `sender` may not have reached this server yet.
+            self._deferred[sender].append(message)
             return
-        attestation = None
-        if message.should_attest:
-            draft.verified = draft.verified or verify_cluster_draft(context, cluster_id, draft.data)
-            if message.completion is not None:
-                if message.completion != draft.attested_completion:
-                    subtotal = draft.verified.verify_completion(message.completion)
-                    draft.attestation = attest_subtotal(context, subtotal)
-                    draft.attested_completion = message.completion
-                attestation = draft.attestation
-        reply = EvidenceStored(cluster_id, message.completion is not None, attestation)
-        context.storage.write(
-            build_evidence_writes(cluster_id, message.draft, message.completion),
-            lambda: context.runtime.send(sender, reply),
-        )
+        upload = self._uploads.get(cluster_id, {}).get(sender)
+        if upload is not None and message.draft in (None, upload.draft.data):
+            draft = upload.draft
+        elif message.draft is not None:
+            draft = _Draft(message.draft)
+        else:
+            return
+        reply = self._build_reply(draft, message)
+        writes = self._record_upload(sender, message, draft, upload)
+        # A coordinator verifies the parts while it collects them, and signs after this reply.
+        if reply.attestation or (reply.is_complete and sender == context.runtime.server_index):
+            writes.append(Put(Table.EVIDENCE, cluster_id + ATTESTED_SUFFIX, b""))
+        context.storage.write(writes, lambda: context.runtime.send(sender, reply))
 
-    def _handle_request(self, sender: int, message: EvidenceRequest) -> None:
-        self._context.runtime.send(sender, read_evidence(self._context.storage, message.cluster_id))
+    def _build_reply(self, draft: _Draft, message: StoreEvidence) -> EvidenceStored:
+        """Return the acknowledgement of `message`, or raise VerificationError."""
+        context, cluster_id = self._context, message.cluster_id
+        if message.should_attest and draft.verified is None:
+            draft.verified = verify_cluster_draft(context, cluster_id, draft.data)
+        draft_digest = compute_draft_digest(draft.data)
+        if message.completion is None:
+            return EvidenceStored(cluster_id, draft_digest, None, None)
+        digest = compute_completion_digest(message.completion)
+        if draft.verified is not None and digest not in draft.attestations:
+            subtotal = draft.verified.verify_completion(message.completion)
+            draft.attestations = {digest: attest_subtotal(context, subtotal, digest)}
+        return EvidenceStored(cluster_id, draft_digest, digest, draft.attestations.get(digest))
+
+    def _record_upload(
+        self, sender: int, message: StoreEvidence, draft: _Draft, upload: _Upload | None
+    ) -> list[Put]:
+        """Return the writes that `sender` has not caused yet, and count them toward its limit."""
+        upload = upload or _Upload(draft)
+        writes = build_evidence_writes(message.cluster_id, draft.data, message.completion)
+        writes = [item for item in writes if item.key not in upload.sizes]
+        sizes = {item.key: len(item.value) + PART_OVERHEAD_BYTES for item in writes}
+        open_bytes = self._open_bytes[sender] + sum(sizes.values())
+        if open_bytes > MAX_OPEN_EVIDENCE_BYTES:
+            raise VerificationError(
+                f"its open clusters have over {MAX_OPEN_EVIDENCE_BYTES} bytes of evidence"
+            )
+        self._open_bytes[sender] = open_bytes
+        upload.draft = draft
+        upload.sizes |= sizes
+        self._uploads.setdefault(message.cluster_id, {})[sender] = upload
+        return writes
+
+    def _handle_request(self, sender: int, request: EvidenceRequest) -> None:
+        context = self._context
+        stored = read_evidence(
+            context.storage, request.cluster_id, request.draft_digest, request.completion_digest
+        )
+        context.runtime.send(sender, stored)
+        if request.draft_digest is not None and not stored.is_complete:
+            context.runtime.send(context.runtime.server_index, EvidenceMissing(request.cluster_id))
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if not self._pending or not verdict.is_accepted:
+        if not verdict.is_accepted:
             return
         if isinstance(entry, SubtotalCommitted):
-            self._pending.pop(entry.subtotal.cluster_id, None)
-        elif isinstance(entry, ClusterAborted) and entry.cluster_id in self._pending:
-            del self._pending[entry.cluster_id]
-            keys = (entry.cluster_id + DRAFT_SUFFIX, entry.cluster_id + COMPLETION_SUFFIX)
-            self._context.storage.write([DeleteRange(Table.EVIDENCE, *keys)])
+            digests = (entry.subtotal.draft_digest, entry.completion_digest or b"")
+            self._end_cluster(entry.subtotal.cluster_id, digests)
+        elif isinstance(entry, ClusterAborted):
+            self._end_cluster(entry.cluster_id, ())
+        elif isinstance(entry, (ClusterOpened, ClusterReassigned)):
+            for message in self._deferred.pop(entry.coordinator, ()):
+                handle_message = partial(self._handle_deferred, entry.coordinator, message)
+                self._context.runtime.call_later(0, handle_message)
+
+    def _handle_deferred(self, sender: int, message: StoreEvidence) -> None:
+        try:
+            self._handle_store(sender, message)
+        except VerificationError as error:
+            logger.warning("dropped evidence from server %d: %s", sender, error)
+
+    def _end_cluster(self, cluster_id: bytes, committed_digests: tuple[bytes, ...]) -> None:
+        """Delete the uploaded parts of `cluster_id` that have none of `committed_digests`."""
+        for sender, upload in self._uploads.pop(cluster_id, {}).items():
+            self._open_bytes[sender] -= sum(upload.sizes.values())
+            if keys := [key for key in upload.sizes if not key.endswith(committed_digests)]:
+                self._context.storage.write([DeleteRange(Table.EVIDENCE, key, key) for key in keys])

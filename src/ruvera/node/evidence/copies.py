@@ -1,0 +1,54 @@
+"""The layout of the evidence table.
+
+A part's key is the cluster ID, a suffix for its kind, and its digest, so no write can replace a
+part with other content. Releases 0.1.0 and 0.2.0 wrote keys without the digest.
+"""
+
+from ruvera.election.entries import SubtotalCommitted, compute_completion_digest
+from ruvera.node.evidence.messages import EvidenceResponse
+from ruvera.protocol.evidence import compute_draft_digest
+from ruvera.runtime import Put, Storage, Table
+
+DRAFT_SUFFIX = b"/1"
+COMPLETION_SUFFIX = b"/2"
+ATTESTED_SUFFIX = b"/3"
+
+
+def read_evidence(
+    storage: Storage,
+    cluster_id: bytes,
+    draft_digest: bytes | None = None,
+    completion_digest: bytes | None = None,
+) -> EvidenceResponse:
+    """Return the stored parts of `cluster_id` with the given digests. None matches any part."""
+    return EvidenceResponse(
+        cluster_id,
+        _read_part(storage, cluster_id + DRAFT_SUFFIX, draft_digest),
+        _read_part(storage, cluster_id + COMPLETION_SUFFIX, completion_digest),
+    )
+
+
+def build_evidence_writes(cluster_id: bytes, draft: bytes, completion: bytes | None) -> list[Put]:
+    """Return the operations that store the given parts."""
+    parts = {DRAFT_SUFFIX + compute_draft_digest(draft): draft}
+    if completion is not None:
+        parts[COMPLETION_SUFFIX + compute_completion_digest(completion)] = completion
+    return [Put(Table.EVIDENCE, cluster_id + suffix, part) for suffix, part in parts.items()]
+
+
+def has_committed_digests(entry: SubtotalCommitted, draft: bytes, completion: bytes) -> bool:
+    """Return whether `entry` names these parts. A version 1 entry names only its draft."""
+    is_completion_valid = entry.completion_digest in (None, compute_completion_digest(completion))
+    return is_completion_valid and compute_draft_digest(draft) == entry.subtotal.draft_digest
+
+
+def has_attested(storage: Storage, cluster_id: bytes) -> bool:
+    """Return whether this server may have sent an attestation for a subtotal of `cluster_id`."""
+    return storage.get(Table.EVIDENCE, cluster_id + ATTESTED_SUFFIX) is not None
+
+
+def _read_part(storage: Storage, prefix: bytes, digest: bytes | None) -> bytes | None:
+    if digest is not None:
+        return storage.get(Table.EVIDENCE, prefix + digest) or storage.get(Table.EVIDENCE, prefix)
+    rows = storage.scan(Table.EVIDENCE, prefix, 1)
+    return next((value for key, value in rows if key.startswith(prefix)), None)
