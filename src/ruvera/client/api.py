@@ -16,11 +16,14 @@ from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, verify_checkpoint
 from ruvera.election.credentials import Credential
+from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import Receipt, verify_election_key, verify_receipt
 from ruvera.election.result import ElectionResult, build_result
 from ruvera.election.roll import verify_membership
 from ruvera.errors import InputError, RuveraError, VerificationError
+from ruvera.node.evidence.copies import has_committed_digests
+from ruvera.protocol.evidence import decode_evidence
 from ruvera.server.api_types import (
     MAX_PAGE_LIMIT,
     ErrorResponse,
@@ -160,6 +163,18 @@ class ApiClient:
         """Return the evidence of a subtotal, for `ruvera.protocol.evidence.verify_evidence`."""
         return await self.get_bytes(f"/v1/evidence/{cluster_id.hex()}")
 
+    async def get_committed_evidence(self, entry: SubtotalCommitted) -> bytes:
+        """Return the evidence with the digests in `entry`."""
+
+        def check_evidence(data: bytes) -> bytes:
+            parts = decode_evidence(data)
+            if not has_committed_digests(entry, parts.draft, parts.completion):
+                raise VerificationError("its evidence does not have the digests in the ledger")
+            return data
+
+        path = f"/v1/evidence/{entry.subtotal.cluster_id.hex()}"
+        return await self._fetch_value(path, check_evidence)
+
     async def iterate_subtotals(self, start: int = 0) -> AsyncIterator[StoredSubtotal]:
         """Yield the stored subtotals in ledger order, after skipping `start` of them."""
         next_start: int | None = start
@@ -184,17 +199,25 @@ class ApiClient:
         """Return the response body of `path`, of at most MAX_RESPONSE_BYTES."""
         return await self._fetch_value(path, bytes)
 
-    async def download(self, path: str, stream: BinaryIO) -> None:
-        """Write the response body of `path`, of any size, to `stream`."""
+    async def download(self, path: str, stream: BinaryIO, offset: int = 0) -> None:
+        """Write the response body of `path`, of any size, to `stream`.
+
+        An `offset` resumes an interrupted download of the roll, from any server.
+        """
         response = await self._run_request(
-            lambda server: self._open_response(server, path), _close_response
+            lambda server: self._open_response(server, path, offset), _close_response
         )
         async with response:
             try:
                 async for chunk in response.content.iter_any():
                     stream.write(chunk)
             except aiohttp.ClientError as error:
+                self.rotate_servers()
                 raise UnreachableError(f"download of {path} was interrupted: {error}") from error
+
+    def rotate_servers(self) -> None:
+        """Give the server that answered last the lowest priority."""
+        self._servers.append(self._servers.pop(0))
 
     async def _fetch_json(self, path: str, body_type: type[T]) -> T:
         return await self._fetch_value(path, lambda data: _decode_json(data, body_type))
@@ -227,12 +250,15 @@ class ApiClient:
         except TimeoutError:
             raise UnreachableError(f"no server answered within {self._timeout_s:g} s") from None
 
-    async def _open_response(self, server: ServerInfo, path: str) -> aiohttp.ClientResponse:
+    async def _open_response(
+        self, server: ServerInfo, path: str, offset: int = 0
+    ) -> aiohttp.ClientResponse:
         url = build_url(server, path)
         context = get_pinned_context(server.certificate)
-        response = await self._session.get(url, ssl=context, allow_redirects=False)
+        headers = {"Range": f"bytes={offset}-"} if offset else None
+        response = await self._session.get(url, headers=headers, ssl=context, allow_redirects=False)
         status = response.status
-        if status == HTTPStatus.OK:
+        if status == (HTTPStatus.PARTIAL_CONTENT if offset else HTTPStatus.OK):
             return response
         body = _decode_json(await _read_body(response), ErrorResponse)
         message = remove_control_characters(body.message)
