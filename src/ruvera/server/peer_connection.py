@@ -10,8 +10,9 @@ from ruvera.server.sockets import HANDSHAKE_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
 
-PEER_PROTOCOL_VERSION = 2
+PEER_PROTOCOL_VERSION = 3
 MAX_PEER_FRAME_BYTES = 8 * 2**20
+MAX_HELLO_BYTES = 256
 
 LENGTH_PREFIX = struct.Struct(">I")
 _VERSION_SIZE = 2
@@ -20,11 +21,14 @@ _VERSION_SIZE = 2
 class ConnectionOwner(Protocol):
     """Receives the events of a PeerConnection."""
 
-    def register_connection(self, connection: "PeerConnection") -> int:
-        """Return the index of the peer that completed the handshake, or raise VerificationError."""
+    def identify_peer(self, connection: "PeerConnection") -> int:
+        """Return the index of the owner of the peer's certificate, or raise VerificationError."""
+
+    def register_connection(self, peer_index: int, connection: "PeerConnection") -> None:
+        """Start to use a connection that completed the handshake, or raise VerificationError."""
 
     def unregister_connection(self, peer_index: int, connection: "PeerConnection") -> None:
-        """Forget a registered connection that has closed."""
+        """Forget an identified connection that has closed."""
 
     def deliver(self, sender_index: int, payload: memoryview) -> None:
         """Handle one frame. `payload` is valid only during the call."""
@@ -45,6 +49,7 @@ class PeerConnection(asyncio.Protocol):
         self._owner = owner
         self._manifest_digest = manifest_digest
         self._peer_index: int | None = None
+        self._has_hello = False
         self._partial_frame = bytearray()
         self._required_size = 0
 
@@ -55,6 +60,10 @@ class PeerConnection(asyncio.Protocol):
         self._hello_timer = asyncio.get_running_loop().call_later(
             HANDSHAKE_TIMEOUT_S, self.transport.abort
         )
+        try:
+            self._peer_index = self._owner.identify_peer(self)
+        except VerificationError as error:
+            self._refuse_peer(error)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._hello_timer.cancel()
@@ -64,6 +73,8 @@ class PeerConnection(asyncio.Protocol):
             self._owner.unregister_connection(self._peer_index, self)
 
     def data_received(self, data: bytes) -> None:
+        if self._peer_index is None:
+            return
         if self._partial_frame:
             self._partial_frame += data
             if len(self._partial_frame) < self._required_size:
@@ -71,33 +82,37 @@ class PeerConnection(asyncio.Protocol):
             data = bytes(self._partial_frame)
             self._partial_frame.clear()
         try:
-            self._partial_frame += self._consume_frames(memoryview(data))
+            self._partial_frame += self._consume_frames(self._peer_index, memoryview(data))
         except VerificationError as error:
-            address = self.transport.get_extra_info("peername")
-            logger.warning("closing the peer connection with %s: %s", address, error)
-            self.transport.abort()
+            self._refuse_peer(error)
 
-    def _consume_frames(self, data: memoryview) -> memoryview:
+    def _refuse_peer(self, error: VerificationError) -> None:
+        address = self.transport.get_extra_info("peername")
+        logger.warning("closing the peer connection with %s: %s", address, error)
+        self.transport.abort()
+
+    def _consume_frames(self, peer_index: int, data: memoryview) -> memoryview:
         """Handle each complete frame in `data` and return the remainder."""
         while len(data) >= LENGTH_PREFIX.size:
             (payload_size,) = LENGTH_PREFIX.unpack_from(data)
-            if payload_size > MAX_PEER_FRAME_BYTES:
+            max_size = MAX_PEER_FRAME_BYTES if self._has_hello else MAX_HELLO_BYTES
+            if payload_size > max_size:
                 raise VerificationError(
-                    f"frame of {payload_size} bytes exceeds the limit of {MAX_PEER_FRAME_BYTES}"
+                    f"frame of {payload_size} bytes exceeds the limit of {max_size}"
                 )
             frame_size = LENGTH_PREFIX.size + payload_size
             if len(data) < frame_size:
                 self._required_size = frame_size
                 return data
-            if self._peer_index is None:
-                self._handle_hello(data[LENGTH_PREFIX.size : frame_size])
+            if self._has_hello:
+                self._owner.deliver(peer_index, data[LENGTH_PREFIX.size : frame_size])
             else:
-                self._owner.deliver(self._peer_index, data[LENGTH_PREFIX.size : frame_size])
+                self._handle_hello(peer_index, data[LENGTH_PREFIX.size : frame_size])
             data = data[frame_size:]
         self._required_size = LENGTH_PREFIX.size
         return data
 
-    def _handle_hello(self, hello: memoryview) -> None:
+    def _handle_hello(self, peer_index: int, hello: memoryview) -> None:
         version = int.from_bytes(hello[:_VERSION_SIZE])
         if version != PEER_PROTOCOL_VERSION:
             raise VerificationError(
@@ -106,5 +121,6 @@ class PeerConnection(asyncio.Protocol):
         if hello[_VERSION_SIZE:] != self._manifest_digest:
             raise VerificationError("the peer runs with a different manifest")
         self._hello_timer.cancel()
-        self._peer_index = self._owner.register_connection(self)
+        self._owner.register_connection(peer_index, self)
+        self._has_hello = True
         self.handshake_ended.set()

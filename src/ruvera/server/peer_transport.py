@@ -30,6 +30,7 @@ MAX_SEND_BUFFER_BYTES = 2 * MAX_PEER_FRAME_BYTES
 # retransmission backoff would grow to 2 minutes during a partition. Unlike a heartbeat, this
 # sends no packets and never mistakes a busy event loop for a dead link.
 UNACKNOWLEDGED_TIMEOUT_MS = 3000
+MAX_CONNECTIONS_BEFORE_HELLO = 4
 DIAL_STAGGER_S = 0.005
 MIN_REDIAL_INTERVAL_S = 0.1
 MAX_REDIAL_INTERVAL_S = 1.5
@@ -40,6 +41,7 @@ class _Link:
     """The connections to one peer, newest last, and the frames that wait for the next flush."""
 
     connections: list[PeerConnection] = field(default_factory=list)
+    connections_before_hello: list[PeerConnection] = field(default_factory=list)
     pending_frames: bytearray = field(default_factory=bytearray)
 
 
@@ -65,6 +67,7 @@ class PeerTransport:
         self._links = {index: _Link() for index in self._indexes_by_certificate.values()}
         self._links_to_flush: list[_Link] = []
         self._dial_tasks: list[asyncio.Task[None]] = []
+        self._initial_frame: bytes | None = None
         self._is_closed = False
 
     @property
@@ -96,13 +99,20 @@ class PeerTransport:
         for link in self._links.values():
             _abort_connections(link, keep_count=0)
 
+    def set_initial_frame(self, payload: bytes) -> None:
+        """Send `payload` to every connected peer, and again on each new connection."""
+        self._initial_frame = payload
+        for peer_index, link in self._links.items():
+            if link.connections:
+                self.send(peer_index, payload)
+
     def send(self, receiver_index: int, payload: bytes) -> None:
         """Queue `payload`. All frames of one event loop iteration share one write per peer."""
-        if len(payload) > MAX_PEER_FRAME_BYTES:
+        link = self._links.get(receiver_index)
+        if link is None or len(payload) > MAX_PEER_FRAME_BYTES:
             logger.error("dropped a frame of %d bytes for server %d", len(payload), receiver_index)
             self.dropped_frame_count += 1
             return
-        link = self._links[receiver_index]
         buffered_bytes = len(link.pending_frames) + len(payload)
         if link.connections:
             buffered_bytes += link.connections[-1].transport.get_write_buffer_size()
@@ -118,19 +128,31 @@ class PeerTransport:
         """Pass a received frame to the runtime."""
         self._on_frame(sender_index, payload)
 
-    def register_connection(self, connection: PeerConnection) -> int:
-        """Make `connection` the newest one to the owner of its certificate."""
+    def identify_peer(self, connection: PeerConnection) -> int:
+        """Return the owner of the certificate of `connection`, and limit its idle connections."""
         ssl_object = connection.transport.get_extra_info("ssl_object")
         peer_index = self._indexes_by_certificate.get(ssl_object.getpeercert(binary_form=True))
         if peer_index is None or connection.dialed_index not in (None, peer_index):
             raise VerificationError("the peer's certificate is not the one that the manifest pins")
+        connections = self._links[peer_index].connections_before_hello
+        connections.append(connection)
+        if len(connections) > MAX_CONNECTIONS_BEFORE_HELLO:
+            connections.pop(0).transport.abort()
+        return peer_index
+
+    def register_connection(self, peer_index: int, connection: PeerConnection) -> None:
+        """Make `connection` the newest one to `peer_index`."""
         if self._is_closed:
             raise VerificationError("this server is stopping")
         link = self._links[peer_index]
+        if connection not in link.connections_before_hello:
+            raise VerificationError("the peer has opened too many connections")
+        link.connections_before_hello.remove(connection)
         _abort_connections(link, keep_count=1)
         link.connections.append(connection)
         self._schedule_flush(link)
-        return peer_index
+        if self._initial_frame is not None:
+            self.send(peer_index, self._initial_frame)
 
     def unregister_connection(self, peer_index: int, connection: PeerConnection) -> None:
         """Forget `connection`. If it was the newest, also close the older one: it may be stale."""
@@ -141,6 +163,8 @@ class PeerTransport:
             _abort_connections(link, keep_count=0)
         elif connection in link.connections:
             link.connections.remove(connection)
+        elif connection in link.connections_before_hello:
+            link.connections_before_hello.remove(connection)
 
     def _schedule_flush(self, link: _Link) -> None:
         if not self._links_to_flush:

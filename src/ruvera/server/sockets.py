@@ -7,12 +7,14 @@ import socket
 import ssl
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 from weakref import WeakSet
 
 import aiofastnet
 
 from ruvera.errors import InputError
+from ruvera.server.resolver import resolve_host
 
 logger = logging.getLogger(__name__)
 
@@ -63,7 +65,7 @@ async def connect_socket(host: str, port: int) -> socket.socket:
     """Return a TCP connection to one address of `host`, or raise OSError."""
     loop = asyncio.get_running_loop()
     # A random choice lets repeated attempts try every address of a name.
-    addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    addresses = await resolve_host(host, port)
     family, _, _, _, address = random.choice(addresses)
     tcp_socket = socket.socket(family, proto=socket.IPPROTO_TCP)
     try:
@@ -94,6 +96,7 @@ class TlsListener:
     """Accepts TLS connections, and closes those that `should_admit` refuses before any handshake.
 
     asyncio's own server has no such hook, and the handshake is the cost that overload must avoid.
+    Past `max_pending_handshakes` the oldest is closed, so idle connections lock nobody out.
     """
 
     def __init__(
@@ -109,7 +112,7 @@ class TlsListener:
         self._create_protocol = create_protocol
         self._should_admit = should_admit
         self._max_pending_handshakes = max_pending_handshakes
-        self._handshakes: set[asyncio.Task[None]] = set()
+        self._handshakes: dict[asyncio.Task[None], socket.socket] = {}
         self._transports: WeakSet[asyncio.Transport] = WeakSet()
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
@@ -132,7 +135,7 @@ class TlsListener:
             self._loop.add_reader(self._socket, self._accept_connections)
 
     def _accept_connections(self) -> None:
-        handshake_limit = len(self._handshakes) + MAX_HANDSHAKES_PER_ITERATION
+        handshake_count = 0
         for _ in range(MAX_ACCEPTS_PER_ITERATION):
             try:
                 tcp_socket, _ = self._socket.accept()
@@ -144,17 +147,21 @@ class TlsListener:
                 self._loop.remove_reader(self._socket)
                 self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._start_accepting)
                 return
-            self._admit_or_refuse(tcp_socket)
-            if len(self._handshakes) >= handshake_limit:
+            if not self._should_admit(tcp_socket):
+                tcp_socket.close()
+                continue
+            self._start_handshake(tcp_socket)
+            handshake_count += 1
+            if handshake_count >= MAX_HANDSHAKES_PER_ITERATION:
                 return
 
-    def _admit_or_refuse(self, tcp_socket: socket.socket) -> None:
-        if len(self._handshakes) < self._max_pending_handshakes and self._should_admit(tcp_socket):
-            handshake = self._loop.create_task(self._run_handshake(tcp_socket))
-            self._handshakes.add(handshake)
-            handshake.add_done_callback(self._handshakes.discard)
-        else:
-            tcp_socket.close()
+    def _start_handshake(self, tcp_socket: socket.socket) -> None:
+        if len(self._handshakes) >= self._max_pending_handshakes:
+            with suppress(OSError):
+                self._handshakes.pop(next(iter(self._handshakes))).shutdown(socket.SHUT_RDWR)
+        handshake = self._loop.create_task(self._run_handshake(tcp_socket))
+        self._handshakes[handshake] = tcp_socket
+        handshake.add_done_callback(lambda task: self._handshakes.pop(task, None))
 
     async def _run_handshake(self, tcp_socket: socket.socket) -> None:
         try:
