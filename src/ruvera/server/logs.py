@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import traceback
 from collections import Counter
 from datetime import UTC, datetime
 from typing import Any
@@ -12,24 +13,32 @@ WINDOW_S = 10
 
 
 class JsonFormatter(logging.Formatter):
-    """Formats a record as JSON, which also escapes any text that came from a client."""
+    """Formats a record as JSON, which also escapes any text that came from a client.
+
+    Libraries put clients' addresses and requests into their records' arguments and exceptions, so
+    only the format string, the exception's type and its stack are kept.
+    """
 
     def __init__(self, server_name: str) -> None:
         super().__init__()
         self._server_name = server_name
 
     def format(self, record: logging.LogRecord) -> str:
+        is_own_record = record.name.partition(".")[0] == "ruvera"
         fields: dict[str, object] = {
             "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
             "level": record.levelname.lower(),
             "server": self._server_name,
             "logger": record.name,
-            "message": record.getMessage(),
+            "message": record.getMessage() if is_own_record else str(record.msg),
         }
         if suppressed_count := getattr(record, "suppressed_count", 0):
             fields["suppressed_count"] = suppressed_count
-        if record.exc_info:
+        if record.exc_info and is_own_record:
             fields["traceback"] = self.formatException(record.exc_info)
+        elif record.exc_info:
+            _, error, stack = record.exc_info
+            fields["traceback"] = "".join(traceback.format_tb(stack)) + type(error).__name__
         return json.dumps(fields)
 
 
@@ -62,7 +71,9 @@ def log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any])
     # For a disconnect during the TLS handshake, aiofastnet passes the class instead of an instance.
     is_connection_error = error is ConnectionResetError or isinstance(error, OSError)
     if not (is_connection_error and "transport" in context):
-        loop.default_exception_handler(context)
+        # The default handler would print `context`, whose sockets show the client's address.
+        exception = error if isinstance(error, BaseException) else None
+        logging.getLogger("asyncio").error("unhandled error in the event loop", exc_info=exception)
 
 
 def configure_logging(server_name: str, level: str) -> None:
