@@ -13,7 +13,7 @@ from ruvera.election.identity import (
 )
 from ruvera.errors import InputError
 from ruvera.server.sockets import TlsListener, create_listening_socket
-from ruvera.server.tls import CertificateFiles, create_public_context
+from ruvera.server.tls import BrowserCertificate, CertificateFiles, create_public_context
 from tests.support.elections import HOST
 
 PINNED_NAME, BROWSER_NAME = "pinned.test", "browser.test"
@@ -31,7 +31,8 @@ def files(tmp_path):
 
 @pytest.fixture
 async def port(tmp_path, files):
-    context = create_public_context(tmp_path / PINNED_NAME, PINNED_NAME, files[BROWSER_NAME])
+    certificate = BrowserCertificate(files[BROWSER_NAME], PINNED_NAME)
+    context = create_public_context(tmp_path / PINNED_NAME, certificate)
     listening_socket = create_listening_socket(HOST, 0)
     with closing(TlsListener(listening_socket, context, asyncio.Protocol)):
         yield listening_socket.getsockname()[1]
@@ -71,12 +72,12 @@ async def test_port_in_use_is_named(port):
         create_listening_socket(HOST, port)
 
 
-def test_browser_certificate_with_another_key_is_refused(tmp_path, files):
+def test_browser_certificate_with_another_key_is_refused(files):
     mismatched_files = files[BROWSER_NAME]._replace(key_path=files[PINNED_NAME].key_path)
     with pytest.raises(InputError, match="cannot load certificate"):
-        create_public_context(tmp_path / PINNED_NAME, PINNED_NAME, mismatched_files)
+        BrowserCertificate(mismatched_files, PINNED_NAME)
 
 
-def test_browser_certificate_for_the_pinned_name_only_is_refused(tmp_path, files):
+def test_browser_certificate_for_the_pinned_name_only_is_refused(files):
     with pytest.raises(InputError, match="needs a DNS name other than"):
-        create_public_context(tmp_path / PINNED_NAME, BROWSER_NAME, files[BROWSER_NAME])
+        BrowserCertificate(files[BROWSER_NAME], BROWSER_NAME)

@@ -20,13 +20,15 @@ class ErrorResponse(Struct, frozen=True):
 
 
 class ServerStatus(Struct, frozen=True):
-    """One server as the leader reports it. `version` is None without a connection to it."""
+    """One server as the leader reports it. The last three fields are its own statement."""
 
     index: int
     name: str
     is_live: bool
     is_lagging: bool = False
     version: str | None = None
+    certificate_expires_at_s: int | None = None
+    is_certificate_expired: bool = False
 
 
 class RegionStatus(Struct, frozen=True):
@@ -82,6 +84,11 @@ class StatusResponse(Struct, frozen=True):
     queued_device_count: int = 0
     wait_reasons: list[str] = []
     refresh_after_s: float = MIN_REFRESH_INTERVAL_S
+
+    def list_servers(self) -> list[ServerStatus]:
+        """Return the servers of all regions, in order of index."""
+        servers = (server for region in self.regions for server in region.servers)
+        return sorted(servers, key=lambda server: server.index)
 
 
 class TurnoutSample(Struct, frozen=True):

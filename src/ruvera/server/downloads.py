@@ -1,9 +1,8 @@
-"""Streams the roll and the election record without stalling the event loop."""
+"""The content and headers of the downloads of the roll and the election record."""
 
 import asyncio
 import logging
 from collections.abc import AsyncGenerator, Sequence
-from contextlib import aclosing
 
 from aiohttp import web
 
@@ -14,7 +13,6 @@ from ruvera.server.responses import ApiError
 
 logger = logging.getLogger(__name__)
 
-MAX_DOWNLOADS = 4
 MAX_EVIDENCE_FETCHES = 512
 CHUNK_BYTES = 256 * 2**10
 
@@ -38,41 +36,35 @@ class NodeRecordSource:
             evidence = await results.get()
         if evidence is None:
             message = f"no holder of cluster {entry.subtotal.cluster_id.hex()} is reachable"
+            logger.warning("%s", message)
             raise ApiError(503, "evidence_unreachable", message)
         return evidence
 
 
-class Downloads:
-    """Serves at most MAX_DOWNLOADS streamed responses at a time."""
+def create_attachment(file_name: str, content_type: str) -> web.StreamResponse:
+    """Return a response that a browser saves as `file_name`."""
+    response = web.StreamResponse()
+    response.content_type = content_type
+    response.headers["Content-Disposition"] = f'attachment; filename="{file_name}"'
+    return response
 
-    def __init__(self) -> None:
-        self._slots = asyncio.Semaphore(MAX_DOWNLOADS)
 
-    async def stream_file(
-        self,
-        request: web.Request,
-        file_name: str,
-        content_type: str,
-        chunks: AsyncGenerator[bytes, None],
-    ) -> web.StreamResponse:
-        """Send `chunks` as the attachment `file_name`."""
-        if self._slots.locked():
-            raise ApiError(503, "busy", f"{MAX_DOWNLOADS} downloads are already running")
-        response = web.StreamResponse()
-        response.content_type = content_type
-        response.headers["Content-Disposition"] = f'attachment; filename="{file_name}"'
-        try:
-            async with self._slots, aclosing(chunks):
-                await response.prepare(request)
-                async for chunk in chunks:
-                    await response.write(chunk)
-                    await asyncio.sleep(0)  # A write to a fast client never suspends.
-        except (ApiError, ConnectionError) as error:
-            logger.warning("download of %s failed: %s", file_name, error)
-            # The status is already sent, so only a broken connection can signal the failure.
-            if request.transport is not None:
-                request.transport.abort()
-        return response
+def select_range(
+    request: web.Request, response: web.StreamResponse, data: memoryview
+) -> memoryview:
+    """Return the part of `data` that `request` asks for, and describe it in `response`."""
+    try:
+        start, end, _ = request.http_range.indices(len(data))
+    except ValueError:
+        start = end = 0
+    if start >= end:
+        raise ApiError(416, "bad_range", f"Range must be one range within {len(data)} bytes")
+    response.headers["Accept-Ranges"] = "bytes"
+    response.content_length = end - start
+    if "Range" in request.headers:
+        response.set_status(206)
+        response.headers["Content-Range"] = f"bytes {start}-{end - 1}/{len(data)}"
+    return data[start:end]
 
 
 async def split_into_chunks(data: memoryview) -> AsyncGenerator[bytes, None]:

@@ -1,6 +1,8 @@
 """The routes of the public, read-only HTTP API. docs/http-api.md describes each."""
 
+import asyncio
 import re
+from collections.abc import Callable
 
 import msgspec
 from aiohttp import web
@@ -12,11 +14,18 @@ from ruvera.election.receipt import encode_receipt
 from ruvera.election.record import generate_archive, generate_record
 from ruvera.election.result import build_result
 from ruvera.election.roll import ROLL_FILE
+from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.node import TallyNode
 from ruvera.server import views
 from ruvera.server.api_types import DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT, RollMembership
-from ruvera.server.downloads import Downloads, NodeRecordSource, split_into_chunks
+from ruvera.server.downloads import (
+    NodeRecordSource,
+    create_attachment,
+    select_range,
+    split_into_chunks,
+)
+from ruvera.server.large_responses import LargeResponses
 from ruvera.server.responses import (
     ApiError,
     add_common_headers,
@@ -24,14 +33,20 @@ from ruvera.server.responses import (
     convert_errors,
     parse_integer,
 )
+from ruvera.server.status import RefreshSchedule, StatusBuilder
+
+# Each holds a ledger page and up to 64 copies of evidence.
+MAX_RECORD_DOWNLOADS = 4
 
 _BINARY_CONTENT_TYPE = "application/octet-stream"
 _CLUSTER_ID_PATTERN = re.compile(r"[0-9a-fA-F]{64}")
 
 
-def create_application(node: TallyNode, metrics: CollectorRegistry) -> web.Application:
+def create_application(
+    node: TallyNode, status_builder: StatusBuilder, metrics: CollectorRegistry
+) -> web.Application:
     """Return the aiohttp application that serves the API of `node`."""
-    handlers = _Handlers(node, metrics)
+    handlers = _Handlers(node, status_builder, metrics)
     application = web.Application(middlewares=[convert_errors])
     application.on_response_prepare.append(add_common_headers)
     application.add_routes(
@@ -60,14 +75,19 @@ def create_application(node: TallyNode, metrics: CollectorRegistry) -> web.Appli
 class _Handlers:
     """Ledger data is read only through `_get_ready_context`, so a stale server never answers."""
 
-    def __init__(self, node: TallyNode, metrics: CollectorRegistry) -> None:
+    def __init__(
+        self, node: TallyNode, status_builder: StatusBuilder, metrics: CollectorRegistry
+    ) -> None:
         self._node = node
         self._metrics = metrics
         self._manifest = node.context.manifest
         self._manifest_json = msgspec.Raw(encode_manifest(self._manifest))
         self._roll = node.context.roll
         self._source = NodeRecordSource(node)
-        self._downloads = Downloads()
+        self._status_builder = status_builder
+        self._refresh_schedule = RefreshSchedule()
+        self._large_responses = LargeResponses(lambda: node.context.state.phase is Phase.OPEN)
+        self._record_slots = asyncio.Semaphore(MAX_RECORD_DOWNLOADS)
 
     async def get_health(self, _: web.Request) -> web.Response:
         return build_json_response({"status": "ok"})
@@ -78,6 +98,9 @@ class _Handlers:
         # Operators wait for this endpoint before they replace the next disk.
         if not self._node.evidence_repair.is_restored:
             raise self._build_error(503, "not_ready", "this server is restoring its evidence")
+        for blocker in self._status_builder.build_status().blocker_details:
+            if blocker.code == "certificate_expired":
+                raise ApiError(503, blocker.code, blocker.message)
         return build_json_response({"status": "ok"})
 
     async def get_metrics(self, _: web.Request) -> web.Response:
@@ -88,12 +111,14 @@ class _Handlers:
         return build_json_response(self._manifest_json)
 
     async def get_status(self, _: web.Request) -> web.Response:
-        node = self._node
-        return build_json_response(views.build_status(node.context, node.describe_blockers()))
+        delay_s = self._refresh_schedule.assign_delay_s(asyncio.get_running_loop().time())
+        status = self._status_builder.build_status()
+        return build_json_response(msgspec.structs.replace(status, refresh_after_s=delay_s))
 
     async def get_roll(self, request: web.Request) -> web.StreamResponse:
-        chunks = split_into_chunks(self._roll.data)
-        return await self._downloads.stream_file(request, ROLL_FILE, _BINARY_CONTENT_TYPE, chunks)
+        response = create_attachment(ROLL_FILE, _BINARY_CONTENT_TYPE)
+        chunks = split_into_chunks(select_range(request, response, self._roll.data))
+        return await self._large_responses.send_chunks(request, response, chunks)
 
     async def get_roll_membership(self, request: web.Request) -> web.Response:
         index = self._parse_voter_index(request)
@@ -110,18 +135,16 @@ class _Handlers:
     async def get_turnout(self, _: web.Request) -> web.Response:
         return build_json_response(views.build_turnout(self._get_ready_context()))
 
-    async def get_ledger(self, request: web.Request) -> web.Response:
-        page = views.build_ledger_page(self._get_ready_context(), *_parse_page(request))
-        return build_json_response(page)
+    async def get_ledger(self, request: web.Request) -> web.StreamResponse:
+        return await self._send_page(request, views.build_ledger_page)
 
     async def get_checkpoint(self, _: web.Request) -> web.Response:
         return build_json_response(self._get_checkpoint())
 
-    async def get_subtotals(self, request: web.Request) -> web.Response:
-        page = views.build_subtotal_page(self._get_ready_context(), *_parse_page(request))
-        return build_json_response(page)
+    async def get_subtotals(self, request: web.Request) -> web.StreamResponse:
+        return await self._send_page(request, views.build_subtotal_page)
 
-    async def get_evidence(self, request: web.Request) -> web.Response:
+    async def get_evidence(self, request: web.Request) -> web.StreamResponse:
         cluster_id = request.match_info["cluster_id"]
         if not _CLUSTER_ID_PATTERN.fullmatch(cluster_id):
             raise ApiError(400, "bad_request", "cluster_id must be 64 hexadecimal digits")
@@ -131,7 +154,9 @@ class _Handlers:
         if entry is None:
             raise ApiError(404, "no_subtotal", f"no subtotal is stored for cluster {cluster_id}")
         evidence = await self._source.fetch_evidence(entry)
-        return web.Response(body=evidence, content_type=_BINARY_CONTENT_TYPE)
+        return await self._large_responses.send_body(
+            request, _BINARY_CONTENT_TYPE, lambda: evidence
+        )
 
     async def get_receipt(self, request: web.Request) -> web.Response:
         voter_index = self._parse_voter_index(request)
@@ -148,9 +173,24 @@ class _Handlers:
 
     async def get_record(self, request: web.Request) -> web.StreamResponse:
         counts, checkpoint = self._get_counts(), self._get_checkpoint()
+        if self._record_slots.locked():
+            raise ApiError(503, "busy", f"{MAX_RECORD_DOWNLOADS} downloads are already running")
         record = generate_record(self._manifest, self._roll, checkpoint, counts, self._source)
-        chunks = generate_archive(record)
-        return await self._downloads.stream_file(request, "record.zip", "application/zip", chunks)
+        response = create_attachment("record.zip", "application/zip")
+        async with self._record_slots:
+            return await self._large_responses.send_chunks(
+                request, response, generate_archive(record)
+            )
+
+    async def _send_page(
+        self, request: web.Request, build_page: Callable[[NodeContext, int, int], object]
+    ) -> web.StreamResponse:
+        context, (start, limit) = self._get_ready_context(), _parse_page(request)
+        return await self._large_responses.send_body(
+            request,
+            "application/json",
+            lambda: msgspec.json.encode(build_page(context, start, limit)),
+        )
 
     def _get_ready_context(self) -> NodeContext:
         if not self._node.context.replica.is_ready:

@@ -2,7 +2,7 @@
 
 import resource
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,9 +10,12 @@ from prometheus_client import CollectorRegistry, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from ruvera.election.limits import compute_closing_quorum
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl
+from ruvera.server.api_types import StatusResponse
 from ruvera.server.peer_transport import PeerTransport
+from ruvera.server.status import StatusBuilder
 from ruvera.server.storage import GroupCommitStorage
 
 
@@ -21,6 +24,7 @@ class ServerCollector(Collector):
     """Exposes operational state only. No metric depends on any voter's choice."""
 
     node: TallyNode
+    status_builder: StatusBuilder
     transport: PeerTransport
     storage: GroupCommitStorage
     admission: AdmissionControl
@@ -34,34 +38,71 @@ class ServerCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         """Yield the current value of every metric."""
-        for name, description, value in self._read_gauges():
-            yield GaugeMetricFamily(f"ruvera_{name}", description, value)
+        status = self.status_builder.build_status()
+        for name, description, value in (*_read_status_gauges(status), *self._read_gauges()):
+            if value is not None:
+                yield GaugeMetricFamily(f"ruvera_{name}", description, value)
+        for name, description, label, values in _read_labeled_gauges(status):
+            family = GaugeMetricFamily(f"ruvera_{name}", description, labels=[label])
+            for label_value, value in values.items():
+                family.add_metric([label_value], value)
+            yield family
         for name, description, value in self._read_counters():
             yield CounterMetricFamily(f"ruvera_{name}", description, value)
 
-    def _read_gauges(self) -> Iterator[tuple[str, str, float]]:
-        replica, gateway = self.node.context.replica, self.node.gateway
-        yield "ready", "1 once the server has rejoined and caught up.", replica.is_ready
-        yield "has_quorum", "1 while in contact with a leader that has a majority.", replica.is_live
-        yield "leader", "1 on the leader.", replica.is_leader
-        yield "term", "The current consensus term.", replica.term
-        yield "blockers", "Conditions that block progress.", len(self.node.describe_blockers())
+    def _read_gauges(self) -> Iterator[tuple[str, str, float | None]]:
+        context, gateway = self.node.context, self.node.gateway
+        missing_count = len(self.node.evidence_repair.missing_clusters)
+        yield "leader", "1 on the leader.", context.replica.is_leader
+        yield "closing_quorum", "Servers needed to close.", compute_closing_quorum(context.manifest)
         yield "connected_peers", "Servers with a connection.", self.transport.connected_peer_count
         yield "device_sessions", "Connected devices.", gateway.session_count
         yield "event_loop_lag_seconds", "Smoothed timer delay.", gateway.event_loop_lag_s
-        yield "overloaded", "1 while new devices are refused.", gateway.is_overloaded
+        yield "overloaded", "1 while casts are queued.", gateway.is_overloaded
+        yield "missing_evidence", "Copies that no live server could supply.", missing_count
         yield "peak_rss_bytes", "Peak resident memory.", _read_peak_rss_bytes()
-        if replica.is_ready:
-            state = self.node.context.state
-            yield "live_servers", "Live servers in the leader's view.", len(replica.live_servers)
-            yield "ledger_entries", "Committed ledger entries.", replica.committed_size
-            yield "open_clusters", "Clusters in progress.", len(state.open_clusters)
-            yield "stored_ballots", "The public turnout.", state.ballot_count
+        if context.replica.is_ready:
+            yield "open_clusters", "Clusters in progress.", len(context.state.open_clusters)
 
     def _read_counters(self) -> Iterator[tuple[str, str, float]]:
         yield "storage_commits", "Group commits.", self.storage.commit_count
         yield "peer_frames_dropped", "Frames over a send limit.", self.transport.dropped_frame_count
         yield "connections_refused", "Connections closed before TLS.", self.admission.refused_count
+
+
+def _read_status_gauges(status: StatusResponse) -> Iterator[tuple[str, str, float | None]]:
+    live_count = status.live_server_count if status.has_quorum else None
+    expires_at_s = status.list_servers()[status.server_index].certificate_expires_at_s
+    yield "ready", "1 once the server has rejoined and caught up.", status.is_ready
+    yield "has_quorum", "1 while in contact with a leader that has a majority.", status.has_quorum
+    yield "term", "The current consensus term.", status.term
+    yield "blockers", "Conditions that block progress.", len(status.blockers)
+    yield "servers", "Servers in the manifest.", status.server_count
+    yield "majority", "Servers needed to store a ballot.", status.majority
+    yield "live_servers", "Live servers in the current leader's view.", live_count
+    yield "ledger_entries", "Committed ledger entries.", status.ledger_size
+    yield "stored_ballots", "The public turnout.", status.ballot_count
+    yield "good_key_shares", "Servers that proved their key share.", status.good_key_share_count
+    yield "remaining_grace_seconds", "The grace that is left.", status.remaining_grace_s
+    yield "recoveries", "Uses of `ruvera recover`.", status.recovery_count
+    yield "queued_devices", "Casts that wait for admission.", status.queued_device_count
+    yield "certificate_expiry_timestamp_seconds", "Of the browser certificate.", expires_at_s
+
+
+def _read_labeled_gauges(
+    status: StatusResponse,
+) -> Iterator[tuple[str, str, str, Mapping[str, float]]]:
+    lagging_names = [server.name for server in status.list_servers() if server.is_lagging]
+    codes = [condition.code for condition in (*status.blocker_details, *status.warnings)]
+    yield "amendments", "Accepted amendments.", "kind", status.amendment_counts
+    for name, description, label, label_values in (
+        ("build_info", "This server's release.", "version", [status.version]),
+        ("period", "The election's period.", "period", [status.period]),
+        ("condition", "Each blocker and warning.", "code", codes),
+        ("wait_reason", "Why voters wait on this server.", "reason", status.wait_reasons),
+        ("lagging_server", "Each server that acknowledges late.", "server", lagging_names),
+    ):
+        yield name, description, label, {value: 1 for value in label_values if value}
 
 
 def _read_peak_rss_bytes() -> int:

@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import signal
+from collections.abc import Callable
 from contextlib import AsyncExitStack, closing
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -16,6 +18,8 @@ from ruvera.errors import InputError
 from ruvera.garbage_collection import reduce_collection_pauses
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
+from ruvera.server.announcements import Announcements
+from ruvera.server.core_dumps import disable_core_dumps
 from ruvera.server.database import Database
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.http_api import create_application
@@ -25,8 +29,14 @@ from ruvera.server.metrics import ServerCollector
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.public_port import serve_public_port
 from ruvera.server.sockets import create_listening_socket
+from ruvera.server.status import StatusBuilder
 from ruvera.server.storage import GroupCommitStorage
-from ruvera.server.tls import CertificateFiles, create_peer_contexts, create_public_context
+from ruvera.server.tls import (
+    BrowserCertificate,
+    CertificateFiles,
+    create_peer_contexts,
+    create_public_context,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -75,6 +85,8 @@ def run_server(
     options: ServerOptions, transport_class: type[PeerTransport] = PeerTransport
 ) -> None:
     """Run a tally server in this process, and return after SIGTERM or SIGINT."""
+    disable_core_dumps()
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until the event loop handles it.
     configuration = load_configuration(options)
     server = configuration.manifest.servers[configuration.server_index]
     configure_logging(server.name, options.log_level)
@@ -88,15 +100,18 @@ async def start_components(
     options: ServerOptions,
     configuration: ServerConfiguration,
     transport_class: type[PeerTransport],
-) -> None:
-    """Start a server on the running event loop. Closing `resources` stops it."""
+) -> Callable[[], None]:
+    """Start a server on the running event loop. Closing `resources` stops it.
+
+    Returns the function that reloads the browser certificate.
+    """
     manifest, server_index = configuration.manifest, configuration.server_index
     server = manifest.servers[server_index]
     descriptor_limit = raise_descriptor_limit()
     peer_contexts = create_peer_contexts(manifest, options.key_directory)
-    public_context = create_public_context(
-        options.key_directory, server.host, options.browser_certificate
-    )
+    browser_files = options.browser_certificate
+    certificate = BrowserCertificate(browser_files, server.host) if browser_files else None
+    public_context = create_public_context(options.key_directory, certificate)
 
     database = resources.enter_context(closing(Database(options.data_directory, manifest.digest)))
     storage = resources.enter_context(closing(GroupCommitStorage(database)))
@@ -104,6 +119,9 @@ async def start_components(
     runtime = resources.enter_context(closing(LoopRuntime(transport)))
     node = TallyNode(runtime, storage, manifest, configuration.roll, configuration.identity)
     call_or_abort(node.start)
+    announcements = Announcements(runtime, transport)
+    announcements.publish_announcement(certificate.expires_at_s if certificate else None)
+    status_builder = StatusBuilder(node, announcements.by_server)
 
     peer_socket, public_socket = (
         resources.enter_context(create_listening_socket(options.listen_host, port))
@@ -112,12 +130,28 @@ async def start_components(
     transport.start(peer_socket, runtime.dispatch_frame)
     resources.callback(transport.close)
     admission = AdmissionControl(runtime, node.gateway, descriptor_limit)
-    metrics = ServerCollector(node, transport, storage, admission).create_registry()
-    application = create_application(node, metrics)
+    metrics = ServerCollector(node, status_builder, transport, storage, admission).create_registry()
+    application = create_application(node, status_builder, metrics)
     await resources.enter_async_context(
         serve_public_port(public_socket, public_context, application, node.gateway, admission)
     )
     logger.info("listening on port %d and peer port %d", server.port, server.peer_port)
+    return partial(_reload_certificate, certificate, announcements)
+
+
+def _reload_certificate(
+    certificate: BrowserCertificate | None, announcements: Announcements
+) -> None:
+    if certificate is None:
+        logger.info("nothing to reload: the server has no --browser-certificate")
+        return
+    try:
+        certificate.load_files()
+    except InputError as error:
+        logger.error("keeping the previous browser certificate: %s", error)
+        return
+    announcements.publish_announcement(certificate.expires_at_s)
+    logger.info("reloaded the browser certificate")
 
 
 async def _serve_until_signal(
@@ -129,5 +163,8 @@ async def _serve_until_signal(
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_requested.set)
     async with AsyncExitStack() as resources:
-        await start_components(resources, options, configuration, transport_class)
+        reload_certificate = await start_components(
+            resources, options, configuration, transport_class
+        )
+        loop.add_signal_handler(signal.SIGHUP, reload_certificate)
         await stop_requested.wait()

@@ -82,8 +82,8 @@ class GroupCommitStorage:
             callback()
 
 
-class _BlockingStorage(Database):
-    """Storage for `ruvera init`, which has no event loop."""
+class BlockingStorage(Database):
+    """Storage for commands that have no event loop."""
 
     def write(
         self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
@@ -96,5 +96,5 @@ class _BlockingStorage(Database):
 
 def initialize_data_directory(data_directory: Path, manifest: Manifest) -> None:
     """Prepare `data_directory` for the first start of the election in `manifest`."""
-    with closing(_BlockingStorage(data_directory, manifest.digest)) as storage:
+    with closing(BlockingStorage(data_directory, manifest.digest)) as storage:
         initialize_storage(storage, manifest)

@@ -42,32 +42,51 @@ def create_peer_contexts(manifest: Manifest, key_directory: Path) -> PeerContext
     return contexts
 
 
+class BrowserCertificate:
+    """The publicly trusted certificate, which can be replaced while the server runs."""
+
+    def __init__(self, files: CertificateFiles, manifest_host: str) -> None:
+        self._files = files
+        self._pinned_name = manifest_host.lower()
+        self.load_files()
+
+    def load_files(self) -> None:
+        """Use the files' content for new connections, or raise InputError and change nothing."""
+        path = self._files.certificate_path
+        context = _create_context(ssl.PROTOCOL_TLS_SERVER, self._files)
+        try:
+            certificate = x509.load_pem_x509_certificate(path.read_bytes())
+            names = _get_dns_names(certificate) - {self._pinned_name}
+        except (OSError, ValueError) as error:
+            raise InputError(f"cannot read browser certificate {path}: {error}") from error
+        if not names:
+            raise InputError(
+                f"browser certificate {path} needs a DNS name other than "
+                f"{self._pinned_name}, for which the manifest pins this server's own certificate"
+            )
+        self._context, self._names = context, names
+        self.expires_at_s = int(certificate.not_valid_after_utc.timestamp())
+
+    def select_context(
+        self, connection: ssl.SSLObject, name: str | None, _: ssl.SSLContext
+    ) -> None:
+        """Present this certificate on `connection` if it covers the server name `name`."""
+        name = (name or self._pinned_name).lower()
+        if name != self._pinned_name and self._names & {name, "*." + name.partition(".")[2]}:
+            connection.context = self._context
+
+
 def create_public_context(
-    key_directory: Path, manifest_host: str, browser_files: CertificateFiles | None
+    key_directory: Path, browser_certificate: BrowserCertificate | None
 ) -> ssl.SSLContext:
     """Return the context for devices and the HTTP API.
 
-    Clients that pin the manifest connect to `manifest_host`, or send no server name. A client
-    that asks for a DNS name of `browser_files` gets that publicly trusted certificate instead.
+    Clients that pin the manifest connect to its host, or send no server name. A client that asks
+    for a DNS name of `browser_certificate` gets that certificate instead.
     """
     context = _create_context(ssl.PROTOCOL_TLS_SERVER, _get_identity_files(key_directory))
-    if browser_files is None:
-        return context
-    browser_context = _create_context(ssl.PROTOCOL_TLS_SERVER, browser_files)
-    pinned_name = manifest_host.lower()
-    browser_names = _read_dns_names(browser_files.certificate_path) - {pinned_name}
-    if not browser_names:
-        raise InputError(
-            f"browser certificate {browser_files.certificate_path} needs a DNS name other than "
-            f"{manifest_host}, for which the manifest pins this server's own certificate"
-        )
-
-    def select_context(connection: ssl.SSLObject, name: str | None, _: ssl.SSLContext) -> None:
-        name = (name or pinned_name).lower()
-        if name != pinned_name and browser_names & {name, "*." + name.partition(".")[2]}:
-            connection.context = browser_context
-
-    context.sni_callback = select_context
+    if browser_certificate is not None:
+        context.sni_callback = browser_certificate.select_context
     return context
 
 
@@ -94,8 +113,7 @@ def _create_context(protocol: "ssl._SSLMethod", files: CertificateFiles) -> ssl.
     return context
 
 
-def _read_dns_names(certificate_path: Path) -> set[str]:
-    certificate = x509.load_pem_x509_certificate(certificate_path.read_bytes())
+def _get_dns_names(certificate: x509.Certificate) -> set[str]:
     return {
         name.lower()
         for extension in certificate.extensions

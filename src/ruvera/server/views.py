@@ -8,9 +8,6 @@ from ruvera.node.context import NodeContext
 from ruvera.server.api_types import (
     LedgerEntry,
     LedgerPage,
-    RegionStatus,
-    ServerStatus,
-    StatusResponse,
     StoredSubtotal,
     SubtotalPage,
     TurnoutResponse,
@@ -20,41 +17,6 @@ from ruvera.server.api_types import (
 # These bounds keep the time for one page to a few milliseconds of the event loop.
 MAX_PAGE_BYTES = 2**20
 MAX_PAGE_BALLOTS = 5000
-
-
-def build_status(context: NodeContext, blockers: list[str]) -> StatusResponse:
-    """Return the status. Ledger data is withheld until the server has caught up."""
-    manifest, replica, state = context.manifest, context.replica, context.state
-    live_indexes = set(replica.live_servers) if replica.is_live else set()
-    regions = []
-    for region_index, region_name in enumerate(manifest.region_names):
-        servers = [
-            ServerStatus(index, server.name, index in live_indexes)
-            for index, server in enumerate(manifest.servers)
-            if server.region == region_index
-        ]
-        live_count = sum(server.is_live for server in servers)
-        regions.append(RegionStatus(region_name, len(servers), live_count, servers))
-    return StatusResponse(
-        server_index=context.runtime.server_index,
-        manifest_digest=manifest.digest.hex(),
-        time_s=context.runtime.get_wall_time_s(),
-        opens_at_s=manifest.opens_at_s,
-        closes_at_s=manifest.closes_at_s,
-        is_ready=replica.is_ready,
-        phase=state.phase.value if replica.is_ready else None,
-        ballot_count=state.ballot_count if replica.is_ready else None,
-        roll_size=manifest.roll_size,
-        ledger_size=replica.committed_size if replica.is_ready else None,
-        term=replica.term,
-        leader_index=replica.leader_index,
-        server_count=manifest.server_count,
-        live_server_count=len(live_indexes),
-        majority=manifest.majority,
-        has_quorum=replica.is_live,
-        regions=regions,
-        blockers=blockers,
-    )
 
 
 def build_turnout(context: NodeContext) -> TurnoutResponse:

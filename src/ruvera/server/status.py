@@ -1,0 +1,184 @@
+"""Builds a server's status, with the conditions that need an operator."""
+
+from collections.abc import Iterable, Iterator
+from math import inf
+
+from msgspec.structs import replace
+
+from ruvera.election.limits import compute_closing_quorum, compute_opening_quorum
+from ruvera.ledger.state import Phase
+from ruvera.node.node import TallyNode
+from ruvera.server.announcements import Announcement
+from ruvera.server.api_types import (
+    MIN_REFRESH_INTERVAL_S,
+    Condition,
+    RegionStatus,
+    ServerStatus,
+    StatusResponse,
+)
+
+CERTIFICATE_WARNING_DAYS = 14
+MAX_REFRESHES_PER_S = 30
+MAX_REFRESH_INTERVAL_S = 600.0
+
+
+class RefreshSchedule:
+    """Assigns status pages the times of their next requests, at most MAX_REFRESHES_PER_S."""
+
+    def __init__(self) -> None:
+        self._last_assigned_s = -inf
+
+    def assign_delay_s(self, now_s: float) -> float:
+        """Return how long the reader of a response at `now_s` should wait."""
+        delay_s = self._last_assigned_s + 1 / MAX_REFRESHES_PER_S - now_s
+        delay_s = min(max(delay_s, MIN_REFRESH_INTERVAL_S), MAX_REFRESH_INTERVAL_S)
+        self._last_assigned_s = now_s + delay_s
+        return delay_s
+
+
+class StatusBuilder:
+    """The one source of /v1/status, /readyz and the corresponding metrics."""
+
+    def __init__(self, node: TallyNode, announcements: dict[int, Announcement]) -> None:
+        self._node = node
+        self._context = node.context
+        self._announcements = announcements
+
+    def build_status(self) -> StatusResponse:
+        """Return the status. Ledger data is withheld until the server has caught up."""
+        context = self._context
+        manifest, replica = context.manifest, context.replica
+        servers = self._list_servers()
+        own_status = servers[context.runtime.server_index]
+        blockers = list(self._find_blockers(own_status))
+        status = StatusResponse(
+            server_index=own_status.index,
+            manifest_digest=manifest.digest.hex(),
+            time_s=context.runtime.get_wall_time_s(),
+            opens_at_s=manifest.opens_at_s,
+            closes_at_s=manifest.closes_at_s,
+            is_ready=replica.is_ready,
+            phase=None,
+            ballot_count=None,
+            roll_size=manifest.roll_size,
+            ledger_size=None,
+            term=replica.term,
+            leader_index=replica.leader_index,
+            server_count=manifest.server_count,
+            live_server_count=sum(server.is_live for server in servers),
+            majority=manifest.majority,
+            has_quorum=replica.is_live,
+            regions=list(self._group_by_region(servers)),
+            blockers=[blocker.message for blocker in blockers],
+            blocker_details=blockers,
+            warnings=list(self._find_warnings(servers)),
+            version=own_status.version,
+            grace_s=manifest.grace_s,
+        )
+        return self._add_ledger_fields(status) if replica.is_ready else status
+
+    def _add_ledger_fields(self, status: StatusResponse) -> StatusResponse:
+        state = self._context.state
+        return replace(
+            status,
+            phase=state.phase.value,
+            ballot_count=state.ballot_count,
+            ledger_size=self._context.replica.committed_size,
+            good_key_share_count=len(state.confirmed_servers),
+        )
+
+    def _list_servers(self) -> list[ServerStatus]:
+        replica, now_s = self._context.replica, self._context.runtime.get_wall_time_s()
+        # Without a quorum, the lists are those of a past leader.
+        live_indexes = set(replica.live_servers if replica.is_live else ())
+        lagging_indexes: set[int] = set()
+        servers = []
+        for index, server in enumerate(self._context.manifest.servers):
+            status = ServerStatus(
+                index, server.name, index in live_indexes, index in lagging_indexes
+            )
+            if announcement := self._announcements.get(index):
+                expires_at_s = announcement.certificate_expires_at_s
+                status = replace(
+                    status,
+                    version=announcement.version,
+                    certificate_expires_at_s=expires_at_s,
+                    is_certificate_expired=expires_at_s is not None and expires_at_s <= now_s,
+                )
+            servers.append(status)
+        return servers
+
+    def _group_by_region(self, servers: list[ServerStatus]) -> Iterator[RegionStatus]:
+        manifest = self._context.manifest
+        for region, name in enumerate(manifest.region_names):
+            members = [item for item in servers if manifest.servers[item.index].region == region]
+            yield RegionStatus(name, len(members), sum(item.is_live for item in members), members)
+
+    def _find_blockers(self, own_status: ServerStatus) -> Iterator[Condition]:
+        for message in self._node.describe_blockers():
+            code, required_server_count = self._classify_blocker()
+            yield Condition(code, message, required_server_count)
+        if own_status.is_certificate_expired:
+            yield Condition("certificate_expired", _describe_expiry([own_status], "has expired"))
+
+    def _classify_blocker(self) -> tuple[str, int | None]:
+        manifest, replica = self._context.manifest, self._context.replica
+        if not replica.is_live:
+            has_majority = len(replica.live_servers) >= manifest.majority
+            if replica.is_replaying or (replica.leader_index is not None and has_majority):
+                return "catching_up", None
+            return "no_majority", manifest.majority
+        match self._context.state.phase:
+            case Phase.KEY_GENERATION:
+                return "key_generation", compute_opening_quorum(manifest)
+            case Phase.OPEN:
+                return "closing", compute_closing_quorum(manifest)
+            case _:
+                return "decryption", manifest.majority
+
+    def _find_warnings(self, servers: list[ServerStatus]) -> Iterator[Condition]:
+        manifest = self._context.manifest
+        live_count = sum(server.is_live for server in servers)
+        closing_quorum = compute_closing_quorum(manifest)
+        if live_count == manifest.majority or 0 < live_count < closing_quorum:
+            message = (
+                f"{live_count} servers are live; voting needs {manifest.majority} and closing "
+                f"needs {closing_quorum}, so restart none of them"
+            )
+            yield Condition("no_margin", message)
+        if lagging := [server for server in servers if server.is_lagging]:
+            message = f"{_join_names(lagging)}: acknowledgements are late; check disk and network"
+            yield Condition("lagging_servers", message)
+        if missing_count := len(self._node.evidence_repair.missing_clusters):
+            message = (
+                f"no live server has the evidence of {missing_count} subtotals; start the servers "
+                "that are down with their disks, or the record cannot be exported"
+            )
+            yield Condition("evidence_missing", message)
+        yield from self._find_certificate_warnings(servers)
+
+    def _find_certificate_warnings(self, servers: list[ServerStatus]) -> Iterator[Condition]:
+        runtime = self._context.runtime
+        threshold_s = runtime.get_wall_time_s() + CERTIFICATE_WARNING_DAYS * 86_400
+        expired, expiring = [], []
+        for server in servers:
+            expires_at_s = server.certificate_expires_at_s
+            if expires_at_s is None or expires_at_s > threshold_s:
+                continue
+            if not server.is_certificate_expired:
+                expiring.append(server)
+            elif server.index != runtime.server_index:
+                expired.append(server)
+        if expired:
+            yield Condition("certificate_expired", _describe_expiry(expired, "has expired"))
+        if expiring:
+            message = _describe_expiry(expiring, f"expires within {CERTIFICATE_WARNING_DAYS} days")
+            yield Condition("certificate_expiring", message)
+
+
+def _describe_expiry(servers: Iterable[ServerStatus], predicate: str) -> str:
+    return f"{_join_names(servers)}: the browser certificate {predicate}; renew it and send SIGHUP"
+
+
+def _join_names(servers: Iterable[ServerStatus]) -> str:
+    return ", ".join(server.name for server in servers)
