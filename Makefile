@@ -1,4 +1,6 @@
-PYTHON ?= python3
+# The first of these interpreters with a supported version creates the virtual environment.
+PYTHON ?= python3 python3.13 python3.12 python3.11
+CHECK_VERSION := import sys; sys.exit(not (3, 11) <= sys.version_info < (3, 14))
 BIN := .venv/bin
 
 .PHONY: demo test test-python test-web lint install
@@ -23,7 +25,12 @@ lint: .venv/installed-dev web/node_modules/.package-lock.json
 	cd web && npm run lint
 
 $(BIN)/pip:
-	$(PYTHON) -m venv .venv
+	@for python in $(PYTHON); do \
+	    if "$$python" -c '$(CHECK_VERSION)' 2>/dev/null; then exec "$$python" -m venv .venv; fi; \
+	done; \
+	echo "Ruvera Tally needs Python 3.11, 3.12 or 3.13 (coincurve does not support 3.14)." >&2; \
+	echo "Tried: $(PYTHON). Install one, or run: make PYTHON=/path/to/python3.13" >&2; \
+	exit 1
 
 .venv/installed: pyproject.toml | $(BIN)/pip
 	$(BIN)/pip install --quiet --editable .
