@@ -1,0 +1,53 @@
+# Prometheus alert rules. Scrape every server of one election in a job named "ruvera".
+groups:
+  - name: ruvera
+    rules:
+      - alert: RuveraServerDown
+        expr: up{job="ruvera"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: RuveraServerNotLive
+        expr: max(ruvera_servers) - max(ruvera_live_servers) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Servers that the leader does not hear from: {{ $value }}."
+      - alert: RuveraNoMargin
+        expr: max(ruvera_condition{code="no_margin"})
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: One more failure stops voting, or too few servers are live to close.
+      - alert: RuveraNoMajority
+        expr: absent(ruvera_has_quorum == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No server reports a majority, so no ballot can be saved.
+      - alert: RuveraBlocked
+        expr: count by (code) (ruvera_condition{code=~"key_generation|closing|decryption"})
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.code }} does not finish; run `ruvera status`."
+      - alert: RuveraCertificateExpired
+        expr: ruvera_certificate_expiry_timestamp_seconds <= time()
+        labels: { severity: critical }
+        annotations:
+          summary: "Browsers reject {{ $labels.instance }}; renew its certificate and send SIGHUP."
+      - alert: RuveraWarning
+        expr: >
+          count by (code)
+          (ruvera_condition{code=~"certificate_expiring|lagging_servers|evidence_missing"})
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.code }}; run `ruvera status`."
+      - alert: RuveraOverloaded
+        expr: ruvera_overloaded == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Voters are queued at {{ $labels.instance }}."
