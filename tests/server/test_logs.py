@@ -6,7 +6,13 @@ from ruvera.server.logs import MAX_RECORDS_PER_WINDOW, WINDOW_S, JsonFormatter, 
 
 def create_record(message="message", created_s=0, line_number=1):
     return logging.makeLogRecord(
-        {"msg": message, "created": created_s, "lineno": line_number, "levelname": "WARNING"}
+        {
+            "name": "ruvera",
+            "msg": message,
+            "created": created_s,
+            "lineno": line_number,
+            "levelname": "WARNING",
+        }
     )
 
 

@@ -1,6 +1,7 @@
 """`ruvera status`: phase, turnout, quorum and blockers."""
 
 import asyncio
+from collections import Counter
 from contextlib import suppress
 from random import SystemRandom
 
@@ -19,6 +20,7 @@ from ruvera.client.failover import UnreachableError, run_hedged
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.server.api_types import StatusResponse
 
+BLOCKED_EXIT_STATUS = 3
 _QUORUM_SEARCH_TIMEOUT_S = 5.0
 _PHASE_DESCRIPTIONS = {
     None: "unknown, because this server is not ready",
@@ -34,24 +36,60 @@ _PHASE_DESCRIPTIONS = {
 @server_option
 @json_option
 def show_status(manifest: Manifest, server_index: int | None, use_json: bool) -> None:
-    """Print the phase, turnout and quorum of an election, and anything that blocks it."""
+    """Print the phase, turnout and quorum of an election, and anything that blocks it.
+
+    Exits with status 3 if there is a blocker, and 1 if no server answers.
+    """
     status = query_api(manifest, server_index, ApiClient.get_status)
     if server_index is None and not status.has_quorum:
         status = asyncio.run(_find_quorum_status(manifest)) or status
     if use_json:
         print_json(status)
-        return
+    else:
+        _print_election(manifest, status)
+        _print_servers(manifest, status)
+        _print_conditions(status)
+    if _list_blockers(status):
+        raise click.exceptions.Exit(BLOCKED_EXIT_STATUS)
+
+
+def _print_election(manifest: Manifest, status: StatusResponse) -> None:
     print_line(manifest.question)
     print_line(f"Phase:    {_describe_phase(status)}")
-    print_line(
-        f"Period:   {format_time(manifest.opens_at_s)} to {format_time(manifest.closes_at_s)}"
-    )
+    print_line(f"Period:   {format_time(manifest.opens_at_s)} to {format_time(status.closes_at_s)}")
+    if status.grace_ended_at_s is not None:
+        end = format_time(status.grace_ended_at_s)
+        print_line(f"Grace:    ended {end}, with {status.grace_ballot_count} ballots")
     if status.ballot_count is not None:
-        fraction = status.ballot_count / manifest.roll_size
-        print_line(f"Turnout:  {status.ballot_count:,} of {manifest.roll_size:,} ({fraction:.1%})")
-    _print_servers(manifest, status)
-    for blocker in status.blockers:
+        member_count = status.electorate_size or manifest.roll_size
+        fraction = status.ballot_count / member_count
+        print_line(f"Turnout:  {status.ballot_count:,} of {member_count:,} ({fraction:.1%})")
+    if counts := [f"{count} {kind}" for kind, count in status.amendment_counts.items() if count]:
+        print_line(f"Amended:  {', '.join(counts)}")
+    if status.recovery_count:
+        print_line(f"Recovery: {status.recovery_count} in the ledger")
+    if status.good_key_share_count is not None:
+        print_line(
+            f"Key:      {status.good_key_share_count} of {status.server_count} shares are known "
+            f"to be good, and the result needs {status.majority}"
+        )
+
+
+def _print_conditions(status: StatusResponse) -> None:
+    if status.wait_reasons:
+        print_line(f"Waiting:  {', '.join(status.wait_reasons).replace('_', ' ')}")
+    blockers = _list_blockers(status)
+    for warning in status.warnings:
+        if warning.message not in blockers:
+            print_line(f"Warning:  {warning.message}")
+    for blocker in blockers:
         print_line(f"Blocked:  {blocker}")
+
+
+def _list_blockers(status: StatusResponse) -> list[str]:
+    """Include other servers' expired certificates, so that it does not matter which one answers."""
+    expired = [item.message for item in status.warnings if item.code == "certificate_expired"]
+    return [*status.blockers, *expired]
 
 
 async def _find_quorum_status(manifest: Manifest) -> StatusResponse | None:
@@ -87,15 +125,22 @@ def _print_servers(manifest: Manifest, status: StatusResponse) -> None:
     leader = "none" if status.leader_index is None else names_by_index.get(status.leader_index)
     reporter = names_by_index.get(status.server_index)
     print_line(f"Leader:   {leader} in term {status.term}, as {reporter} reports")
-    if status.leader_index is None:
-        # Only a leader tracks liveness, so the counts are 0 even for servers that are running.
+    servers = [
+        item for item in status.list_servers() if item.is_live or item.index == status.server_index
+    ]
+    version_counts = Counter(server.version or "unknown" for server in servers)
+    print_line(
+        f"Versions: {', '.join(f'{name} on {count}' for name, count in version_counts.items())}"
+    )
+    if not status.has_quorum:
+        # Only a leader with a majority tracks liveness, so no server's state is known.
         print_line(
             f"Quorum:   no; {status.majority} of {status.server_count} servers are required; "
             "check each with --server NAME"
         )
         return
     print_line(
-        f"Quorum:   {'yes' if status.has_quorum else 'no'}; {status.live_server_count} of "
+        f"Quorum:   yes; {status.live_server_count} of "
         f"{status.server_count} servers are live and {status.majority} are required"
     )
     for region in status.regions:

@@ -46,7 +46,8 @@ class ServerCollector(Collector):
             family = GaugeMetricFamily(f"ruvera_{name}", description, labels=[label])
             for label_value, value in values.items():
                 family.add_metric([label_value], value)
-            yield family
+            if values:
+                yield family
         for name, description, value in self._read_counters():
             yield CounterMetricFamily(f"ruvera_{name}", description, value)
 
