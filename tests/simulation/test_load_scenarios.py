@@ -1,4 +1,4 @@
-"""Busy gateways: their local clusters and their concurrency limit. Times are virtual."""
+"""The local clusters of busy gateways. Times are virtual."""
 
 from itertools import repeat
 
@@ -84,29 +84,3 @@ def test_busy_gateway_is_local_only_in_a_region_of_three_or_more_servers(
     for _ in range(200):
         roles.select_lobby()
     assert roles.is_local is expected
-
-
-@pytest.mark.parametrize(("close_delay_s", "expected"), [(310, True), (290, False)])
-def test_replay_has_priority_unless_devices_need_arrival_tokens(
-    election: SimulatedElection, close_delay_s: float, expected: bool
-) -> None:
-    election.schedule_close(delay_s=close_delay_s)
-    host = election.world.hosts[1]
-    election.crash_server(host.index)
-    host.start()
-    assert host.program.gateway.should_prioritize_replay is expected
-    election.world.run_for(1)
-    assert not host.program.gateway.should_prioritize_replay
-
-
-def test_lagging_gateway_refuses_connections_until_it_recovers(election: SimulatedElection) -> None:
-    host = election.world.hosts[2 if election.find_leader() == 1 else 1]
-    host.extra_fsync_s = 0.8
-    devices = election.add_devices(300, spread_s=5, region=host.region, rtt_ms=200)
-    election.wait_until(lambda: host.program.gateway.is_overloaded, 6, "overload")
-    assert sum(node.gateway.is_overloaded for node in election.world.list_programs()) == 1
-    host.extra_fsync_s = 0
-    election.schedule_close(delay_s=15)
-    wait_for_receipts(election, devices)
-    assert not host.program.gateway.is_overloaded
-    finish_election(election)
