@@ -33,3 +33,16 @@ class AdoptionRequest(Record, frozen=True, tag="adoption_request"):
 
     cluster_id: Bytes32
     voter_index: Index
+
+
+class RosterRequest(Record, frozen=True, tag="roster_request"):
+    """Asks for a RosterCopy. A server without one does not answer."""
+
+    cluster_id: Bytes32
+
+
+class RosterCopy(Record, frozen=True, tag="roster_copy"):
+    """The encoded Roster frame of a cluster."""
+
+    cluster_id: Bytes32
+    frame: bytes

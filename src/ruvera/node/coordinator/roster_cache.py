@@ -7,29 +7,16 @@ could neither finish nor dissolve, and all of its members would be exposed.
 from ruvera.election.limits import compute_dissolve_quorum
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.confirming import SPARE_MEMBER_COUNT
-from ruvera.node.coordinator.messages import ForwardRequest
+from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, RosterRequest
 from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.frames import Roster
-from ruvera.serialization import Bytes32, Decoder, Record
+from ruvera.serialization import Decoder
 
 # A gateway sees about 35 rosters a second at ten times the peak, each of about 25 KB.
 MAX_ROSTER_COUNT = 256
 REQUEST_INTERVAL_S = 3.0
 
 _decode_roster = Decoder[Roster](Roster, "roster").decode
-
-
-class RosterRequest(Record, frozen=True, tag="roster_request"):
-    """Asks for a RosterCopy. A server without one does not answer."""
-
-    cluster_id: Bytes32
-
-
-class RosterCopy(Record, frozen=True, tag="roster_copy"):
-    """The encoded Roster frame of a cluster."""
-
-    cluster_id: Bytes32
-    frame: bytes
 
 
 class RosterCache:
@@ -59,7 +46,10 @@ class RosterCache:
         context, join_ids = self._context, self._list_join_ids(cluster_id)
         free_join_ids = tuple(join_ids[voter] for voter in join_ids if context.state.is_free(voter))
         # With too few members left for a dissolve, a deal would only expose the dealer.
-        if len(free_join_ids) >= compute_dissolve_quorum(len(join_ids)) + SPARE_MEMBER_COUNT:
+        if (
+            len(free_join_ids)
+            >= compute_dissolve_quorum(context.manifest, len(join_ids)) + SPARE_MEMBER_COUNT
+        ):
             request = ForwardRequest(cluster_id, free_join_ids, self._frames[cluster_id], True)
             context.runtime.broadcast(context.replica.live_servers, request)
 

@@ -173,7 +173,9 @@ class Round:
         digest = compute_dissolve_digest(self.cluster_id)
         verify_member_signatures(frame.keys, digest, [frame.signature], 1)
         signatures[frame.signature.position] = frame.signature
-        if len(signatures) >= compute_dissolve_quorum(len(frame.keys.signing_keys)):
+        if len(signatures) >= compute_dissolve_quorum(
+            self.context.manifest, len(frame.keys.signing_keys)
+        ):
             self._abort_cluster(DissolveProof(frame.keys, tuple(signatures.values())))
 
     def _abort_cluster(self, proof: DissolveProof | None) -> None:

@@ -94,7 +94,7 @@ class Polling(Stage):
         signer_count = len(self.round.dissolve_signatures)
         signer_count += sum(not answer.has_released for answer in answers)
         member_count = median_low(answer.member_count for answer in answers)
-        return signer_count >= compute_dissolve_quorum(member_count)
+        return signer_count >= compute_dissolve_quorum(self.round.context.manifest, member_count)
 
     def _search_draft(self) -> None:
         answers = self._answers.values()

@@ -1,0 +1,112 @@
+"""One server's view of which peers work, for all of its roles."""
+
+from math import inf
+
+from ruvera.ledger.replica import Replica
+from ruvera.node.timing import DEVICE_TIMEOUT_S, FAILURE_DETECTION_S, PEER_TIMEOUT_S
+from ruvera.runtime import Runtime, call_periodically
+from ruvera.serialization import Record
+
+# Counting pings instead of seconds keeps this server's own stalls from counting against a peer.
+MAX_UNANSWERED_PING_COUNT = 3
+PING_INTERVAL_S = PEER_TIMEOUT_S / (MAX_UNANSWERED_PING_COUNT + 1)
+# A slow disk shows only while entries are written, so a lagging server stays without a role.
+LAG_PENALTY_S = 3 * DEVICE_TIMEOUT_S
+# If more servers lag, the load is the cause, and sparing them would overload the others.
+MAX_LAGGING_SHARE = 1 / 3
+# The time allowed for reading the queued messages after a pause or a partition.
+BACKLOG_DURATION_S = PEER_TIMEOUT_S / 2
+
+
+class Ping(Record, frozen=True, tag="ping"):
+    """Asks for a Pong."""
+
+
+class Pong(Record, frozen=True, tag="pong"):
+    """Shows that the link to its sender works in both directions."""
+
+
+class LivenessMonitor:
+    """Combines the leader's lists of live and lagging servers with this server's own probes.
+
+    Probes are sent only on request, since pinging all pairs would cost more than the ballots.
+    """
+
+    def __init__(self, runtime: Runtime, replica: Replica) -> None:
+        self._runtime = runtime
+        self._replica = replica
+        self._unanswered_counts: dict[int, int] = {}
+        self._pong_times_s: dict[int, float] = {}
+        self._lag_times_s: dict[int, float] = {}
+        self._last_activity_s = runtime.get_monotonic_s()
+        self._backlog_end_s = -inf
+        self._was_listed = False
+        # The live servers that do not answer this server's pings.
+        self.unreachable_servers: frozenset[int] = frozenset()
+        # The servers that get no role because they lagged recently.
+        self.slow_servers: frozenset[int] = frozenset()
+        runtime.subscribe(Ping, lambda sender, _: runtime.send(sender, Pong()))
+        runtime.subscribe(Pong, self._handle_pong)
+
+    def start(self) -> None:
+        """Start the timer."""
+        call_periodically(self._runtime, PING_INTERVAL_S, self._handle_tick)
+
+    def probe_server(self, server: int) -> None:
+        """Test the link to `server`. Call it, however often, while a reply is overdue."""
+        if server not in self._unanswered_counts and not self.has_answered_recently(server):
+            self._unanswered_counts[server] = 0
+            self._runtime.send(server, Ping())
+
+    def has_answered_recently(self, server: int) -> bool:
+        """Return whether `server` answered a probe within PEER_TIMEOUT_S."""
+        age_s = self._runtime.get_monotonic_s() - self._pong_times_s.get(server, -inf)
+        return age_s < PEER_TIMEOUT_S or server == self._runtime.server_index
+
+    def detect_backlog(self) -> bool:
+        """Return whether messages may have been queued while the others replaced this server.
+
+        Other lobbies have its tickets by then. A roster of the stale copies would reach too few
+        members to finish or dissolve.
+        """
+        now_s = self._runtime.get_monotonic_s()
+        is_listed = self._runtime.server_index in self._replica.live_servers
+        was_paused = now_s - self._last_activity_s >= FAILURE_DETECTION_S
+        if was_paused or (self._was_listed and not is_listed):
+            self._backlog_end_s = now_s + BACKLOG_DURATION_S
+        self._last_activity_s, self._was_listed = now_s, is_listed
+        return now_s < self._backlog_end_s
+
+    def _handle_pong(self, sender: int, _message: Pong) -> None:
+        self._unanswered_counts.pop(sender, None)
+        self._pong_times_s[sender] = self._runtime.get_monotonic_s()
+        self.unreachable_servers -= {sender}
+
+    def _handle_tick(self) -> None:
+        self.detect_backlog()
+        self._update_slow_servers()
+        live_servers = self._replica.live_servers
+        self._unanswered_counts = {
+            server: count + 1
+            for server, count in self._unanswered_counts.items()
+            if server in live_servers and self._replica.is_live
+        }
+        self._runtime.broadcast(self._unanswered_counts, Ping())
+        self.unreachable_servers = frozenset(
+            server
+            for server, count in self._unanswered_counts.items()
+            if count > MAX_UNANSWERED_PING_COUNT
+        )
+
+    def _update_slow_servers(self) -> None:
+        now_s, replica = self._runtime.get_monotonic_s(), self._replica
+        max_count = MAX_LAGGING_SHARE * len({*replica.live_servers, *self._lag_times_s})
+        if len(replica.lagging_servers) <= max_count:
+            self._lag_times_s |= dict.fromkeys(replica.lagging_servers, now_s)
+        self._lag_times_s = {
+            server: time_s
+            for server, time_s in self._lag_times_s.items()
+            if now_s - time_s < LAG_PENALTY_S
+        }
+        is_minority = len(self._lag_times_s) <= max_count
+        self.slow_servers = frozenset(self._lag_times_s if is_minority else ())

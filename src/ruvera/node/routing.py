@@ -1,0 +1,127 @@
+"""Delivery of the cluster protocol's messages across a broken link, through a third server."""
+
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from ruvera.crypto.hashing import hash_fields
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.checkpoint import verify_server_signature
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.ledger.replica import Replica
+from ruvera.node.coordinator import messages as coordinator_messages
+from ruvera.node.evidence import messages as evidence_messages
+from ruvera.node.liveness import LivenessMonitor
+from ruvera.node.lobby import messages as lobby_messages
+from ruvera.runtime import MessageT, Runtime
+from ruvera.serialization import Decoder, Index, Record, Signature, encode
+
+# The intermediate server can replay a message at any time, so each of these must tolerate that.
+RoutedMessage = (
+    lobby_messages.SubmitTickets
+    | lobby_messages.WithdrawTicket
+    | lobby_messages.StartCluster
+    | coordinator_messages.ForwardRequest
+    | coordinator_messages.ForwardReply
+    | coordinator_messages.AttachMember
+    | coordinator_messages.RosterRequest
+    | coordinator_messages.RosterCopy
+    | evidence_messages.StoreEvidence
+    | evidence_messages.EvidenceStored
+    | evidence_messages.EvidenceRequest
+    | evidence_messages.EvidenceResponse
+)
+
+_decode_message = Decoder[RoutedMessage](RoutedMessage, "routed message").decode
+
+
+class Envelope(Record, frozen=True, tag="envelope"):
+    """An encoded RoutedMessage, signed by its `origin`."""
+
+    origin: Index
+    destination: Index
+    payload: bytes
+    signature: Signature
+
+
+class RoutingRuntime:
+    """A Runtime that sends a RoutedMessage for an unreachable server through another one."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        manifest: Manifest,
+        signing_key: SigningKey,
+        replica: Replica,
+        liveness: LivenessMonitor,
+    ) -> None:
+        self.server_index = runtime.server_index
+        self.rng = runtime.rng
+        self._runtime = runtime
+        self._manifest = manifest
+        self._signing_key = signing_key
+        self._replica = replica
+        self._liveness = liveness
+        self._handlers: dict[type[Record], Callable[[int, Any], None]] = {}
+        runtime.subscribe(Envelope, self._handle_envelope)
+
+    def get_monotonic_s(self) -> float:
+        return self._runtime.get_monotonic_s()
+
+    def get_wall_time_s(self) -> float:
+        return self._runtime.get_wall_time_s()
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        self._runtime.call_later(delay_s, callback)
+
+    def subscribe(
+        self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]
+    ) -> None:
+        self._handlers[message_type] = handler
+        self._runtime.subscribe(message_type, handler)
+
+    def send(self, receiver_index: int, message: Record) -> None:
+        is_unreachable = receiver_index in self._liveness.unreachable_servers
+        if is_unreachable and isinstance(message, RoutedMessage):
+            payload = encode(message)
+            digest = self._compute_digest(self.server_index, receiver_index, payload)
+            signature = self._signing_key.sign(digest)
+            message = Envelope(self.server_index, receiver_index, payload, signature)
+            receiver_index = self._select_next_hop(receiver_index)
+        self._runtime.send(receiver_index, message)
+
+    def broadcast(self, receiver_indexes: Iterable[int], message: Record) -> None:
+        if self._liveness.unreachable_servers and isinstance(message, RoutedMessage):
+            for receiver_index in receiver_indexes:
+                self.send(receiver_index, message)
+        else:
+            self._runtime.broadcast(receiver_indexes, message)
+
+    def _select_next_hop(self, destination: int) -> int:
+        """Prefer the leader, which reaches every server that it lists as live."""
+        replica, unreachable = self._replica, self._liveness.unreachable_servers
+        candidates = sorted(set(replica.live_servers) - unreachable - {self.server_index})
+        # A lagging server is overloaded rather than cut off, and no route reaches it sooner.
+        if not candidates or destination in replica.lagging_servers:
+            return destination
+        leader = replica.leader_index
+        return leader if leader in candidates else self.rng.choice(candidates)
+
+    def _handle_envelope(self, sender: int, envelope: Envelope) -> None:
+        origin, destination = envelope.origin, envelope.destination
+        if destination != self.server_index:
+            if sender != origin or destination >= self._manifest.server_count:
+                raise VerificationError(
+                    f"server {sender} cannot route from server {origin} to server {destination}"
+                )
+            self._runtime.send(destination, envelope)
+            return
+        digest = self._compute_digest(origin, destination, envelope.payload)
+        verify_server_signature(self._manifest, origin, digest, envelope.signature)
+        self._liveness.probe_server(origin)
+        message = _decode_message(envelope.payload)
+        if handler := self._handlers.get(type(message)):
+            handler(origin, message)
+
+    def _compute_digest(self, origin: int, destination: int, payload: bytes) -> bytes:
+        return hash_fields("envelope", self._manifest.digest, origin, destination, payload)

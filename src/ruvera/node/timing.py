@@ -1,0 +1,66 @@
+"""The base time constants of a server, the values derived from them, and their required order."""
+
+from itertools import pairwise
+
+from ruvera.errors import InvariantError
+from ruvera.ledger.liveness import LIVE_TIMEOUT_S
+from ruvera.protocol.frames import MAX_RECONNECT_DELAY_S
+
+# The resolution of the services' timers.
+TICK_INTERVAL_S = 0.1
+# Above a round trip between any two regions plus an fsync. A later reply counts as lost.
+PEER_TIMEOUT_S = 1.0
+# The longest wait for a device's reply. It covers three round trips of the slowest device.
+DEVICE_TIMEOUT_S = 10.0
+# Within this time of a cast, the voter has a receipt or is told to vote again.
+CAST_DEADLINE_S = 300.0
+
+# The time that the leader needs to notice a failed server.
+FAILURE_DETECTION_S = LIVE_TIMEOUT_S
+# A lobby that fills no roster in this time hands its voters to the root lobby.
+HANDOVER_DELAY_S = PEER_TIMEOUT_S / 2
+# A roster whose ClusterOpened is not committed after this time is lost.
+ROSTER_TIMEOUT_S = FAILURE_DETECTION_S + PEER_TIMEOUT_S
+TICKET_REFRESH_INTERVAL_S = 2 * FAILURE_DETECTION_S
+# A ticket outlives one lost refresh.
+TICKET_LIFETIME_S = 2 * (TICKET_REFRESH_INTERVAL_S + PEER_TIMEOUT_S)
+# Devices that cast together, or fail over together, reach the root lobby within this time.
+ARRIVAL_SPREAD_S = DEVICE_TIMEOUT_S / 2
+# Every casting device that can reach a server arrives within this time.
+QUIET_PERIOD_S = MAX_RECONNECT_DELAY_S + DEVICE_TIMEOUT_S
+ROUND_TIMEOUT_S = CAST_DEADLINE_S / 5
+# After these waits, a roster needs only 12 and 10 members.
+SMALL_ROSTER_WAIT_S = CAST_DEADLINE_S / 5
+MIN_ROSTER_WAIT_S = CAST_DEADLINE_S / 2
+# A voter whom the lobby seats after this wait still has time for a whole round.
+MAX_RESERVE_WAIT_S = CAST_DEADLINE_S - ROUND_TIMEOUT_S
+# After this wait, a gateway tells a voter without a seat to vote again.
+LOBBY_TIMEOUT_S = CAST_DEADLINE_S - ROUND_TIMEOUT_S / 2
+
+
+def verify_ascending(*durations_s: float) -> None:
+    """Raise InvariantError unless `durations_s` are strictly ascending."""
+    for index, (previous_s, duration_s) in enumerate(pairwise(durations_s), 1):
+        if duration_s <= previous_s:
+            raise InvariantError(
+                f"durations_s[{index}] is {duration_s} s, expected over {previous_s} s"
+            )
+
+
+verify_ascending(
+    TICK_INTERVAL_S,
+    HANDOVER_DELAY_S,
+    PEER_TIMEOUT_S,
+    FAILURE_DETECTION_S,
+    ROSTER_TIMEOUT_S,
+    TICKET_REFRESH_INTERVAL_S,
+    ARRIVAL_SPREAD_S,
+    TICKET_LIFETIME_S,
+    DEVICE_TIMEOUT_S,
+    QUIET_PERIOD_S,
+    SMALL_ROSTER_WAIT_S,
+    MIN_ROSTER_WAIT_S,
+    MAX_RESERVE_WAIT_S,
+    LOBBY_TIMEOUT_S,
+    CAST_DEADLINE_S,
+)
