@@ -2,7 +2,7 @@
 
 import csv
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from typing import TextIO
@@ -12,16 +12,18 @@ from ruvera.errors import InputError
 MAX_LINE_LENGTH = 65_536
 _MAX_HEADER_LINE_NUMBER = 50
 _DELIMITERS = ",;\t|"
+_EMPTY: Mapping[str, str] = {}
 _PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 
 
 @dataclass(frozen=True, slots=True)
 class Header:
-    """A header row. In `columns`, each known column has its canonical name."""
+    """A header row of `cells`. In `columns`, each known column has its canonical name."""
 
     line_number: int
     delimiter: str
     columns: list[str]
+    cells: list[str]
 
 
 def read_bounded_lines(stream: TextIO) -> Iterator[str]:
@@ -33,29 +35,64 @@ def read_bounded_lines(stream: TextIO) -> Iterator[str]:
         yield line
 
 
-def find_header(lines: Iterator[str], column_names: Sequence[str]) -> Header:
+def find_header(
+    lines: Iterator[str],
+    column_names: Sequence[str],
+    spellings: Mapping[str, str] = _EMPTY,
+    chosen_names: Mapping[str, str] = _EMPTY,
+) -> Header:
     """Consume `lines` through the first that has the column `column_names[0]`, and return it.
 
-    Column names match without regard to case, spaces and punctuation.
+    Names match without regard to case, spaces and punctuation. A column is the cell that
+    `chosen_names` gives, or else the cell with its own name, or else the cell that matches its
+    regular expression in `spellings`.
     """
-    names_by_key = {_normalize_name(name): name for name in column_names}
+    patterns = {name: [_normalize_name(cell)] for name, cell in chosen_names.items()}
+    for name in column_names:
+        own_pattern = _normalize_name(name)
+        patterns.setdefault(name, [own_pattern, spellings.get(name, own_pattern)])
+    first_pattern = "|".join(patterns[column_names[0]])
     for line_number, line in enumerate(islice(lines, _MAX_HEADER_LINE_NUMBER), 1):
-        candidates = []
+        candidates = {}
         for delimiter in _DELIMITERS:
             cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            columns = [names_by_key.get(_normalize_name(cell), cell.strip()) for cell in cells]
-            if column_names[0] in columns:
-                candidates.append(Header(line_number, delimiter, columns))
+            if _find_cells(cells, first_pattern):
+                candidates[delimiter] = [cell.strip() for cell in cells]
         if candidates:
-            header = max(candidates, key=lambda candidate: len(candidate.columns))
-            for name in column_names:
-                if header.columns.count(name) > 1:
-                    raise InputError(f"line {line_number}: the column {name} is duplicated")
-            return header
+            delimiter, cells = max(candidates.items(), key=lambda item: len(item[1]))
+            return Header(
+                line_number, delimiter, _name_columns(line_number, cells, patterns), cells
+            )
     raise InputError(
-        f"no header with a {column_names[0]} column in the first {_MAX_HEADER_LINE_NUMBER} "
-        f"lines; expected a row such as {','.join(column_names)}"
+        f"no header with a {chosen_names.get(column_names[0], column_names[0])} column in the "
+        f"first {_MAX_HEADER_LINE_NUMBER} lines; expected a row such as {','.join(column_names)}"
     )
+
+
+def _name_columns(line_number: int, cells: list[str], patterns: dict[str, list[str]]) -> list[str]:
+    names_by_index: dict[int, str] = {}
+    for name, alternatives in patterns.items():
+        for pattern in alternatives:
+            indexes = [item for item in _find_cells(cells, pattern) if item not in names_by_index]
+            if len(indexes) > 1:
+                raise InputError(
+                    f"line {line_number}: the column {name} is duplicated: "
+                    f"{[cells[index] for index in indexes]}; name exactly one of them {name}"
+                )
+            if indexes:
+                names_by_index[indexes[0]] = name
+                break
+    # A cell with a canonical name is an unknown column if another cell was chosen for that name.
+    return [
+        names_by_index.get(index, "" if cell in patterns else cell)
+        for index, cell in enumerate(cells)
+    ]
+
+
+def _find_cells(cells: list[str], pattern: str) -> list[int]:
+    return [
+        index for index, cell in enumerate(cells) if re.fullmatch(pattern, _normalize_name(cell))
+    ]
 
 
 def _normalize_name(name: str) -> str:

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from ruvera.admin.officer_key import load_officer_key
 from ruvera.election.identity import find_server_index, load_identity
 from ruvera.election.manifest import MajorityRule, Rules, load_manifest
 from tests.end_to_end.commands import run_ruvera
@@ -44,7 +45,7 @@ def test_manifest_freezes_the_example_files(run_command, key_fingerprints):
     assert manifest.options == ("Yes", "No", "Blank vote")
     assert manifest.opens_at_s == datetime(2030, 3, 1, 7, tzinfo=UTC).timestamp()
     assert manifest.rules == Rules(
-        majority=MajorityRule.SIMPLE, blank_option=2, quorum_ballot_count=3
+        majority=MajorityRule.SIMPLE, blank_option=2, quorum_ballot_count=3, quorum_fraction=(1, 5)
     )
     assert [server.region for server in manifest.servers] == [0, 0, 1, 2, 3]
     assert find_server_index(manifest, load_identity(Path("east-1"))) == 2
@@ -73,6 +74,16 @@ def test_region_with_a_majority_causes_a_warning(run_command):
         ("election.toml", "01T08:00:00+01:00", "01", "opens_at"),
         ("election.toml", "03-02", "02-02", "is not after opens_at"),
         ("election.toml", "2030", "2029", "is in the past"),
+        ("election.toml", "2030-03-01", "2029-03-01", "opens_at (2029-03-01 08:00:00+01:00) is in"),
+        ("election.toml", '"No"]', '"No", "Abstain"]', 'set blank_option = "Abstain"'),
+        ("election.toml", '"No"]', '"No", "I abstain."]', "would count as a vote against"),
+        ("election.toml", '"No"]', '"No", "Abstention"]', "would count as a vote against"),
+        ("election.toml", '"simple"', '"5/4"', "a fraction over 0 and up to 1"),
+        ("election.toml", '"simple"', '"1/0"', "a fraction over 0 and up to 1"),
+        ("election.toml", '"simple"', '"fraction"', "a fraction over 0 and up to 1"),
+        ("election.toml", "tie =", "grace_s = 0\ntie =", "grace_s is 0"),
+        ("election.toml", "tie =", "malicious_server_count = 2\ntie =", "tolerate 0 to 1"),
+        ("inventory.toml", '"west-1"', '"North-1"', "differ only in case"),
         ("election.toml", "quorum_percent", "quorum", "unknown field `quorum`"),
         ("election.toml", "percent = 20", "percent = 120", "expected 0 to 100"),
         ("election.toml", "percent = 20", "percent = nan", "expected 0 to 100"),
@@ -109,6 +120,59 @@ def test_invalid_input_is_refused_without_output(run_command, file_name, old, ne
     edit_file(file_name, old, new)
     assert message in run_command(CREATE_COMMAND, 1).stderr
     assert not Path("election/manifest.json").exists()
+
+
+@pytest.mark.parametrize("text", ["four-fifths", "Four fifths", "4/5", "8 / 10", "80%", "80.0 %"])
+def test_any_fraction_can_be_the_majority(run_command, text):
+    edit_file("election.toml", '"simple"', f'"{text}"')
+    assert "Majority: 4/5, for 'Yes'" in run_command(CREATE_COMMAND).stdout
+    assert load_manifest(Path("election")).rules.majority_fraction == (4, 5)
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ('"Blank vote"', '"Abstain"'),
+        ('"simple"', '"absolute"'),
+        ('"Abstain"', '"Abstain from the merger"'),
+    ],
+)
+def test_intended_abstention_option_is_accepted(run_command, old, new):
+    edit_file("election.toml", '"No"]', '"No", "Abstain"]')
+    edit_file("election.toml", old, new)
+    assert "- Abstain" in run_command(CREATE_COMMAND).stdout
+
+
+def test_manifest_has_the_officer_key_member_list_digest_and_settings(run_command):
+    edit_file("election.toml", "tie =", "grace_s = 60\nmalicious_server_count = 0\ntie =")
+    assert "legal deadline is 2030-03-02 07:01:00 UTC" in run_command(CREATE_COMMAND).stdout
+    manifest, key_path = load_manifest(Path("election")), Path("election-officer-key.json")
+    assert (manifest.grace_s, manifest.fault_limit) == (60, 0)
+    assert manifest.help_contact == "help@example.org"
+    assert manifest.member_list_digest.hex() in run_command("roll check members.csv").stdout
+    assert load_officer_key(key_path, manifest).public_key == manifest.officer_key
+    assert key_path.stat().st_mode & 0o777 == 0o600
+    Path("election/manifest.json").unlink()
+    run_command(CREATE_COMMAND)
+    assert load_manifest(Path("election")) == manifest
+
+
+def test_officer_key_is_never_written_to_the_public_directory(run_command):
+    result = run_command(f"{CREATE_COMMAND} --officer-key election/key.json", 1)
+    assert "must be outside the election directory" in result.stderr
+
+
+def test_member_list_digest_of_another_import_is_refused(run_command):
+    run_command("roll import members.csv --election other --codes other.csv")
+    shutil.copy("other/roll.bin", "election")
+    assert "different imports" in run_command(CREATE_COMMAND, 1).stderr
+
+
+def test_all_missing_key_files_are_named(run_command):
+    for name in ("north-2", "west-1"):
+        Path(f"public/{name}.json").unlink()
+    error = run_command(CREATE_COMMAND, 1).stderr
+    assert "north-2.json is missing" in error and "west-1.json is missing" in error
 
 
 def test_public_keys_of_another_server_are_refused(run_command):

@@ -36,6 +36,9 @@ def test_check_prints_the_count_first_and_writes_nothing(run_command):
         MEMBERS.replace("\n", "\r\n"),
         MEMBERS.replace("\n", "\r"),
         MEMBERS.replace("member_id,name,email", "Member ID,NAME,E-Mail"),
+        MEMBERS.replace("member_id,name,email", "Membership no.,Full name,Email address"),
+        MEMBERS.replace("member_id,name,email", "ID,Surname,E-post"),
+        "id,member_id,name,email\n1,A1,Muñoz,m@example.org\n2,A7,Wei,\n",
         MEMBERS.replace("\n", "\n\n,,\n"),
         "Members, March 2030;;\n\n" + MEMBERS.replace(",", ";"),
         MEMBERS.replace("ñ", "n\N{COMBINING TILDE}"),
@@ -50,12 +53,11 @@ def test_formatting_does_not_change_the_members(run_command, text):
 
 
 def test_skipped_content_is_reported(run_command):
-    write_members('Title\nmember_id,name,flat\n\nA1,"Ann\nA2,Bo",3\n')
+    write_members('Title\nmember_id,name,flat\n\nA1,Ann,"Elm Road 1,\nFlat 3"\n')
     assert run_command("roll check members.csv").stderr.splitlines() == [
         "Note: lines skipped above the header: 1",
-        "Note: column ignored: 'flat'",
+        "Note: column copied to the codes file: 'flat'",
         "Note: blank rows skipped: 1, the first on line 3",
-        "Note: rows with a line break inside quotation marks: 1, the first on line 4",
         "Note: too few members for an election, which needs 10",
     ]
 
@@ -78,7 +80,7 @@ def test_workbook_is_refused(run_command):
         (MEMBERS + "a7,Other,\n", "line 4: member_id 'a7' is a duplicate of line 3"),
         (MEMBERS + ",No ID,\n", "line 4: member_id is empty"),
         (MEMBERS + "A7\N{ZERO WIDTH SPACE},Wei,\n", "unprintable character"),
-        (MEMBERS + "A8,Wei\0,\n", "line 4: name or email contains the control character"),
+        (MEMBERS + "A8,Wei\0,\n", "line 4: a cell contains the control character"),
         (MEMBERS + "A8,Nowak, Jan,j@example.org\n", "line 4: 4 cells, but the header has 3"),
         (MEMBERS + 'A8,"Jan,\nA9,Bo,\n', "line 4: check the quotation marks"),
         (MEMBERS + "Total,2,\n", "line 4: 'Total' is not a member_id"),
@@ -86,7 +88,7 @@ def test_workbook_is_refused(run_command):
         (MEMBERS + "A8;Jan;\n", "line 4: 'A8;Jan;' is not a member_id"),
         (MEMBERS + "member_id,name,email\n", "line 4: 'member_id' is not a member_id"),
         ("member_id,Member ID\n1,2\n", "column member_id is duplicated"),
-        ("id,name\nA1,Ann\n", "no header with a member_id column"),
+        ("key,name\nA1,Ann\n", "no header with a member_id column"),
         ("member_id\n", "no members"),
         pytest.param("x" * 100_000, "line 1 exceeds 65536 characters", id="long-line"),
     ],
@@ -127,13 +129,64 @@ def test_import_issues_one_valid_code_for_each_member(run_command, monkeypatch, 
 
 def test_formulas_stay_text_and_can_be_looked_up(run_command):
     write_members("member_id,name,email\n-5,=1+1,@x\n007,\t+cmd,\n")
-    run_command(IMPORT_COMMAND)
+    run_command(f"{IMPORT_COMMAND} --keep email")
     rows = read_codes()
     assert [list(row.values())[:3] for row in rows] == [
         ["'-5", "'=1+1", "'@x"],
         ["007", "'+cmd", ""],
     ]
     assert rows[0]["code"] in run_command("roll lookup --codes codes.csv -- -5").stdout
+
+
+@pytest.mark.parametrize("delimiter", ",;")
+def test_no_cell_is_a_formula_with_either_separator(run_command, delimiter):
+    write_members('member_id,name,email,=note\n1,Ann;=1+1;x,+ann@example.org,"a, b; ""@c"\n')
+    run_command(IMPORT_COMMAND)
+    lines = Path("codes.csv").read_text(encoding="utf-8-sig").splitlines()
+    cells = [cell.lstrip(' "') for row in csv.reader(lines, delimiter=delimiter) for cell in row]
+    assert {cell for cell in cells if cell.startswith(tuple("=+-@"))} <= {"+ann@example.org"}
+    assert read_codes()[0]["email"] == "+ann@example.org"
+    assert "name: Ann;=1+1;x" in run_command("roll lookup 1 --codes codes.csv").stdout
+
+
+def test_codes_file_keeps_all_input_columns(run_command):
+    write_members("member_id;First name;last_name;Code;\n1;Ann;Berg;0123;x\n")
+    run_command(IMPORT_COMMAND)
+    (row,) = read_codes()
+    assert parse_code(row.pop("code")).voter_index == 0
+    assert row == {
+        "member_id": "1",
+        "name": "Ann Berg",
+        "email": "",
+        "link": "",
+        "First name": "Ann",
+        "last_name": "Berg",
+        "Code_8": "0123",
+        "column 5": "x",
+    }
+
+
+def test_column_option_names_an_unknown_spelling(run_command):
+    write_members(MEMBERS.replace("member_id,name,email", "Adhérent,name,Courriel"))
+    command = f"{IMPORT_COMMAND} --column member_id=Adhérent --column email="
+    assert "has no column 'Mél'" in run_command(f"{command}Mél", 1).stderr
+    run_command(f"{command}Courriel")
+    assert read_codes()[0]["email"] == "m@example.org"
+
+
+@pytest.mark.parametrize(("row_limit", "expected_counts"), [(5, [5, 5, 2]), (6, [6, 6])])
+def test_codes_file_is_split(run_command, monkeypatch, row_limit, expected_counts):
+    monkeypatch.setattr("ruvera.admin.csv_output.MAX_ROWS_PER_FILE", row_limit)
+    run_command(IMPORT_COMMAND)
+    paths = [Path("codes.csv"), *sorted(Path().glob("codes-*"))]
+    assert [len(path.read_bytes().splitlines()) - 1 for path in paths] == expected_counts
+    assert "lotte@example.org" in run_command("roll lookup A12 --codes codes.csv").stdout
+
+
+def test_part_of_another_import_is_kept_and_stops_the_import(run_command):
+    Path("codes-part2.csv").write_text("old")
+    assert "codes-part2.csv already exists" in run_command(IMPORT_COMMAND, 1).stderr
+    assert Path("codes-part2.csv").read_text() == "old" and not Path("codes.csv").exists()
 
 
 def test_lookup_never_prints_the_code_of_another_member(run_command):
@@ -178,7 +231,7 @@ def test_failed_roll_write_leaves_no_codes(run_command, monkeypatch):
 def test_terminated_import_leaves_no_codes_and_can_be_repeated(run_command, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(
-            "ruvera.admin.codes.format_code", lambda _: signal.raise_signal(signal.SIGTERM)
+            "ruvera.admin.codes_file.format_code", lambda _: signal.raise_signal(signal.SIGTERM)
         )
         assert "Aborted" in run_command(IMPORT_COMMAND, 1).stderr
     assert not Path("codes.csv").exists()

@@ -37,6 +37,13 @@ def test_code_round_trips(voter_index):
         CODE.replace("-", "\N{EN DASH}"),
         CODE.replace("0", "o").replace("1", "l"),
         format_link("https://vote.example.org/", CODE),
+        f"Your voting code: {CODE}",
+        f"{CODE}.",
+        f"\ufeff{CODE[:2]}\u200b\u00ad{CODE[2:]}\u200e",
+        f"https://vote.example.org/#code={CODE}?utm_source=x",
+        f"(https://vote.example.org/?utm_source=x#code={CODE})",
+        f"https://mail.example.org/?url=https%3A%2F%2Fvote.example.org%2F%23code%3D{CODE}&a=1",
+        f"{CODE} or https://vote.example.org/#code={CODE}",
     ],
 )
 def test_code_ignores_formatting(text):
@@ -60,7 +67,14 @@ def test_checksum_detects_each_substitution_and_transposition():
 
 @pytest.mark.parametrize(
     ("text", "message"),
-    [("", "has 0 letters"), (CODE[:-1], "has 27 letters"), (CODE[:-1] + "?", "invalid character")],
+    [
+        (f"Your voting code: {CODE[:-1]}0.", "checksum"),
+        (f"{CODE} {format_code(Credential(2, bytes(12)))}", "2 different voting codes"),
+        pytest.param("0" * 10_001, "at most 10000", id="long-text"),
+        ("", "has 0 letters"),
+        (CODE[:-1], "has 27 letters"),
+        (CODE[:-1] + "?", "invalid character"),
+    ],
 )
 def test_malformed_code_names_the_cause(text, message):
     with pytest.raises(InputError, match=message):

@@ -1,7 +1,7 @@
 import pytest
 
 from ruvera.election.manifest import MajorityRule, Rules, TieRule
-from ruvera.election.result import Decision, build_result
+from ruvera.election.result import DecidingFigure, Decision, build_result
 from ruvera.errors import VerificationError
 from tests.support.elections import create_test_election
 
@@ -36,6 +36,30 @@ def test_majority_and_tie_rules(majority, tie, counts, expected_decision):
     outcome = decide_with_rules(counts, majority=MajorityRule(majority), tie=TieRule(tie))
     assert outcome.decision.value == expected_decision
     assert outcome.winning_option == (1 if expected_decision in ("passed", "decided") else None)
+
+
+@pytest.mark.parametrize(
+    ("fraction", "counts", "expected_decision"),
+    [
+        ((4, 5), (20, 80, 9), "passed"),
+        ((4, 5), (21, 80, 0), "rejected"),
+        ((1, 2), (10, 10, 0), "rejected"),
+        ((1, 3), (10, 10, 0), "passed"),
+        ((1, 1), (1, 99, 0), "rejected"),
+    ],
+)
+def test_fraction_as_the_majority(fraction, counts, expected_decision):
+    outcome = decide_with_rules(counts, majority=MajorityRule.FRACTION, majority_fraction=fraction)
+    assert outcome.decision.value == expected_decision
+
+
+def test_quorum_follows_the_electorate_and_the_deciding_figure_omits_blank_ballots():
+    rules = Rules(majority=MajorityRule.TWO_THIRDS, blank_option=2, quorum_fraction=(1, 2))
+    manifest = create_test_election(1, 1, 3, rules=rules).manifest
+    result = build_result(manifest, (14, 6, 10), 60)
+    assert result.outcome.decision is Decision.PASSED
+    assert result.deciding_figure == DecidingFigure((0,), 14, 20, is_tie=False)
+    assert build_result(manifest, (14, 6, 10), 61).outcome.decision is Decision.NO_QUORUM
 
 
 def test_blank_ballots_count_toward_the_quorum():

@@ -1,50 +1,56 @@
-"""Issues voting codes: writes the public roll, and the registrar's private mail-merge file."""
+"""Issues voting codes: writes the public roll, and the registrar's private mail-merge files."""
 
-import csv
-import io
 from array import array
-from collections.abc import Iterable
+from collections.abc import Generator
+from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 from random import Random
-from typing import BinaryIO, NamedTuple
 from urllib.parse import urlsplit
 
-from ruvera.admin.member_list import MemberList, decode_member, normalize_text
-from ruvera.election.credentials import SECRET_SIZE, Credential, format_code, format_link
-from ruvera.election.files import create_file
+import msgspec
+
+from ruvera.admin.codes_file import build_columns, build_row, get_amendments_path
+from ruvera.admin.csv_output import format_rows, write_csv_parts
+from ruvera.admin.member import decode_member
+from ruvera.admin.member_list import MemberList
+from ruvera.election import files
+from ruvera.election.credentials import SECRET_SIZE, Credential
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.election.roll import KEYS_PER_TASK, ROLL_FILE, Roll, compute_process_count
 from ruvera.errors import InputError
+from ruvera.serialization import Bytes32
 
-# Spreadsheets need the byte order mark to recognize UTF-8.
-_CODES_ENCODING = "utf-8-sig"
-_FORMULA_PREFIXES = ("=", "+", "-", "@")
+ROLL_SOURCE_FILE = "roll-source.json"
+ROLL_SOURCE_VERSION = 1
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 
-class CodeRow(NamedTuple):
-    """One row of the mail-merge file. The field names are its header."""
+class _RollSource(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Passes the digest of the member list from the import to the manifest."""
 
-    member_id: str
-    name: str
-    email: str
-    code: str
-    link: str
+    version: int
+    roll_root: Bytes32
+    member_list_digest: Bytes32
+
+
+def check_private_path(path: Path, election_directory: Path) -> None:
+    """Raise InputError if `path` would be published with `election_directory`."""
+    if path.resolve().is_relative_to(election_directory.resolve()):
+        raise InputError(
+            f"{path} is private, and must be outside the election directory "
+            f"{election_directory}, which is copied to every server"
+        )
 
 
 def check_output_paths(election_directory: Path, codes_path: Path) -> None:
     """Raise InputError if `issue_codes` would overwrite a file or publish the codes."""
-    for path in (election_directory / ROLL_FILE, codes_path):
+    for path in (election_directory / ROLL_FILE, codes_path, get_amendments_path(codes_path)):
         if path.exists():
             raise InputError(
                 f"{path} already exists; a new import issues new codes, so it needs new paths"
             )
-    if codes_path.resolve().is_relative_to(election_directory.resolve()):
-        raise InputError(
-            f"{codes_path} is private, and must be outside the election directory "
-            f"{election_directory}, which is copied to every server"
-        )
+    check_private_path(codes_path, election_directory)
 
 
 def validate_page_url(page_url: str) -> None:
@@ -64,80 +70,68 @@ def issue_codes(
     codes_path: Path,
     page_url: str | None,
     rng: Random,
-) -> Roll:
-    """Write the roll to `election_directory` and the codes to `codes_path`, or neither."""
+) -> tuple[Roll, list[Path]]:
+    """Write the roll and the codes, or neither. Return the roll and the paths of the codes."""
     election_directory.mkdir(parents=True, exist_ok=True)
     codes_path.parent.mkdir(parents=True, exist_ok=True)
-    with create_file(codes_path, is_private=True) as stream:
-        roll = Roll.from_public_keys(_write_codes(stream, members, page_url, rng))
-    # The roll is written last, so that a roll implies a complete and durable codes file.
-    try:
+    public_keys = [b""] * len(members)
+    with closing(_generate_lines(members, page_url, rng, public_keys)) as lines:
+        paths = write_csv_parts(codes_path, build_columns(members.other_columns), lines)
+    source_path = election_directory / ROLL_SOURCE_FILE
+    with ExitStack() as cleanup:
+        for path in (*paths, source_path):
+            cleanup.callback(path.unlink, missing_ok=True)
+        roll = Roll.from_public_keys(public_keys)
+        source = _RollSource(ROLL_SOURCE_VERSION, roll.root, members.compute_digest())
+        source_path.unlink(missing_ok=True)
+        files.write_new_file(source_path, files.encode_json_document(source))
+        # The roll is written last, so that a roll implies complete and durable codes files.
         roll.write(election_directory / ROLL_FILE)
-    except BaseException:
-        codes_path.unlink()
-        raise
-    return roll
+        cleanup.pop_all()
+    return roll, paths
 
 
-def find_codes(codes_path: Path, member_id: str) -> list[CodeRow]:
-    """Return the row of `member_id`, or else the rows that differ from it only in case."""
-    expected_id = _escape_formula(normalize_text(member_id))
-    try:
-        with codes_path.open(encoding=_CODES_ENCODING, newline="") as stream:
-            reader = csv.reader(stream)
-            if tuple(next(reader, ())) != CodeRow._fields:
-                raise csv.Error(f"expected the header {','.join(CodeRow._fields)}")
-            key = expected_id.casefold()
-            rows = [CodeRow._make(row) for row in reader if row and row[0].casefold() == key]
-    except (csv.Error, TypeError, UnicodeError) as error:
-        raise InputError(
-            f"{codes_path} is not an unmodified codes file of `ruvera roll import`: {error}"
-        ) from error
-    return [row for row in rows if row.member_id == expected_id] or rows
+def load_member_list_digest(election_directory: Path, roll: Roll) -> bytes | None:
+    """Return the digest of the member list that `roll` came from, if the import recorded it."""
+    path = election_directory / ROLL_SOURCE_FILE
+    if not path.exists():
+        return None
+    data = files.read_bounded_file(path, "roll source")
+    source = files.decode_versioned_json(data, _RollSource, ROLL_SOURCE_VERSION, str(path))
+    if source.roll_root != roll.root:
+        raise InputError(f"{path} and {ROLL_FILE} come from different imports")
+    return source.member_list_digest
 
 
-def _write_codes(
-    stream: BinaryIO, members: MemberList, page_url: str | None, rng: Random
-) -> list[bytes]:
-    """Write each member's row in file order, and return the public keys in voter index order."""
+def _generate_lines(
+    members: MemberList, page_url: str | None, rng: Random, public_keys: list[bytes]
+) -> Generator[bytes, None, None]:
+    """Yield each member's line in file order, and fill `public_keys` by voter index."""
     # The ledger publishes who voted by voter index, so an index must not reveal the member's row.
     voter_indexes = array("I", range(len(members)))
     rng.shuffle(voter_indexes)
     secrets = (rng.randbytes(SECRET_SIZE) for _ in voter_indexes)
-    assignments = zip(members.encoded_members, voter_indexes, secrets, strict=True)
-    public_keys = [b""] * len(members)
-    stream.write(_format_csv([CodeRow._fields]).encode(_CODES_ENCODING))
-    for rows, keys_by_index in map_in_processes(
+    assignments = zip(
+        members.encoded_members, members.encoded_other_cells, voter_indexes, secrets, strict=True
+    )
+    for lines, keys_by_index in map_in_processes(
         partial(_issue_batch, page_url),
         split_into_batches(assignments, KEYS_PER_TASK),
         compute_process_count(len(members)),
     ):
-        stream.write(rows)
         for voter_index, public_key in keys_by_index.items():
             public_keys[voter_index] = public_key
-    return public_keys
+        yield from lines
 
 
 def _issue_batch(
-    page_url: str | None, assignments: list[tuple[bytes, int, bytes]]
-) -> tuple[bytes, dict[int, bytes]]:
-    """Return the CSV rows and public keys of (encoded member, voter index, secret) triples."""
+    page_url: str | None, assignments: list[tuple[bytes, bytes, int, bytes]]
+) -> tuple[list[bytes], dict[int, bytes]]:
+    """Return the CSV lines and public keys of (member, other cells, voter index, secret)."""
     rows, keys_by_index = [], {}
-    for encoded_member, voter_index, secret in assignments:
-        member, credential = decode_member(encoded_member), Credential(voter_index, secret)
-        code = format_code(credential)
-        member_cells = map(_escape_formula, (member.member_id, member.name, member.email))
-        rows.append((*member_cells, code, format_link(page_url, code) if page_url else ""))
+    for encoded_member, encoded_cells, voter_index, secret in assignments:
+        credential = Credential(voter_index, secret)
+        other_cells = encoded_cells.decode().split("\n")[1:]
+        rows.append(build_row(decode_member(encoded_member), other_cells, credential, page_url))
         keys_by_index[voter_index] = credential.derive_signing_key().public_key
-    return _format_csv(rows).encode(), keys_by_index
-
-
-def _format_csv(rows: Iterable[Iterable[str]]) -> str:
-    text = io.StringIO()
-    csv.writer(text).writerows(rows)
-    return text.getvalue()
-
-
-def _escape_formula(cell: str) -> str:
-    """Prefix an apostrophe to a `cell` that a spreadsheet would evaluate."""
-    return f"'{cell}" if cell.startswith(_FORMULA_PREFIXES) else cell
+    return list(format_rows(rows)), keys_by_index

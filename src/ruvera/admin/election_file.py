@@ -4,18 +4,41 @@ import math
 import re
 from datetime import datetime
 from decimal import Decimal
-from enum import Enum
-from typing import TypeVar
+from fractions import Fraction
 
 import msgspec
 
-from ruvera.election.manifest import MajorityRule, Rules, TieRule, validate_question
+from ruvera.election.manifest import (
+    DEFAULT_GRACE_S,
+    MajorityRule,
+    Rules,
+    TieRule,
+    normalize_label,
+    validate_question,
+)
 from ruvera.errors import InputError
-
-EnumT = TypeVar("EnumT", bound=Enum)
 
 MAX_QUESTION_LENGTH = 5_000
 MAX_OPTION_LENGTH = 500
+MAX_HELP_CONTACT_LENGTH = 500
+_NUMERATORS = ["one", "two", "three", "four", "five", "six", "seven", "eight", "nine"]
+_DENOMINATORS = [
+    "whole",
+    "half",
+    "third",
+    "fourth",
+    "fifth",
+    "sixth",
+    "seventh",
+    "eighth",
+    "ninth",
+    "tenth",
+]
+_NUMERIC_FRACTION_PATTERN = re.compile(r"[0-9]{1,9}/[1-9][0-9]{0,8}|[0-9]{1,3}(\.[0-9]{1,6})?%")
+_ABSTENTION_PATTERN = re.compile(
+    r"\W*(i |vote |voto )?(abst[ae]i?n\w*|(en )?blan(k|kt|c|co|ko)|no opinion|enthaltung|avstår?)"
+    r"( ?(vote|ballot|röst|from voting))?\W*([/(].*)?"
+)
 _YEARS = range(2000, 3000)
 # Control characters other than a tab or line feed, and the overrides that reverse displayed text.
 _FORBIDDEN_CHARACTER_PATTERN = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\u202d\u202e]")
@@ -30,6 +53,9 @@ ELECTION_EXAMPLE_VALUES = {
     "motion_option": '"Yes"',
     "tie": '"reject"',
     "quorum_percent": "20",
+    "help_contact": '"help@example.org, +46 8 123 456"',
+    "grace_s": "300",
+    "malicious_server_count": "1",
 }
 
 
@@ -46,8 +72,12 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     tie: str | None = None
     # A binary float would turn 7% of 100 members into a quorum of 8.
     quorum_percent: Decimal = Decimal(0)
+    help_contact: str = ""
+    grace_s: int = DEFAULT_GRACE_S
+    malicious_server_count: int | None = None
 
     def __post_init__(self) -> None:
+        _validate_text("help_contact", self.help_contact, MAX_HELP_CONTACT_LENGTH)
         _validate_text("question", self.question, MAX_QUESTION_LENGTH)
         for number, option in enumerate(self.ballot_options, 1):
             _validate_text(f"option number {number}", option, MAX_OPTION_LENGTH)
@@ -69,7 +99,16 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             raise InputError(f"quorum_percent is {self.quorum_percent}, expected 0 to 100")
         if len(set(self.options) - {self.blank_option}) < 2:
             raise InputError("options needs at least 2 distinct values besides blank_option")
-        validate_question(self.question, self.ballot_options, self.build_rules(roll_size=0))
+        rules = self.build_rules(roll_size=0)
+        validate_question(self.question, self.ballot_options, rules)
+        for option in self.options:
+            is_counted = option != self.blank_option and rules.majority is not MajorityRule.ABSOLUTE
+            if is_counted and _ABSTENTION_PATTERN.fullmatch(normalize_label(option)):
+                raise InputError(
+                    f"option {option!r} would count as a vote against the other options; set "
+                    f'blank_option = "{option}" to count it only as turnout, or majority = '
+                    '"absolute" if abstentions count against the motion'
+                )
 
     @property
     def ballot_options(self) -> tuple[str, ...]:
@@ -80,13 +119,20 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     def build_rules(self, roll_size: int) -> Rules:
         """Return the rules for a roll of `roll_size` members. The quorum is rounded up."""
-        majority = _parse_enum("majority", self.majority, MajorityRule)
+        majority, majority_fraction = _parse_majority(self.majority)
+        # The limit on digits keeps an exponent such as 1e-999999999 from filling the memory.
+        quorum = Fraction(round(self.quorum_percent, 16)) / 100
+        tie_rules = [rule.value for rule in TieRule]
+        if self.tie not in (None, *tie_rules):
+            raise InputError(f"tie is {self.tie!r}, expected one of {tie_rules}")
         return Rules(
             majority=majority,
             motion_option=self._find_motion_option(majority),
             blank_option=None if self.blank_option is None else len(self.ballot_options) - 1,
-            quorum_ballot_count=math.ceil(self.quorum_percent * roll_size / 100),
-            tie=TieRule.REJECT if self.tie is None else _parse_enum("tie", self.tie, TieRule),
+            quorum_ballot_count=math.ceil(quorum * roll_size),
+            tie=TieRule(self.tie or TieRule.REJECT),
+            majority_fraction=majority_fraction,
+            quorum_fraction=quorum.as_integer_ratio() if quorum else None,
         )
 
     def _find_motion_option(self, majority: MajorityRule) -> int:
@@ -110,9 +156,25 @@ def _validate_text(description: str, text: str, max_length: int) -> None:
         raise InputError(f"{description} contains the control character {match.group()!r}")
 
 
-def _parse_enum(key: str, value: str, enum_type: type[EnumT]) -> EnumT:
-    try:
-        return enum_type(value)
-    except ValueError:
-        expected_values = [member.value for member in enum_type]
-        raise InputError(f"{key} is {value!r}, expected one of {expected_values}") from None
+def _parse_majority(text: str) -> tuple[MajorityRule, tuple[int, int] | None]:
+    names = [rule.value for rule in MajorityRule if rule is not MajorityRule.FRACTION]
+    if text in names:
+        return MajorityRule(text), None
+    fraction = _parse_fraction(text.casefold())
+    if fraction is None or not 0 < fraction <= 1:
+        raise InputError(
+            f"majority is {text!r}, expected one of {names}, or a fraction over 0 and up to 1 "
+            'such as "four-fifths", "4/5" or "80%"'
+        )
+    return MajorityRule.FRACTION, fraction.as_integer_ratio()
+
+
+def _parse_fraction(text: str) -> Fraction | None:
+    number = text.replace(" ", "")
+    if _NUMERIC_FRACTION_PATTERN.fullmatch(number):
+        return Fraction(number[:-1]) / 100 if number.endswith("%") else Fraction(number)
+    numerator, _, denominator = text.replace(" ", "-").replace("quarter", "fourth").partition("-")
+    denominator = denominator.removesuffix("s")
+    if numerator in _NUMERATORS and denominator in _DENOMINATORS:
+        return Fraction(_NUMERATORS.index(numerator) + 1, _DENOMINATORS.index(denominator) + 1)
+    return None

@@ -53,8 +53,16 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
         owner_names: dict[str, str] = {}
         regions_by_label: dict[str, str] = {}
+        names_by_key: dict[str, str] = {}
         for server in self.servers:
             validate_server_name(server.name)
+            # Host names and some file systems ignore case.
+            if server.name.lower() in names_by_key:
+                raise InputError(
+                    f"server names {names_by_key[server.name.lower()]!r} and {server.name!r} are "
+                    "equal or differ only in case"
+                )
+            names_by_key[server.name.lower()] = server.name
             # As separate regions, two spellings would hide a region that holds a majority.
             region = regions_by_label.setdefault(normalize_label(server.region), server.region)
             if region != server.region:
@@ -78,18 +86,23 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def load_servers(self, public_key_directory: Path) -> tuple[ServerInfo, ...]:
         """Return the manifest's servers, with keys from `public_key_directory`/NAME.json."""
         region_names = self.region_names
+        paths = {item: public_key_directory / f"{item.name}.json" for item in self.servers}
+        errors = [
+            f"{path} is missing; copy {PUBLIC_KEYS_FILE} of {server.name} to it"
+            for server, path in paths.items()
+            if not path.is_file()
+        ]
+        if errors:
+            raise InputError("\n".join(errors))
         return tuple(
-            _load_public_identity(item, public_key_directory).build_server_info(
+            _load_public_identity(item, path).build_server_info(
                 item.name, region_names.index(item.region), item.host, item.port, item.peer_port
             )
-            for item in self.servers
+            for item, path in paths.items()
         )
 
 
-def _load_public_identity(server: InventoryServer, public_key_directory: Path) -> PublicIdentity:
-    path = public_key_directory / f"{server.name}.json"
-    if not path.is_file():
-        raise InputError(f"{path} is missing; copy {PUBLIC_KEYS_FILE} of {server.name} to it")
+def _load_public_identity(server: InventoryServer, path: Path) -> PublicIdentity:
     data = read_bounded_file(path, "public key file")
     if b'"signing_seed"' in data:
         raise InputError(

@@ -1,76 +1,76 @@
-"""Reads the registrar's member CSV. Every row becomes a member, a note or an error."""
+"""Reads the registrar's member CSV. Every row becomes a member, a note, a doubt or an error."""
 
 import csv
 import re
-import unicodedata
-from collections.abc import Iterator
-from dataclasses import dataclass
+from array import array
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
 
-from ruvera.csv_input import Header, find_header, read_bounded_lines
+from ruvera.admin.doubts import MAX_LISTED_ROWS, Decisions, Doubt, UndecidedRowsError
+from ruvera.admin.member import is_email_address, validate_member
+from ruvera.admin.member_columns import MemberColumns
+from ruvera.admin.member_table import MemberTable
+from ruvera.csv_input import read_bounded_lines
 from ruvera.election.limits import MIN_SET_SIZE
-from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
-from ruvera.serialization import Decoder, Record, encode
 
 DEFAULT_ENCODING = "utf-8-sig"
-MAX_REPORTED_ERRORS = 100
 _WORKBOOK_SUFFIXES = (".xlsx", ".xls", ".ods", ".numbers")
 # Excel saves a long numeric ID as 1.23457E+11, which `roll lookup` then cannot find.
 _ROUNDED_ID_PATTERN = re.compile(r"\d[.,]\d+E\+\d+")
-_CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 # A repeated header, or a total, comment or separator row, would otherwise receive a voting code.
 _NON_MEMBER_ID_PATTERN = re.compile(
     r"member.?id$|(grand |sub)?totals?($|[ :])|#( |$)|[\W_]+$", re.I
 )
 
 
-class Member(Record, frozen=True):
-    """One row of the member list. `name` and `email` may be empty."""
+@dataclass(frozen=True, slots=True)
+class ReadOptions:
+    """The officer's statements about a file. `column_names` maps a field to its column's name."""
 
-    member_id: str
-    name: str
-    email: str
-
-
-decode_member = Decoder[Member](Member, "member").decode
+    encoding: str = DEFAULT_ENCODING
+    case_sensitive_ids: bool = False
+    column_names: Mapping[str, str] = field(default_factory=dict)
+    decisions: Decisions = field(default_factory=Decisions)
 
 
 @dataclass(frozen=True, slots=True)
 class MemberList:
-    """The members in file order, encoded to save memory, and notes on what was skipped."""
+    """The members in file order, encoded to save memory, and notes on what was skipped.
+
+    In `encoded_other_cells`, a line feed precedes the cell of each of `other_columns`.
+    """
 
     encoded_members: list[bytes]
+    other_columns: list[str]
+    encoded_other_cells: list[bytes]
     notes: list[str]
 
     def __len__(self) -> int:
         return len(self.encoded_members)
 
     def compute_digest(self) -> bytes:
-        """Return a digest of the members that does not depend on the file's formatting."""
+        """Return a digest of the IDs, names and emails that ignores the file's formatting."""
         digest = sha256()
         for encoded_member in self.encoded_members:
             digest.update(encoded_member)
         return digest.digest()
 
 
-def normalize_text(text: str) -> str:
-    """Return `text` trimmed, with single spaces, in Unicode normal form C."""
-    return unicodedata.normalize("NFC", " ".join(text.split()))
-
-
-def read_member_list(
-    path: Path, encoding: str = DEFAULT_ENCODING, *, case_sensitive_ids: bool = False
-) -> MemberList:
-    """Return the members in `path`, or raise an InputError that lists the faulty lines."""
+def read_member_list(path: Path, options: ReadOptions) -> MemberList:
+    """Return the members in `path`, or raise an InputError that lists faulty or doubtful lines."""
     if path.suffix.lower() in _WORKBOOK_SUFFIXES:
         raise InputError(f'{path} is a spreadsheet workbook; save it as "CSV UTF-8"')
+    encoding = options.encoding
     try:
         with path.open(encoding=encoding, newline="") as stream:
             lines = read_bounded_lines(stream)
-            header = find_header(lines, Member.__struct_fields__)
-            return _RowParser(header, case_sensitive_ids).parse_rows(lines)
+            parser = _RowParser(MemberColumns.read_header(lines, options.column_names), options)
+            parser.parse_rows(lines)
+        skipped_indexes, undecided_rows = parser.table.apply_decisions(options.decisions)
     except UnicodeError as error:
         raise InputError(
             f"{path} is not text in the encoding {encoding.removesuffix('-sig').upper()}. Save it "
@@ -81,107 +81,109 @@ def read_member_list(
         raise InputError(f"{encoding!r} is not a known text encoding") from error
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
+    if undecided_rows:
+        raise UndecidedRowsError(path, undecided_rows)
+    members = parser.build_member_list(skipped_indexes)
+    if not members:
+        raise InputError(f"{path}: no members below the header")
+    return members
 
 
 class _RowParser:
-    """Validates the rows below `header`, and collects all errors for one report."""
+    """Validates the rows below the header, and collects all errors for one report."""
 
-    def __init__(self, header: Header, case_sensitive_ids: bool) -> None:
-        columns = header.columns
-        self._header = header
-        self._case_sensitive_ids = case_sensitive_ids
-        # An absent column reads the empty cell with which `_parse_member` pads each row.
-        self._column_indexes = [
-            columns.index(name) if name in columns else -1 for name in Member.__struct_fields__
-        ]
-        self._line_numbers_by_id: dict[str, int] = {}
-        self._encoded_members: list[bytes] = []
+    def __init__(self, columns: MemberColumns, options: ReadOptions) -> None:
+        self.table = MemberTable(case_sensitive_ids=options.case_sensitive_ids)
+        self._columns = columns
+        self._header = columns.header
         self._errors: list[str] = []
-        self._row_notes: dict[str, tuple[int, int]] = {}
+        self._line_numbers_by_note: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))
 
-    def parse_rows(self, lines: Iterator[str]) -> MemberList:
-        for line_number, cells in self._read_rows(lines):
+    def parse_rows(self, lines: Iterator[str]) -> None:
+        for line_number, last_line_number, cells in self._read_rows(lines):
             try:
-                self._add_member(line_number, self._parse_member(cells))
+                self._add_row(line_number, last_line_number, cells)
             except InputError as error:
                 self._errors.append(f"line {line_number}: {error}")
-                if len(self._errors) == MAX_REPORTED_ERRORS:
-                    self._errors.append(f"stopped after {MAX_REPORTED_ERRORS} errors")
+                if len(self._errors) == MAX_LISTED_ROWS:
+                    self._errors.append(f"stopped after {MAX_LISTED_ROWS} errors")
                     break
         if self._errors:
             raise InputError("\n  ".join(["correct these rows:", *self._errors]))
-        if not self._encoded_members:
-            raise InputError(f"no members below the header on line {self._header.line_number}")
-        return MemberList(self._encoded_members, self._list_notes())
 
-    def _read_rows(self, lines: Iterator[str]) -> Iterator[tuple[int, list[str]]]:
+    def build_member_list(self, skipped_indexes: list[int]) -> MemberList:
+        table, skipped = self.table, set(skipped_indexes)
+        members, other_cells = (
+            [row for index, row in enumerate(rows) if index not in skipped]
+            for rows in (table.encoded_members, table.encoded_other_cells)
+        )
+        notes = []
+        if self._header.line_number > 1:
+            notes.append(f"lines skipped above the header: {self._header.line_number - 1}")
+        notes += [
+            f"column copied to the codes file: {name!r}" for name in self._columns.other_names
+        ]
+        for description, line_numbers in (
+            *self._line_numbers_by_note.items(),
+            ("members with the email address of an earlier one", table.shared_email_line_numbers),
+            ("rows skipped by decision", [table.line_numbers[index] for index in skipped_indexes]),
+        ):
+            if line_numbers:
+                count = len(line_numbers)
+                notes.append(f"{description}: {count}, the first on line {line_numbers[0]}")
+        if len(members) < MIN_SET_SIZE:
+            notes.append(f"too few members for an election, which needs {MIN_SET_SIZE}")
+        return MemberList(members, self._columns.other_names, other_cells, notes)
+
+    def _read_rows(self, lines: Iterator[str]) -> Iterator[tuple[int, int, list[str]]]:
+        """Yield the first line number, the last line number and the cells of each filled row."""
         header = self._header
         reader = csv.reader(lines, delimiter=header.delimiter, skipinitialspace=True, strict=True)
         line_number = header.line_number + 1
         try:
             for cells in reader:
                 last_line_number = header.line_number + reader.line_num
-                if last_line_number > line_number:
-                    # Two stray quotation marks merge the rows between them into one.
-                    self._count_note("rows with a line break inside quotation marks", line_number)
                 if "".join(cells).strip():
-                    yield line_number, cells
+                    yield line_number, last_line_number, cells
                 else:
-                    self._count_note("blank rows skipped", line_number)
+                    self._line_numbers_by_note["blank rows skipped"].append(line_number)
                 line_number = last_line_number + 1
         except csv.Error as error:
             self._errors.append(f"line {line_number}: check the quotation marks ({error})")
 
-    def _parse_member(self, cells: list[str]) -> Member:
-        column_count = len(self._header.columns)
+    def _add_row(self, line_number: int, last_line_number: int, cells: list[str]) -> None:
+        column_count, delimiter = len(self._header.columns), self._header.delimiter
         if "".join(cells[column_count:]).strip():
             raise InputError(
                 f"{len(cells)} cells, but the header has {column_count}; put quotation marks "
-                f"around a value that contains {self._header.delimiter!r}"
+                f"around a value that contains {delimiter!r}"
             )
-        padded_cells = cells + [""] * column_count
-        member = Member(*[normalize_text(padded_cells[index]) for index in self._column_indexes])
-        member_id = member.member_id
-        if not member_id:
-            raise InputError("member_id is empty")
-        if not member_id.isprintable():
-            raise InputError(f"member_id {member_id!r} contains an unprintable character")
-        if match := _CONTROL_CHARACTER_PATTERN.search(member.name + member.email):
-            raise InputError(f"name or email contains the control character {match.group()!r}")
-        is_free_text = len(cells) == 1 < column_count and re.search(r"[ ,;|]", member_id)
-        if is_free_text or _NON_MEMBER_ID_PATTERN.match(member_id):
+        member, other_cells = self._columns.split_row(cells)
+        validate_member(member, "".join(other_cells))
+        is_free_text = len(cells) == 1 < column_count and re.search(r"[ ,;|]", member.member_id)
+        if is_free_text or _NON_MEMBER_ID_PATTERN.match(member.member_id):
             raise InputError(
-                f"{member_id!r} is not a member_id; remove a header, total or comment row, and "
-                f"separate cells with {self._header.delimiter!r}"
+                f"{member.member_id!r} is not a member_id; remove a header, total or comment row, "
+                f"and separate cells with {delimiter!r}"
             )
-        return member
-
-    def _add_member(self, line_number: int, member: Member) -> None:
-        key = member.member_id if self._case_sensitive_ids else member.member_id.casefold()
-        first_line_number = self._line_numbers_by_id.setdefault(key, line_number)
-        if first_line_number != line_number:
-            raise InputError(
-                f"member_id {member.member_id!r} is a duplicate of line {first_line_number}"
-            )
-        if len(self._encoded_members) == MAX_ROLL_SIZE:
-            raise InputError(f"a roll holds at most {MAX_ROLL_SIZE} members")
+        doubts = list(self._columns.find_eligibility_doubts(other_cells))
+        if last_line_number > line_number and self._has_merged_rows(cells):
+            description = f"quotation marks merge lines {line_number} to {last_line_number}"
+            doubts.append(Doubt("quotes", f"{description} into one member; remove stray ones"))
+        if member.email and not is_email_address(member.email):
+            doubts.append(Doubt("email", f"{member.email!r} is not one email address"))
+        notes = self._line_numbers_by_note
+        if not member.email and "email" in self._header.columns:
+            notes["members without an email address"].append(line_number)
         if _ROUNDED_ID_PATTERN.fullmatch(member.member_id):
-            self._count_note("IDs that a spreadsheet rounded to scientific notation", line_number)
-        self._encoded_members.append(encode(member))
+            notes["IDs that a spreadsheet rounded to scientific notation"].append(line_number)
+        self.table.add_row(line_number, member, other_cells, doubts)
 
-    def _count_note(self, description: str, line_number: int) -> None:
-        row_count, first_line_number = self._row_notes.get(description, (0, line_number))
-        self._row_notes[description] = (row_count + 1, first_line_number)
-
-    def _list_notes(self) -> list[str]:
-        notes = []
-        if self._header.line_number > 1:
-            notes.append(f"lines skipped above the header: {self._header.line_number - 1}")
-        for column in self._header.columns:
-            if column and column not in Member.__struct_fields__:
-                notes.append(f"column ignored: {column!r}")
-        for description, (row_count, line_number) in self._row_notes.items():
-            notes.append(f"{description}: {row_count}, the first on line {line_number}")
-        if len(self._encoded_members) < MIN_SET_SIZE:
-            notes.append(f"too few members for an election, which needs {MIN_SET_SIZE}")
-        return notes
+    def _has_merged_rows(self, cells: list[str]) -> bool:
+        """Distinguish rows between two stray quotation marks from a postal address in lines."""
+        columns, delimiter = self._header.columns, self._header.delimiter
+        return len(cells) < len(columns) or any(
+            cell.count(delimiter) >= (1 if column == "name" else len(columns) - 1)
+            for column, cell in zip(columns, cells, strict=False)
+            if len(cell.splitlines()) > 1
+        )

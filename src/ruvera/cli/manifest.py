@@ -2,21 +2,21 @@
 
 import time
 from pathlib import Path
+from random import SystemRandom
 
 import click
+from msgspec.structs import replace
 
 from ruvera.admin.assembly import assemble_manifest, list_deployment_warnings
+from ruvera.admin.codes import check_private_path
+from ruvera.admin.officer_key import get_default_key_path, load_or_create_officer_key
 from ruvera.cli.client_support import format_time, manifest_option, print_line
+from ruvera.cli.officer_support import officer_key_option
 from ruvera.cli.path_types import EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.election.files import write_new_file
 from ruvera.election.identity import compute_key_fingerprint
-from ruvera.election.manifest import (
-    MANIFEST_FILE,
-    MajorityRule,
-    Manifest,
-    encode_manifest,
-)
-from ruvera.election.roll import Roll
+from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
+from ruvera.election.result import describe_majority
 from ruvera.errors import InputError
 
 
@@ -48,22 +48,34 @@ def manifest_group() -> None:
     type=EXISTING_DIRECTORY,
     help="Election directory, which holds the roll and receives the manifest.",
 )
+@officer_key_option
 def create_manifest(
-    election_file: Path, inventory_path: Path, public_key_directory: Path, election_directory: Path
+    election_file: Path,
+    inventory_path: Path,
+    public_key_directory: Path,
+    election_directory: Path,
+    officer_key_path: Path | None,
 ) -> None:
-    """Freeze ELECTION_FILE, the roll and the servers in a manifest."""
+    """Freeze ELECTION_FILE, the roll and the servers in a manifest.
+
+    The officer's key, which signs amendments, is generated unless its file exists.
+    """
     manifest_path = election_directory / MANIFEST_FILE
     if manifest_path.exists():
         raise InputError(
             f"{manifest_path} already exists; delete it only if no server was initialized with it"
         )
-    roll = Roll.open(election_directory)
+    key_path = officer_key_path or get_default_key_path(election_directory)
+    check_private_path(key_path, election_directory)
     manifest = assemble_manifest(
-        election_file, inventory_path, public_key_directory, roll, time.time()
+        election_file, inventory_path, public_key_directory, election_directory, time.time()
     )
+    officer_key = load_or_create_officer_key(key_path, SystemRandom())
+    manifest = replace(manifest, officer_key=officer_key.public_key)
     write_new_file(manifest_path, encode_manifest(manifest))
     _print_manifest(manifest)
     click.echo(f"Wrote {manifest_path}. Publish the manifest fingerprint before voting opens.")
+    click.echo(f"Officer's key: {key_path} (keep it secret; no amendment is possible without it)")
     for warning in list_deployment_warnings(manifest):
         click.echo(f"Warning: {warning}", err=True)
 
@@ -81,7 +93,9 @@ def _print_manifest(manifest: Manifest) -> None:
         print_line(f"  - {option}{' (blank vote)' if index == manifest.rules.blank_option else ''}")
     click.echo(f"Opens:  {format_time(manifest.opens_at_s)}")
     click.echo(f"Closes: {format_time(manifest.closes_at_s)}")
-    click.echo(f"Majority: {_describe_majority(manifest)}")
+    deadline = format_time(manifest.closes_at_s + manifest.grace_s)
+    click.echo(f"Grace: {manifest.grace_s:g} s, so the legal deadline is {deadline}")
+    print_line(f"Majority: {describe_majority(manifest)}")
     quorum = manifest.rules.quorum_ballot_count
     fraction = quorum / manifest.roll_size
     click.echo(f"Quorum: {quorum:,} ballots of {manifest.roll_size:,} members ({fraction:.1%})")
@@ -91,15 +105,12 @@ def _print_manifest(manifest: Manifest) -> None:
             f"  {server.name}  {manifest.region_names[server.region]}  {server.host}:{server.port}"
             f"  key fingerprint {compute_key_fingerprint(server)}"
         )
+    click.echo(f"Malicious servers tolerated: {manifest.fault_limit}")
+    print_line(f"Help contact: {manifest.help_contact or 'none'}")
+    for label, value in (
+        ("Officer's public key", manifest.officer_key),
+        ("Member list digest", manifest.member_list_digest),
+    ):
+        click.echo(f"{label}: {value.hex() if value else 'none'}")
     click.echo(f"Roll fingerprint: {manifest.roll_root.hex()}")
     click.echo(f"Manifest fingerprint: {manifest.digest.hex()}")
-
-
-def _describe_majority(manifest: Manifest) -> str:
-    rules = manifest.rules
-    if rules.majority is MajorityRule.PLURALITY:
-        return "plurality (the option with the most votes wins)"
-    description = f"{rules.majority.value}, for {manifest.options[rules.motion_option]!r}"
-    if rules.majority in (MajorityRule.SIMPLE, MajorityRule.ABSOLUTE):
-        description += f"; on a tie: {rules.tie.value}"
-    return description

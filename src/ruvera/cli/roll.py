@@ -1,25 +1,60 @@
 """The registrar's `roll` commands."""
 
+from collections.abc import Callable
+from functools import wraps
 from pathlib import Path
 from random import SystemRandom
+from typing import Any
 
 import click
 
-from ruvera.admin.codes import check_output_paths, find_codes, issue_codes, validate_page_url
-from ruvera.admin.member_list import DEFAULT_ENCODING, MemberList, read_member_list
-from ruvera.cli.client_support import print_line
+from ruvera.admin.codes import check_output_paths, issue_codes, validate_page_url
+from ruvera.admin.codes_file import MEMBER_COLUMNS, CodesFile
+from ruvera.admin.doubts import Decisions, UndecidedRowsError, write_report
+from ruvera.admin.member_list import DEFAULT_ENCODING, MemberList, ReadOptions, read_member_list
+from ruvera.cli.officer_support import FILE, codes_option, parse_assignments, print_fields
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.roll import ROLL_FILE
-from ruvera.errors import InputError
 
-_members_argument = click.argument("members_path", metavar="FILE", type=EXISTING_FILE)
-_encoding_option = click.option(
-    "--encoding", default=DEFAULT_ENCODING, help="Encoding of FILE if not UTF-8, such as cp1252."
-)
-_case_option = click.option(
-    "--case-sensitive-ids", is_flag=True, help="Treat a7 and A7 as different members."
-)
+
+def _add_member_list_parameters(command: Callable[..., None]) -> Callable[..., None]:
+    """Give `command` the parameters `members_path` and `read_options`."""
+
+    @click.argument("members_path", metavar="FILE", type=EXISTING_FILE)
+    @click.option(
+        "--encoding",
+        default=DEFAULT_ENCODING,
+        help="Encoding of FILE if not UTF-8, such as cp1252.",
+    )
+    @click.option("--case-sensitive-ids", is_flag=True, help="Treat a7 and A7 as two members.")
+    @click.option(
+        "--column",
+        multiple=True,
+        metavar="FIELD=NAME",
+        help="The column of FILE that holds member_id, name or email, such as email=Courriel.",
+    )
+    @click.option("--keep", multiple=True, metavar="LINES|KIND", help="Doubtful rows that vote.")
+    @click.option("--skip", multiple=True, metavar="LINES|KIND", help="Doubtful rows to omit.")
+    @click.option(
+        "--decisions", multiple=True, type=EXISTING_FILE, help="A completed file of --report."
+    )
+    @wraps(command)
+    def call_command(**parameters: Any) -> None:
+        decisions = Decisions()
+        decisions.add_selectors(parameters.pop("keep"), is_kept=True)
+        decisions.add_selectors(parameters.pop("skip"), is_kept=False)
+        for path in parameters.pop("decisions"):
+            decisions.add_report(path)
+        read_options = ReadOptions(
+            parameters.pop("encoding"),
+            parameters.pop("case_sensitive_ids"),
+            parse_assignments(parameters.pop("column"), MEMBER_COLUMNS),
+            decisions,
+        )
+        command(read_options=read_options, **parameters)
+
+    return call_command
 
 
 @click.group("roll")
@@ -28,19 +63,26 @@ def roll_group() -> None:
 
 
 @roll_group.command("check")
-@_members_argument
-@_encoding_option
-@_case_option
-def check_roll(members_path: Path, encoding: str, case_sensitive_ids: bool) -> None:
-    """Check a member CSV, and write nothing.
+@_add_member_list_parameters
+@click.option(
+    "--report", "report_path", type=FILE, help="New CSV of the undecided rows, for --decisions."
+)
+def check_roll(members_path: Path, read_options: ReadOptions, report_path: Path | None) -> None:
+    """Check a member CSV without issuing codes.
 
-    FILE has the column member_id, and optionally name and email.
+    FILE has the column member_id, and optionally name, email and others.
     """
-    _print_summary(read_member_list(members_path, encoding, case_sensitive_ids=case_sensitive_ids))
+    try:
+        _print_summary(read_member_list(members_path, read_options))
+    except UndecidedRowsError as error:
+        if report_path is not None:
+            for path in write_report(report_path, error.rows):
+                click.echo(f"Enter keep or skip in each row of {path}, and pass --decisions {path}")
+        raise
 
 
 @roll_group.command("import")
-@_members_argument
+@_add_member_list_parameters
 @click.option(
     "--election",
     "election_directory",
@@ -52,48 +94,37 @@ def check_roll(members_path: Path, encoding: str, case_sensitive_ids: bool) -> N
     "--codes",
     "codes_path",
     required=True,
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=FILE,
     help="New private CSV of codes and links, for a mail merge.",
 )
 @click.option("--page-url", help="URL of the voter page. Without it the link column is empty.")
-@_encoding_option
-@_case_option
 def import_roll(
     members_path: Path,
+    read_options: ReadOptions,
     election_directory: Path,
     codes_path: Path,
     page_url: str | None,
-    encoding: str,
-    case_sensitive_ids: bool,
 ) -> None:
     """Write the public roll and the private voting codes."""
     if page_url is not None:
         validate_page_url(page_url)
     check_output_paths(election_directory, codes_path)
-    members = read_member_list(members_path, encoding, case_sensitive_ids=case_sensitive_ids)
+    members = read_member_list(members_path, read_options)
     _print_summary(members)
     interrupt_on_termination()
-    roll = issue_codes(members, election_directory, codes_path, page_url, SystemRandom())
+    roll, paths = issue_codes(members, election_directory, codes_path, page_url, SystemRandom())
     click.echo(f"Roll fingerprint: {roll.root.hex()}")
     click.echo(f"Public roll: {election_directory / ROLL_FILE}")
-    click.echo(f"Private codes: {codes_path} (keep it secret; it cannot be recreated)")
+    for path in paths:
+        click.echo(f"Private codes: {path} (keep it secret; it cannot be recreated)")
 
 
 @roll_group.command("lookup")
 @click.argument("member_id")
-@click.option(
-    "--codes", "codes_path", required=True, type=EXISTING_FILE, help="The private CSV of codes."
-)
-def look_up_code(member_id: str, codes_path: Path) -> None:
-    """Print the voting code of a member who lost it."""
-    rows = find_codes(codes_path, member_id)
-    if not rows:
-        raise InputError(f"member_id {member_id!r} is not in {codes_path}")
-    if len(rows) > 1:
-        raise InputError(f"member_id {member_id!r} is ambiguous: {[row.member_id for row in rows]}")
-    for field_name, value in rows[0]._asdict().items():
-        if value:
-            print_line(f"{field_name}: {value}")
+@codes_option
+def look_up_code(member_id: str, codes: CodesFile) -> None:
+    """Print the latest voting code of a member who lost it."""
+    print_fields(codes.columns, codes.find_members([member_id])[0].cells)
 
 
 def _print_summary(members: MemberList) -> None:

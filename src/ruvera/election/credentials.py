@@ -5,9 +5,14 @@ big-endian voter index, then a 12-byte secret) and 4 for the first 20 bits of th
 """
 
 import re
+import unicodedata
 from base64 import b32decode, b32encode
+from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import accumulate
 from random import Random
+from urllib.parse import unquote
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SigningKey
@@ -15,6 +20,7 @@ from ruvera.errors import InputError
 
 SECRET_SIZE = 12
 CODE_LENGTH = 28
+MAX_TEXT_LENGTH = 10_000
 _INDEX_SIZE = 3
 _PAYLOAD_LENGTH = 24
 _GROUP_LENGTH = 4
@@ -23,6 +29,9 @@ _ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
 _RFC_4648_ALPHABET = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
 _FROM_RFC_4648 = bytes.maketrans(_RFC_4648_ALPHABET.encode(), _ALPHABET.encode())
 _TO_RFC_4648 = str.maketrans(_ALPHABET, _RFC_4648_ALPHABET)
+_TO_DIGITS = str.maketrans(_ALPHABET, "0123456789ABCDEFGHIJKLMNOPQRSTUV", "-")
+_WORD_PATTERN = re.compile(r"[0-9A-Za-z]+")
+_GROUPED_CODE_PATTERN = re.compile(r"\b\w{3,5}(-[\w?]{3,5}){5,}")
 _HOMOGLYPHS = str.maketrans("OIL", "011")
 # Word processors and mail clients replace hyphens with other Unicode dashes.
 _SEPARATOR_PATTERN = re.compile(r"[\s\-\u2010-\u2015\u2212]")
@@ -59,9 +68,44 @@ def format_link(page_url: str, code: str) -> str:
 
 
 def parse_code(text: str) -> Credential:
-    """Return the credential in a voting code or personal link, or raise InputError."""
-    code = text.rpartition(_LINK_MARKER)[2]
-    characters = _SEPARATOR_PATTERN.sub("", code).upper().translate(_HOMOGLYPHS)
+    """Return the credential in a voting code or personal link, or raise InputError.
+
+    `text` may have other words around the code, as when it is pasted from an email.
+    """
+    if len(text) > MAX_TEXT_LENGTH:
+        raise InputError(f"text has {len(text)} characters, expected at most {MAX_TEXT_LENGTH}")
+    text = unicodedata.normalize("NFKC", unquote(text))
+    text = "".join(item for item in text if unicodedata.category(item) != "Cf")
+    credentials = set(_find_credentials(_WORD_PATTERN.findall(text)))
+    if len(credentials) > 1:
+        raise InputError(f"text contains {len(credentials)} different voting codes, expected 1")
+    if credentials:
+        return credentials.pop()
+    # This names the fault in the part of the text that most resembles a code.
+    match = _GROUPED_CODE_PATTERN.search(text)
+    code = match.group() if match else text.rpartition(_LINK_MARKER)[2]
+    return _decode_code(_SEPARATOR_PATTERN.sub("", code))
+
+
+def read_voter_index(code: str) -> int:
+    """Return the voter index in an output of `format_code`, without the cost of its checksum."""
+    try:
+        return int(code[:6].translate(_TO_DIGITS), 32) >> 1
+    except ValueError as error:
+        raise InputError(f"voting code has the invalid prefix {code[:6]!r}") from error
+
+
+def _find_credentials(words: list[str]) -> Iterator[Credential]:
+    """Yield the credential of each run of `words` that has a code's length and checksum."""
+    for first_index in range(len(words)):
+        for characters in accumulate(words[first_index : first_index + CODE_LENGTH]):
+            if len(characters) == CODE_LENGTH:
+                with suppress(InputError):
+                    yield _decode_code(characters)
+
+
+def _decode_code(code: str) -> Credential:
+    characters = code.upper().translate(_HOMOGLYPHS)
     if len(characters) != CODE_LENGTH:
         raise InputError(
             f"voting code has {len(characters)} letters and digits, expected {CODE_LENGTH}"

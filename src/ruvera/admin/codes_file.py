@@ -1,0 +1,187 @@
+"""The private codes files: the parts that an import writes, and the codes of amendments."""
+
+import csv
+import fcntl
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import takewhile
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import astuple
+
+from ruvera.admin import csv_output
+from ruvera.admin.csv_output import escape_cell, unescape_cell
+from ruvera.admin.member import Member, normalize_text
+from ruvera.election.credentials import (
+    Credential,
+    format_code,
+    format_link,
+    parse_code,
+    read_voter_index,
+)
+from ruvera.election.manifest import Manifest
+from ruvera.election.roll import Roll, verify_membership
+from ruvera.errors import InputError, RuveraError
+
+MEMBER_COLUMNS = Member.__struct_fields__
+FIXED_COLUMNS = (*MEMBER_COLUMNS, "code", "link")
+_CODE_INDEX, _LINK_INDEX = FIXED_COLUMNS.index("code"), FIXED_COLUMNS.index("link")
+
+
+class CodeRow(NamedTuple):
+    """The escaped `cells` of one row: FIXED_COLUMNS, then the member list's other columns."""
+
+    cells: list[str]
+
+    @property
+    def member(self) -> Member:
+        """The member as in the member list."""
+        return Member(*map(unescape_cell, self.cells[:_CODE_INDEX]))
+
+    @property
+    def code(self) -> str:
+        """The voting code."""
+        return self.cells[_CODE_INDEX]
+
+    @property
+    def page_url(self) -> str:
+        """The link without the code, or an empty string."""
+        return self.cells[_LINK_INDEX].partition("#")[0]
+
+    @property
+    def other_cells(self) -> list[str]:
+        """The cells of the member list's other columns, unescaped."""
+        return [unescape_cell(cell) for cell in self.cells[len(FIXED_COLUMNS) :]]
+
+    @property
+    def voter_index(self) -> int:
+        """The voter index in the code."""
+        return read_voter_index(self.code)
+
+
+def build_columns(other_columns: Iterable[str]) -> list[str]:
+    """Return the header. A name that is taken, such as "code", gets a suffix."""
+    columns = {name: name for name in FIXED_COLUMNS}
+    for number, name in enumerate(other_columns, len(columns) + 1):
+        while name.casefold() in columns:
+            name += f"_{number}"
+        columns[name.casefold()] = name
+    return list(columns.values())
+
+
+def build_row(
+    member: Member, other_cells: Iterable[str], credential: Credential, page_url: str | None
+) -> list[str]:
+    """Return the escaped cells of one row."""
+    code = format_code(credential)
+    link = format_link(page_url, code) if page_url else ""
+    return [*map(escape_cell, astuple(member)), code, link, *map(escape_cell, other_cells)]
+
+
+def remove_secrets(cells: list[str]) -> list[str]:
+    """Return a row or the header without the code and the link."""
+    return cells[:_CODE_INDEX] + cells[len(FIXED_COLUMNS) :]
+
+
+def get_amendments_path(codes_path: Path) -> Path:
+    """Return the path of the file of reissued and added codes."""
+    return codes_path.with_stem(f"{codes_path.stem}-amendments")
+
+
+class CodesFile:
+    """The file at `path`, its further parts, and its file of amendments."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.amendments_path = get_amendments_path(path)
+        rows = _read_csv(path)
+        self.columns = [unescape_cell(name) for name in next(rows)]
+        self._first_row = CodeRow(next(rows, [""] * len(self.columns)))
+        self.page_url = self._first_row.page_url
+
+    def check_election(self, manifest: Manifest, roll: Roll) -> None:
+        """Raise InputError for another import's file, whose voter indexes are other members."""
+        try:
+            credential = parse_code(self._first_row.code)
+            index, public_key = credential.voter_index, credential.derive_signing_key().public_key
+            verify_membership(manifest, index, public_key, roll.prove_membership(index))
+        except RuveraError as error:
+            raise InputError(
+                f"{self.path} is not the codes file that the import of this election wrote"
+            ) from error
+
+    def iterate_all_rows(self, roll_size: int) -> Iterator[CodeRow]:
+        """Yield the rows of `iterate_rows`, and then raise InputError if a part is missing."""
+        row_count = 0
+        for row in self.iterate_rows():
+            row_count += 1
+            yield row
+        if row_count < roll_size:
+            raise InputError(
+                f"{self.path} and its parts have {row_count} members, expected {roll_size}"
+            )
+
+    def iterate_rows(self) -> Iterator[CodeRow]:
+        """Yield the latest row of each member."""
+        amended_rows = {}
+        if self.amendments_path.exists():
+            amended_rows = {cells[0]: cells for cells in self._read_part(self.amendments_path)}
+        for path in takewhile(Path.exists, csv_output.iterate_part_paths(self.path)):
+            for cells in self._read_part(path):
+                yield CodeRow(amended_rows.pop(cells[0], cells))
+        yield from map(CodeRow, amended_rows.values())
+
+    def find_members(self, member_ids: Sequence[str]) -> list[CodeRow]:
+        """Return the row of each ID, or else the one row that differs only in case."""
+        expected_ids = dict.fromkeys(escape_cell(normalize_text(item)) for item in member_ids)
+        rows_by_key: dict[str, list[CodeRow]] = {item.casefold(): [] for item in expected_ids}
+        for row in self.iterate_rows():
+            if (key := row.cells[0].casefold()) in rows_by_key:
+                rows_by_key[key].append(row)
+        return [self._select_row(item, rows_by_key[item.casefold()]) for item in expected_ids]
+
+    def append_row(self, cells: list[str]) -> None:
+        """Durably add the row of a committed amendment."""
+        with self.path.open("rb") as lock_stream:
+            fcntl.flock(lock_stream, fcntl.LOCK_EX)
+            if not self.amendments_path.exists():
+                csv_output.write_csv_parts(self.amendments_path, self.columns, [])
+            with self.amendments_path.open("ab") as stream:
+                stream.writelines(csv_output.format_rows([cells]))
+                stream.flush()
+                os.fsync(stream.fileno())
+
+    def _select_row(self, member_id: str, rows: list[CodeRow]) -> CodeRow:
+        rows = [row for row in rows if row.cells[0] == member_id] or rows
+        if not rows:
+            raise InputError(f"member_id {member_id!r} is not in {self.path}")
+        if len(rows) > 1:
+            member_ids = [row.member.member_id for row in rows]
+            raise InputError(f"member_id {member_id!r} is ambiguous: {member_ids}")
+        return rows[0]
+
+    def _read_part(self, path: Path) -> Iterator[list[str]]:
+        rows = _read_csv(path)
+        if [unescape_cell(name) for name in next(rows)] != self.columns:
+            raise InputError(f"{path} and {self.path} have different columns")
+        return rows
+
+
+def _read_csv(path: Path) -> Iterator[list[str]]:
+    """Yield the header, and then each row."""
+    try:
+        with path.open(encoding="utf-8-sig", newline="") as stream:
+            reader = csv.reader(stream)
+            header = next(reader, [])
+            if tuple(header[: len(FIXED_COLUMNS)]) != FIXED_COLUMNS:
+                raise csv.Error(f"expected the header {','.join(FIXED_COLUMNS)}")
+            yield header
+            for cells in filter(None, reader):
+                if len(cells) != len(header):
+                    raise csv.Error(f"line {reader.line_num} has {len(cells)} cells")
+                yield cells
+    except (csv.Error, UnicodeError) as error:
+        raise InputError(
+            f"{path} is not an unmodified codes file of `ruvera roll import`: {error}"
+        ) from error

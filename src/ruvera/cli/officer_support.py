@@ -1,0 +1,49 @@
+"""Options and output that the officer's commands share."""
+
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import click
+
+from ruvera.admin.codes_file import CodesFile
+from ruvera.admin.csv_output import unescape_cell
+from ruvera.cli.client_support import print_line
+from ruvera.cli.path_types import EXISTING_FILE
+from ruvera.errors import InputError
+
+FILE = click.Path(dir_okay=False, path_type=Path)
+
+codes_option = click.option(
+    "--codes",
+    required=True,
+    type=EXISTING_FILE,
+    callback=lambda _context, _parameter, path: CodesFile(path),
+    help="The private CSV of codes. Its further parts and its amendments are read too.",
+)
+officer_key_option = click.option(
+    "--officer-key",
+    "officer_key_path",
+    type=FILE,
+    help="The officer's private key file.  [default: ELECTION-officer-key.json, beside the "
+    "election directory]",
+)
+
+
+def parse_assignments(assignments: Iterable[str], names: Sequence[str]) -> dict[str, str]:
+    """Return the values of --column NAME=VALUE options, each of which assigns one of `names`."""
+    values = {}
+    for assignment in assignments:
+        name, _, value = assignment.partition("=")
+        if name not in names or not value:
+            raise InputError(
+                f"--column is {assignment!r}, expected one of {list(names)}, then = and a value"
+            )
+        values[name] = value
+    return values
+
+
+def print_fields(columns: Iterable[str], cells: Iterable[str]) -> None:
+    """Print the filled `cells` of a row of a codes file."""
+    for column, cell in zip(columns, cells, strict=True):
+        if cell:
+            print_line(f"{column}: {unescape_cell(cell)}")

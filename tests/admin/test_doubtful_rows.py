@@ -1,0 +1,118 @@
+import csv
+from pathlib import Path
+
+import pytest
+
+HEADER = "member_id,name,email\n"
+ROWS = "".join(f"{number},Person {number},p{number}@example.org\n" for number in range(1001, 1011))
+CHECK_COMMAND = "roll check members.csv"
+
+
+def write_members(last_rows, column="", usual_value=""):
+    """Write 10 ordinary members, and `last_rows` from line 12 on."""
+    text = HEADER + ROWS
+    if column:
+        text = HEADER.replace("\n", f",{column}\n") + ROWS.replace("\n", f",{usual_value}\n")
+    Path("members.csv").write_text(text + last_rows)
+
+
+@pytest.mark.parametrize(
+    ("row", "kind"),
+    [
+        ("Summa,10,", "non-member"),
+        ("Gesamt,10 Mitglieder,", "non-member"),
+        ("Page 1 of 1,Register,", "non-member"),
+        ("10,,", "non-member"),
+        ("001001,Other,", "duplicate"),
+        ("1002.0,Other,", "duplicate"),
+        ('"1,003",Other,', "duplicate"),
+        ('2001,"1004, PERSON",P1004@example.org', "duplicate"),
+        ('2001,"Ann,ann@example.org\n2002,Bo",bo@example.org', "quotes"),
+        ('2001,"Ann\n2002,Bo",bo@example.org', "quotes"),
+        ('2001,"Ann\n2002"', "quotes"),
+        ("2001,Ann,ann.example.org", "email"),
+        ("2001,Ann,ann@example.org; bo@example.org", "email"),
+        ("2001,Ann,ann@example", "email"),
+        ("2001,Ann,n/a", "email"),
+        ("2001,ann@example.org,Ann", "email"),
+    ],
+)
+def test_doubtful_row_needs_a_decision(run_command, row, kind):
+    write_members(row)
+    result = run_command("roll import members.csv --election election --codes codes.csv", 1)
+    assert f"line 12: [{kind}]" in result.stderr and not Path("codes.csv").exists()
+    for selector in ("12", kind):
+        assert run_command(f"{CHECK_COMMAND} --keep {selector}").stdout.startswith("11 members")
+        assert run_command(f"{CHECK_COMMAND} --skip {selector}").stdout.startswith("10 members")
+
+
+@pytest.mark.parametrize(
+    ("column", "usual_value", "value"),
+    [
+        ("is_active", "1", "0"),
+        ("IsActive", "TRUE", ""),
+        ("Member status", "Active", "Left"),
+        ("deceased", "", "yes"),
+        ("vote_weight", "1.0", "40"),
+    ],
+)
+def test_eligibility_column_needs_a_decision(run_command, column, usual_value, value):
+    write_members(f"2001,Ann,,{value}", column, usual_value)
+    assert f"line 12: [{column}={value}]".lower() in run_command(CHECK_COMMAND, 1).stderr
+    assert run_command(f"{CHECK_COMMAND} --skip '{column}={value}'").stdout.startswith("10 members")
+    assert run_command(f"{CHECK_COMMAND} --keep '{column}'").stdout.startswith("11 members")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "member_id\nann\nbo\ncy\n",
+        "member_id,name\nM 1-23,Ann Berg\nM 12-3,Ann Berg\nM 100,Cy\n",
+        "member_id,name,email\n1,Ann,home@example.org\n2,Bo,home@example.org\n10,Cy,ö@bücher.se\n",
+        "member_id,name,language\n1,Ann,sv\n2,Ann,sv\n3,Ann,sv\n",
+    ],
+)
+def test_ordinary_list_needs_no_decision(run_command, text):
+    Path("members.csv").write_text(text)
+    assert run_command(CHECK_COMMAND).stdout.startswith("3 members")
+
+
+def test_same_name_and_street_is_a_doubtful_duplicate(run_command):
+    Path("members.csv").write_text("member_id,name,street\n1,Ann,Elm Road 1\n2,Ann,Elm Road 1\n")
+    assert "line 3: [duplicate]" in run_command(CHECK_COMMAND, 1).stderr
+
+
+def test_missing_and_shared_addresses_are_reported(run_command):
+    write_members("2001,Ann,\n2002,Bo,p1001@example.org\n")
+    assert run_command(CHECK_COMMAND).stderr.splitlines() == [
+        "Note: members without an email address: 1, the first on line 12",
+        "Note: members with the email address of an earlier one: 1, the first on line 13",
+    ]
+
+
+def test_member_keeps_one_vote_if_the_first_of_its_rows_is_skipped(run_command):
+    write_members("2001,Ann,,0\n02001,Ann,,1\n002001,Ann,,1\n", "is_active", "1")
+    error = run_command(f"{CHECK_COMMAND} --skip is_active", 1).stderr
+    assert "line 14: [duplicate]" in error and "line 13:" not in error
+    result = run_command(f"{CHECK_COMMAND} --skip is_active --skip duplicate")
+    assert result.stdout.startswith("11 members")
+
+
+def test_decision_on_a_line_overrides_one_on_a_kind(run_command):
+    write_members("2001,Ann,x\n2002,Bo,y\n2003,Cy,z\n")
+    assert run_command(f"{CHECK_COMMAND} --skip email --keep 12,14").stdout.startswith("12 members")
+    assert "both keep and skip" in run_command(f"{CHECK_COMMAND} --skip 12 --keep 12", 1).stderr
+    assert "line 5, which is not doubtful" in run_command(f"{CHECK_COMMAND} --skip 5", 1).stderr
+
+
+def test_completed_report_applies_after_the_lines_have_moved(run_command):
+    write_members("2001,Ann,x\n2002,Bo,y\n")
+    run_command(f"{CHECK_COMMAND} --report report.csv", 1)
+    rows = list(csv.reader(Path("report.csv").read_text(encoding="utf-8-sig").splitlines()))
+    rows[1][0], rows[2][0] = "Skip", "keep "
+    with Path("report.csv").open("w", newline="") as stream:
+        csv.writer(stream, delimiter=";").writerows(rows)
+    write_members("2002,Bo,y\n2001,Ann,x\n")
+    run_command("roll import members.csv --election e --codes codes.csv --decisions report.csv")
+    codes = Path("codes.csv").read_text()
+    assert "2002,Bo" in codes and "2001,Ann" not in codes
