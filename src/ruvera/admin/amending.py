@@ -1,0 +1,114 @@
+"""Commits the officer's changes, and keeps the codes files consistent with them."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from ruvera.admin.codes_file import CodeRow, CodesFile, build_row
+from ruvera.admin.member import Member, compute_id_key, split_name
+from ruvera.admin.officer_key import derive_credential
+from ruvera.client.amendments import AmendmentSubmission
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.errors import InputError
+
+
+class Amender:
+    """Each method returns after its amendment has committed, or raises RuveraError."""
+
+    def __init__(
+        self,
+        log: AmendmentLog,
+        officer_key: SigningKey,
+        timeout_s: float,
+        on_delay: Callable[[str], None],
+    ) -> None:
+        self._log = log
+        self._timeout_s = timeout_s
+        self._on_delay = on_delay
+        self._sign = partial(sign_amendment, log.manifest, officer_key)
+        self._derive_credential = partial(derive_credential, log.manifest, officer_key)
+
+    def extend_voting(self, closes_at_s: int) -> Amended:
+        """Move the closing time to the later Unix time `closes_at_s`."""
+        return self._commit_amendment(
+            lambda log: self._sign(log.next_sequence, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
+        )
+
+    def withdraw_code(self, kind: AmendmentKind, row: CodeRow) -> Amended:
+        """Commit an amendment of the kind REVOKE or REMOVE."""
+        return self._commit_amendment(
+            lambda log: self._sign(log.next_sequence, kind, voter_index=row.voter_index)
+        )
+
+    def reissue_code(self, codes: CodesFile, row: CodeRow) -> tuple[Amended, CodeRow]:
+        """Replace the code of `row`, and return the amendment and the new row."""
+        amendment = self._commit_amendment(
+            lambda log: self._sign_grant(
+                AmendmentKind.REISSUE, row.member, log.next_sequence, row.voter_index
+            )
+        )
+        return amendment, self._record_grant(codes, amendment, row.member, row.other_cells)
+
+    def add_member(
+        self, codes: CodesFile, member: Member, other_cells: Sequence[str]
+    ) -> tuple[Amended, CodeRow]:
+        """Add `member` unless the ledger already has it, and return the amendment and the row."""
+
+        def sign_addition(log: AmendmentLog) -> Amended:
+            sign_at = partial(self._sign_grant, AmendmentKind.ADD, member)
+            # An interrupted or concurrent command may have added the member without a row here.
+            for item in log.entries:
+                is_added = item.kind is AmendmentKind.ADD and log.is_member(item.voter_index)
+                if is_added and item == sign_at(item.sequence, item.voter_index):
+                    return log.get_history(item.voter_index)[-1]
+            return sign_at(log.next_sequence, log.index_count)
+
+        amendment = self._commit_amendment(sign_addition)
+        row = self._record_grant(codes, amendment, member, other_cells)
+        if not amendment.public_key:
+            raise InputError(f"{member.member_id!r} is a member with a revoked code; reissue it")
+        return amendment, row
+
+    def _sign_grant(
+        self, kind: AmendmentKind, member: Member, sequence: int, voter_index: int
+    ) -> Amended:
+        credential = self._derive_credential(member.member_id, sequence, voter_index)
+        public_key = credential.derive_signing_key().public_key
+        return self._sign(sequence, kind, voter_index=voter_index, public_key=public_key)
+
+    def _record_grant(
+        self, codes: CodesFile, grant: Amended, member: Member, other_cells: Sequence[str]
+    ) -> CodeRow:
+        credential = self._derive_credential(member.member_id, grant.sequence, grant.voter_index)
+        cells = build_row(member, other_cells, credential, codes.page_url)
+        codes.append_row(cells)
+        return CodeRow(cells)
+
+    def _commit_amendment(self, sign: Callable[[AmendmentLog], Amended]) -> Amended:
+        submission = AmendmentSubmission(self._log, sign)
+        return asyncio.run(submission.wait_for_commit(self._timeout_s, self._on_delay))
+
+
+def check_new_member(
+    codes: CodesFile, log: AmendmentLog, member: Member, *, allows_similar: bool
+) -> None:
+    """Raise InputError if `member` has a vote, or resembles a member who has."""
+    id_key, email = compute_id_key(member.member_id.casefold()), member.email.casefold()
+    for row in codes.iterate_all_rows(log.manifest.roll_size):
+        other = row.member
+        is_similar = compute_id_key(other.member_id.casefold()) == id_key or (
+            email == other.email.casefold() != ""
+            and split_name(other.name) == split_name(member.name)
+        )
+        if not is_similar or not log.is_member(row.voter_index):
+            continue
+        if other.member_id == member.member_id:
+            raise InputError(
+                f"{member.member_id!r} is already a member; `ruvera amend reissue` gives a new code"
+            )
+        if not allows_similar:
+            raise InputError(
+                f"{member.member_id!r} resembles the member {other.member_id!r} ({other.name!r}); "
+                "pass --allow-similar if they are two members"
+            )

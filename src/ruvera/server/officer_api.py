@@ -1,0 +1,88 @@
+"""The routes that take and list the officer's amendments, and that tell who has voted."""
+
+import asyncio
+
+import msgspec
+from aiohttp import web
+
+from ruvera.election.amendments import Amended, judge_amendment
+from ruvera.election.entries import encode_entry
+from ruvera.errors import VerificationError
+from ruvera.ledger.state import ElectionState
+from ruvera.node.context import NodeContext
+from ruvera.node.submission import RetryingSubmitter
+from ruvera.server.api_types import MAX_PAGE_LIMIT
+from ruvera.server.fatal import call_or_abort
+from ruvera.server.officer_api_types import VOTERS_PER_PAGE, AmendmentPage, VotedPage
+from ruvera.server.responses import ApiError, build_json_response, parse_integer
+
+MAX_BODY_BYTES = 1024
+BODY_TIMEOUT_S = 5.0
+
+
+class OfficerHandlers:
+    """The signature authenticates an amendment, so the routes are public like all others."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._submitter = RetryingSubmitter(context)
+
+    def list_routes(self) -> list[web.RouteDef]:
+        """Return the routes for `Application.add_routes`."""
+        return [
+            web.get("/v1/amendments", self._get_amendments),
+            web.post("/v1/amendments", self._submit_amendment),
+            web.get("/v1/voted", self._get_voted),
+        ]
+
+    async def _get_amendments(self, request: web.Request) -> web.Response:
+        start, state = _parse_start(request), self._get_current_state()
+        page, last_entry = state.amendments.entries[start : start + MAX_PAGE_LIMIT], None
+        if page:
+            ledger_index = state.amendment_indexes[page[-1].sequence - 1]
+            last_entry = self._context.replica.prove_entry(ledger_index)
+        return build_json_response(AmendmentPage(page, len(state.amendments.entries), last_entry))
+
+    async def _submit_amendment(self, request: web.Request) -> web.Response:
+        amendment = await _read_amendment(request)
+        # Only what the ledger would accept is submitted, so a replay cannot fill the ledger.
+        try:
+            rejection = judge_amendment(self._get_current_state(), amendment)
+        except VerificationError as error:
+            raise ApiError(403, "invalid_amendment", str(error)) from error
+        if rejection is not None:
+            raise ApiError(
+                409, rejection, f"amendment {amendment.sequence} is refused: {rejection}"
+            )
+        call_or_abort(self._submitter.submit_if_due, encode_entry(amendment))
+        return build_json_response({"status": "submitted"})
+
+    async def _get_voted(self, request: web.Request) -> web.Response:
+        start, state = _parse_start(request), self._get_current_state()
+        voters = range(state.amendments.index_count)[start : start + VOTERS_PER_PAGE]
+        flags = bytes([state.get_receipt_index(voter) is not None for voter in voters])
+        return build_json_response(VotedPage(flags))
+
+    def _get_current_state(self) -> ElectionState:
+        replica, state = self._context.replica, self._context.state
+        if not replica.is_ready:
+            raise ApiError(503, "not_ready", "this server has not caught up yet")
+        if not replica.is_live and state.closed_index is None:
+            raise ApiError(503, "no_quorum", "this server's ledger may be out of date")
+        return state
+
+
+def _parse_start(request: web.Request) -> int:
+    return parse_integer("start", request.query.get("start", "0"))
+
+
+async def _read_amendment(request: web.Request) -> Amended:
+    if not 0 < (request.content_length or 0) <= MAX_BODY_BYTES:
+        raise ApiError(400, "bad_request", f"Content-Length must be 1 to {MAX_BODY_BYTES}")
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            return msgspec.json.decode(await request.read(), type=Amended)
+    except (TimeoutError, ConnectionError) as error:
+        raise ApiError(400, "bad_request", "the request body is incomplete") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ApiError(400, "bad_request", f"malformed amendment: {error}") from error

@@ -1,0 +1,23 @@
+"""JSON response bodies of the endpoints for amendments and the helpdesk."""
+
+from msgspec import Struct
+
+from ruvera.election.amendments import Amended
+from ruvera.election.checkpoint import ProvenEntry
+
+# One page takes a few milliseconds of the event loop.
+VOTERS_PER_PAGE = 32_768
+
+
+class AmendmentPage(Struct, frozen=True):
+    """GET /v1/amendments. `last_entry` proves the commit of the page's last amendment."""
+
+    amendments: list[Amended]
+    total_count: int
+    last_entry: ProvenEntry | None
+
+
+class VotedPage(Struct, frozen=True):
+    """GET /v1/voted. Byte i of `flags` is 1 if voter `start + i` is counted, and otherwise 0."""
+
+    flags: bytes
