@@ -1,3 +1,4 @@
+import asyncio
 import socket
 from contextlib import AsyncExitStack
 
@@ -11,6 +12,7 @@ from ruvera.client.api import ApiError, UnreachableError
 from ruvera.election.result import build_result
 from ruvera.errors import InputError
 from ruvera.server.api_types import LedgerEntry, LedgerPage, StatusResponse
+from tests.server.support import wait_until
 from tests.support.elections import create_test_election
 from tests.support.https import start_https_server
 from tests.support.ledgers import LedgerBuilder
@@ -20,11 +22,15 @@ PAGE_SIZE = 4
 
 
 class MockApi:
-    """Serves a finished election. `statuses[port, resource]` overrides a response's status."""
+    """Serves a finished election. `statuses[port, resource]` overrides a response's status.
+
+    The next response for each of `false_resources` has a changed byte.
+    """
 
     def __init__(self, ports):
         self.election = election = create_test_election(3, 30, ports=[(port, 0) for port in ports])
         self.manifest, self.ports, self.statuses = election.manifest, ports, {}
+        self.false_resources, self.should_interrupt_roll, self.roll_offsets = set(), False, []
         self.ledger = ledger = LedgerBuilder(election)
         self.bodies = {"/v1/roll": bytes(election.roll.data)}
         ledger.open_election()
@@ -50,11 +56,33 @@ class MockApi:
             return web.Response(body=self._encode_ledger_page(int(request.query["start"])))
         if resource == "status":
             return web.Response(body=self._encode_status(self.ports.index(port)))
-        return web.Response(body=self.bodies[request.path])
+        body = self._falsify_once(resource, self.bodies[request.path])
+        return (
+            await self._send_roll(request, body) if resource == "roll" else web.Response(body=body)
+        )
+
+    def _falsify_once(self, resource, data):
+        if resource not in self.false_resources:
+            return data
+        self.false_resources.remove(resource)
+        index = len(data) // 2
+        return data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :]
+
+    async def _send_roll(self, request, body):
+        self.roll_offsets.append(offset := request.http_range.start or 0)
+        if offset or not self.should_interrupt_roll:
+            return web.Response(body=body[offset:], status=206 if offset else 200)
+        response = web.StreamResponse(headers={"Content-Length": str(len(body))})
+        await response.prepare(request)
+        await response.write(body[:100])
+        await asyncio.sleep(0.1)
+        request.transport.close()
+        return response
 
     def _encode_ledger_page(self, start):
         log, end = self.ledger.log, start + PAGE_SIZE
         entries = [LedgerEntry(index, *pair) for index, pair in enumerate(log[start:end], start)]
+        entries[0] = LedgerEntry(start, self._falsify_once("ledger", log[start][0]), log[start][1])
         return msgspec.json.encode(LedgerPage(entries, len(log), end if end < len(log) else None))
 
     def _encode_status(self, server_index):
@@ -109,3 +137,28 @@ async def test_export_without_result_does_not_request_it(api, tmp_path):
 async def test_export_refuses_a_directory_with_files(api, tmp_path):
     with pytest.raises(InputError, match="is not empty"):
         await export_record(api.manifest, tmp_path)
+
+
+@pytest.mark.parametrize("resource", ["roll", "ledger", "evidence"])
+async def test_export_replaces_a_false_part(api, tmp_path, resource):
+    api.false_resources = {resource}
+    await export_record(api.manifest, tmp_path / "record")
+    assert not api.false_resources
+    assert verify_record(tmp_path / "record").result.counts == (10, 20)
+
+
+async def test_export_resumes_an_interrupted_roll(api, tmp_path):
+    api.should_interrupt_roll = True
+    await export_record(api.manifest, tmp_path / "record")
+    assert api.roll_offsets == [0, 100]
+    assert verify_record(tmp_path / "record").result.counts == (10, 20)
+
+
+async def test_export_waits_while_every_server_is_busy(api, tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0.01,) * 1000)
+    api.statuses = {(port, "ledger"): 503 for port in api.ports}
+    export = asyncio.create_task(export_record(api.manifest, tmp_path / "record"))
+    await wait_until(lambda: "Retrying" in caplog.text)
+    api.statuses = {}
+    await export
+    assert verify_record(tmp_path / "record").result.counts == (10, 20)

@@ -7,15 +7,25 @@ import signal
 import socket
 import sys
 from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+from hashlib import sha256
+from importlib.metadata import version
 
+import aiohttp
 import pytest
 from click.testing import CliRunner
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from ruvera.cli.main import main
 from ruvera.election.roll import ROLL_FILE
 from ruvera.server.database import DATABASE_FILE_NAME
 from tests.server.support import TIMEOUT_S, wait_for_disconnect
 from tests.support.elections import HOST, create_test_election
+
+BROWSER_NAME = "browser.test"
 
 
 def build_arguments(command, options):
@@ -36,8 +46,12 @@ def run_init(options):
 async def start_process(deployment):
     processes = []
 
-    async def start_process(**keywords):
-        arguments = [*build_arguments("server", deployment.options[0]), f"--listen={HOST}"]
+    async def start_process(*options, **keywords):
+        arguments = [
+            *build_arguments("server", deployment.options[0]),
+            f"--listen={HOST}",
+            *options,
+        ]
         process = await asyncio.create_subprocess_exec(
             sys.executable, "-m", "ruvera", *arguments, stderr=asyncio.subprocess.PIPE, **keywords
         )
@@ -120,3 +134,108 @@ async def test_files_of_another_election_are_refused(deployment, tmp_path):
     shutil.copy(other_directory / ROLL_FILE, options.election_directory)
     assert "but the manifest expects" in run_init(options)
     assert not options.data_directory.exists()
+
+
+def write_browser_certificate(path, remaining_days):
+    """Write a certificate for BROWSER_NAME and its key to `path`, and return the former as DER."""
+    key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=browser")
+    expiry = datetime.now(UTC) + timedelta(remaining_days)
+    certificate = (
+        x509.CertificateBuilder(name, name, key.public_key(), 1, expiry - timedelta(90), expiry)
+        .add_extension(x509.SubjectAlternativeName([x509.DNSName(BROWSER_NAME)]), critical=False)
+        .sign(key, hashes.SHA256())
+    )
+    key_text = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    path.write_bytes(certificate.public_bytes(Encoding.PEM) + key_text)
+    return certificate.public_bytes(Encoding.DER)
+
+
+async def wait_for_conditions(deployment, index, expected_blockers, expected_warnings):
+    async with asyncio.timeout(TIMEOUT_S):
+        while True:
+            status = (await deployment.wait_for_status("/v1/status", index)).document
+            codes = [
+                [item["code"] for item in status[key]] for key in ("blocker_details", "warnings")
+            ]
+            if codes == [expected_blockers, expected_warnings]:
+                return
+            await asyncio.sleep(0.05)
+
+
+async def run_status(deployment, *options):
+    arguments = ["status", f"--election={deployment.options[0].election_directory}", *options]
+    return await asyncio.to_thread(CliRunner().invoke, main, arguments, catch_exceptions=False)
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_expired_certificate_blocks_until_sighup_loads_a_valid_one(
+    deployment, start_process, tmp_path
+):
+    path = tmp_path / "browser.pem"
+    write_browser_certificate(path, remaining_days=-1)
+    await deployment.open_election()
+    await deployment.stop_server(0)
+    process = await start_process(f"--browser-certificate={path}", f"--browser-key={path}")
+    await wait_for_conditions(deployment, 0, ["certificate_expired"], [])
+    await wait_for_conditions(deployment, 1, [], ["certificate_expired"])
+    assert (await deployment.send_request("/readyz")).error == (503, "certificate_expired")
+    for options in (["--server=0"], ["--server=1"], ["--json"]):
+        result = await run_status(deployment, *options)
+        assert result.exit_code == 3 and "certificate has expired" in result.stdout
+
+    for remaining_days, expected_warnings in ((5, ["certificate_expiring"]), (60, [])):
+        certificate = write_browser_certificate(path, remaining_days)
+        process.send_signal(signal.SIGHUP)
+        await wait_for_conditions(deployment, 1, [], expected_warnings)
+        await deployment.wait_for_status("/readyz")
+    result = await run_status(deployment, "--server=1")
+    assert result.exit_code == 0 and f"Versions: {version('ruvera-tally')} on 3" in result.stdout
+
+    path.write_text("incomplete")
+    process.send_signal(signal.SIGHUP)
+    await asyncio.wait_for(process.stderr.readuntil(b"keeping the previous"), TIMEOUT_S)
+    fingerprint = aiohttp.Fingerprint(sha256(certificate).digest())
+    url = deployment.build_url("/readyz")
+    async with deployment.session.get(url, ssl=fingerprint, server_hostname=BROWSER_NAME) as reply:
+        assert reply.status == 200
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_status_without_a_majority_fails_and_calls_no_server_live(deployment):
+    await deployment.open_election()
+    await deployment.stop_server(1)
+    await deployment.stop_server(2)
+    await wait_for_conditions(deployment, 0, ["no_majority"], [])
+    result = await run_status(deployment)
+    assert result.exit_code == 3 and "Blocked:" in result.stdout
+    assert "Quorum:   no" in result.stdout and "are live" not in result.stdout
+    assert b"ruvera_live_servers" not in (await deployment.send_request("/metrics")).body
+
+
+async def test_malformed_requests_put_no_client_data_in_the_log(deployment, start_process):
+    process = await start_process("--log-level=debug")
+    await deployment.wait_for_status("/healthz")
+    for path in (b"/v1/receipts/7654321", b"/v1/roll", b"/v1/vote", b"/\xff7654321", b"//[7654321"):
+        for name in (b"Expect", b"Range", b"Host", b"Upgrade", b"Content-Length", b"\xff"):
+            reader, writer = await deployment.open_stream()
+            writer.write(b"GET %s HTTP/1.1\r\nHost: a\r\n%s: \xff7654321\r\n" % (path, name))
+            writer.write(b"Connection: close\r\n\r\n")
+            await wait_for_disconnect(reader, writer)
+    process.terminate()
+    exit_status, output = await wait_for_exit(process)
+    assert exit_status == 0 and HOST not in output and "7654321" not in output
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="reads the flag with prctl")
+async def test_server_process_is_not_dumpable(deployment):
+    script = (
+        "import atexit, ctypes, os; from ruvera.cli.main import main; PR_GET_DUMPABLE = 3\n"
+        "atexit.register(lambda: os._exit(10 + ctypes.CDLL(None).prctl(PR_GET_DUMPABLE))); main()"
+    )
+    arguments = [*build_arguments("server", deployment.options[0]), f"--listen={HOST}"]
+    process = await asyncio.create_subprocess_exec(sys.executable, "-c", script, *arguments)
+    try:
+        await deployment.wait_for_status("/healthz")
+    finally:
+        process.terminate()
+    assert await process.wait() == 10

@@ -3,6 +3,7 @@ import ctypes
 import socket
 import struct
 import sys
+import threading
 import time
 from random import Random
 
@@ -15,10 +16,10 @@ from ruvera.serialization import Record, encode
 from ruvera.server.loop_runtime import LoopRuntime
 from ruvera.server.peer_connection import LENGTH_PREFIX, MAX_PEER_FRAME_BYTES, PEER_PROTOCOL_VERSION
 from ruvera.server.peer_transport import MAX_SEND_BUFFER_BYTES, PeerTransport
-from ruvera.server.sockets import create_listening_socket
+from ruvera.server.sockets import connect_socket, create_listening_socket
 from ruvera.server.tls import create_peer_contexts
 from ruvera.simulator.processes import reserve_port
-from tests.server.support import wait_for_disconnect, wait_until
+from tests.server.support import TIMEOUT_S, wait_for_disconnect, wait_until
 from tests.support.elections import HOST, create_test_election
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
@@ -245,3 +246,63 @@ async def test_peers_connect_without_a_writable_temporary_directory(mesh, monkey
     monkeypatch.setattr("tempfile.tempdir", str(mesh.directory / "missing"))
     await mesh.connect_servers(2)
     assert mesh.transports[0].connected_peer_count == 1
+
+
+async def test_names_whose_lookups_hang_do_not_delay_another(mesh, monkeypatch):
+    resolve_address, is_released = socket.getaddrinfo, threading.Event()
+
+    def resolve_mock_name(host, port, *arguments, **keywords):
+        if keywords.get("flags") == socket.AI_NUMERICHOST:
+            raise socket.gaierror(socket.EAI_NONAME, "not an address")
+        if host == "hanging.test":
+            is_released.wait(2 * TIMEOUT_S)
+            raise socket.gaierror(socket.EAI_AGAIN, "timed out")
+        return resolve_address(HOST, port, *arguments, **keywords)
+
+    mesh.start_server(0)
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_mock_name)
+    port = mesh.manifest.servers[0].peer_port
+    attempts = [asyncio.create_task(connect_socket("hanging.test", port)) for _ in range(100)]
+    await asyncio.sleep(0)
+    try:
+        (await asyncio.wait_for(connect_socket("working.test", port), TIMEOUT_S)).close()
+        assert not any(attempt.done() for attempt in attempts)
+    finally:
+        is_released.set()
+    errors = await asyncio.gather(*attempts, return_exceptions=True)
+    assert all(isinstance(error, OSError) for error in errors)
+
+
+async def test_large_frame_before_the_hello_is_refused(mesh, caplog):
+    mesh.start_server(0)
+    reader, writer = await mesh.open_stream("1")
+    writer.write(LENGTH_PREFIX.pack(1000))
+    await wait_for_disconnect(reader, writer)
+    assert "exceeds the limit of 256" in caplog.text
+
+
+@pytest.mark.parametrize(("sends_hello", "expected_count"), [(False, 4), (True, 2)])
+async def test_connections_of_one_peer_are_bounded(mesh, monkeypatch, sends_hello, expected_count):
+    monkeypatch.setattr("ruvera.server.peer_connection.HANDSHAKE_TIMEOUT_S", 2 * TIMEOUT_S)
+    mesh.start_server(0)
+    writers = []
+    for _ in range(10):
+        writers.append((await mesh.open_stream("1"))[1])
+        writers[-1].write(mesh.encode_stream() if sends_hello else b"")
+    await wait_until(lambda: sum(not item.is_closing() for item in writers) == expected_count)
+    for writer in writers:
+        writer.transport.abort()
+
+
+async def test_peer_with_this_servers_own_certificate_is_refused(mesh):
+    mesh.start_server(0)
+    reader, writer = await mesh.open_stream("0")
+    writer.write(mesh.encode_stream())
+    await wait_for_disconnect(reader, writer)
+    assert mesh.received[0] == []
+
+
+async def test_message_to_an_unknown_index_is_dropped(mesh):
+    mesh.start_server(0)
+    mesh.runtimes[0].send(3, Request())
+    assert mesh.transports[0].dropped_frame_count == 1

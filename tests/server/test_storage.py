@@ -140,3 +140,13 @@ async def test_full_disk_aborts_without_acknowledging(database, storage, exit_st
     assert exit_statuses.pop() == 1
     assert "disk is full" in caplog.text
     assert not acknowledged.is_set()
+
+
+def test_corrupt_evidence_reads_as_missing_and_can_be_stored_again(tmp_path, database):
+    write = Put(Table.EVIDENCE, b"key", b"original value")
+    commit_operations(database, write)
+    database._writer.execute("UPDATE evidence SET value = ?", (b"changed value",))
+    assert database.get(Table.EVIDENCE, b"key") is None
+    assert database.scan(Table.EVIDENCE, b"", 1) == []
+    commit_operations(database, write)
+    assert database.get(Table.EVIDENCE, b"key") == write.value

@@ -14,6 +14,7 @@ from ruvera.election.identity import (
 from ruvera.errors import InputError
 from ruvera.server.sockets import TlsListener, create_listening_socket
 from ruvera.server.tls import BrowserCertificate, CertificateFiles, create_public_context
+from tests.server.support import wait_for_disconnect
 from tests.support.elections import HOST
 
 PINNED_NAME, BROWSER_NAME = "pinned.test", "browser.test"
@@ -81,3 +82,15 @@ def test_browser_certificate_with_another_key_is_refused(files):
 def test_browser_certificate_for_the_pinned_name_only_is_refused(files):
     with pytest.raises(InputError, match="needs a DNS name other than"):
         BrowserCertificate(files[BROWSER_NAME], BROWSER_NAME)
+
+
+async def test_silent_connections_do_not_keep_a_client_out(tmp_path, files):
+    context = create_public_context(tmp_path / PINNED_NAME, None)
+    listening_socket = create_listening_socket(HOST, 0)
+    port = listening_socket.getsockname()[1]
+    with closing(
+        TlsListener(listening_socket, context, asyncio.Protocol, max_pending_handshakes=1)
+    ):
+        reader, writer = await asyncio.open_connection(HOST, port)
+        assert await fetch_certificate(port, "") == files[PINNED_NAME].certificate_path.read_text()
+        await wait_for_disconnect(reader, writer)

@@ -95,12 +95,12 @@ class _Handlers:
     async def get_readiness(self, _: web.Request) -> web.Response:
         if not self._get_ready_context().replica.is_live:
             raise self._build_error(503, "no_quorum", "this server has no contact with a majority")
-        # Operators wait for this endpoint before they replace the next disk.
-        if not self._node.evidence_repair.is_restored:
-            raise self._build_error(503, "not_ready", "this server is restoring its evidence")
         for blocker in self._status_builder.build_status().blocker_details:
             if blocker.code == "certificate_expired":
                 raise ApiError(503, blocker.code, blocker.message)
+        # Operators wait for this endpoint before they replace the next disk.
+        if not self._node.evidence_repair.is_restored:
+            raise self._build_error(503, "not_ready", "this server is restoring its evidence")
         return build_json_response({"status": "ok"})
 
     async def get_metrics(self, _: web.Request) -> web.Response:

@@ -1,0 +1,253 @@
+"""What a malicious peer can and cannot do to the evidence of honest servers. Times are virtual."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
+from ruvera.node.evidence import store
+from ruvera.node.evidence.copies import has_attested, has_committed_digests, read_evidence
+from ruvera.node.evidence.messages import EvidenceResponse, EvidenceStored, StoreEvidence
+from ruvera.protocol import frames
+from ruvera.protocol.evidence import decode_evidence
+from ruvera.runtime import DeleteRange, Put, Table
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
+
+CLUSTER_ID = b"c" * 32
+DELETE_ALL_EVIDENCE = DeleteRange(Table.EVIDENCE, b"", b"\xff" * 80)
+
+
+@pytest.fixture
+def server_count():
+    return 9
+
+
+@pytest.fixture
+def election(server_count):
+    with SimulatedElection(seed=0, server_count=server_count) as election:
+        election.wait_until_open()
+        yield election
+
+
+def commit_subtotal(election):
+    wait_for_receipts(election, election.add_devices(24, rtt_ms=70, region=0), timeout_s=60)
+    election.world.run_for(1)
+    return election.ledger.subtotals[0]
+
+
+def submit_entry(election, server, entry):
+    election.world.hosts[server].program.context.replica.submit(encode_entry(entry))
+    election.world.run_for(1)
+
+
+def open_cluster(election, coordinator, cluster_id=CLUSTER_ID):
+    voters = tuple(range(100 + 20 * coordinator, 120 + 20 * coordinator))
+    submit_entry(election, coordinator, ClusterOpened(cluster_id, coordinator, voters, (0, 1, 2)))
+    assert cluster_id in election.get_state().open_clusters
+
+
+def send_messages(election, sender, *messages):
+    """Send `messages` to server 0, and return all that it has stored afterwards."""
+    for message in messages:
+        election.world.hosts[sender].runtime.send(0, message)
+    election.world.run_for(0.5)
+    return election.world.hosts[0].disk.list_values(Table.EVIDENCE)
+
+
+def record_acknowledgements(election):
+    acknowledgements = []
+
+    def record_message(_sender, _receiver, message):
+        if isinstance(message, EvidenceStored):
+            acknowledgements.append(message)
+        return True
+
+    election.world.message_filters.append(record_message)
+    return acknowledgements
+
+
+def has_valid_copy(host, entry):
+    stored = read_evidence(host.disk, entry.subtotal.cluster_id)
+    return stored.is_complete and has_committed_digests(entry, stored.draft, stored.completion)
+
+
+def fetch_evidence(election, server, entry):
+    results = []
+    election.world.hosts[server].program.evidence.fetch(entry, results.append)
+    election.wait_until(lambda: results, 30, "result of the fetch")
+    return results[0]
+
+
+def restart_without_evidence(election, server):
+    host = election.world.hosts[server]
+    host.crash()
+    host.disk.write([DELETE_ALL_EVIDENCE])
+    host.start()
+    election.world.run_for(25)
+    return host.program.evidence_repair
+
+
+@pytest.mark.parametrize("server_count", [5, 17])
+def test_more_than_f_attesters_have_the_evidence_on_disk_when_they_attest(election):
+    def check_acknowledgement(sender, _receiver, message):
+        if isinstance(message, EvidenceStored):
+            disk, digests = (
+                election.world.hosts[sender].disk,
+                (message.draft_digest, message.completion_digest),
+            )
+            stored = read_evidence(disk, message.cluster_id, *digests)
+            assert stored.draft and (stored.completion or not message.is_complete)
+            assert message.attestation is None or has_attested(disk, message.cluster_id)
+        return True
+
+    election.world.message_filters.append(check_acknowledgement)
+    entry = commit_subtotal(election)
+    attesters = {item.server_index for item in entry.attestations}
+    assert len(attesters) > election.manifest.fault_limit and attesters <= set(entry.holders)
+    for host in election.world.hosts:
+        assert has_attested(host.disk, entry.subtotal.cluster_id) == (host.index in attesters)
+        assert has_valid_copy(host, entry) == (host.index in entry.holders)
+
+
+def test_only_the_coordinator_of_an_open_cluster_can_store(election):
+    assert send_messages(election, 1, StoreEvidence(CLUSTER_ID, b"early", None, False)) == []
+    assert send_messages(election, 2, StoreEvidence(CLUSTER_ID, b"false", None, False)) == []
+    open_cluster(election, coordinator=1)
+    assert send_messages(election, 2, StoreEvidence(CLUSTER_ID, b"a", b"b", False)) == [b"early"]
+
+
+def test_completion_is_not_acknowledged_after_its_draft_was_rejected(election):
+    open_cluster(election, coordinator=1)
+    acknowledgements = record_acknowledgements(election)
+    send_messages(election, 1, StoreEvidence(CLUSTER_ID, b"invalid", None, True))
+    assert send_messages(election, 1, StoreEvidence(CLUSTER_ID, None, b"completion", False)) == []
+    assert acknowledgements == []
+
+
+def test_sender_exhausts_only_its_own_limit_and_an_abort_frees_it(election, monkeypatch):
+    monkeypatch.setattr(store, "MAX_OPEN_EVIDENCE_BYTES", 3 * (store.PART_OVERHEAD_BYTES + 1))
+    open_cluster(election, coordinator=1)
+    messages = [StoreEvidence(CLUSTER_ID, bytes([index]), None, False) for index in range(20)]
+    assert len(send_messages(election, 1, *messages)) == 3
+    open_cluster(election, 2, b"2" * 32)
+    assert b"x" in send_messages(election, 2, StoreEvidence(b"2" * 32, b"x", None, False))
+    submit_entry(election, 1, ClusterAborted(CLUSTER_ID, None, (), ()))
+    submit_entry(election, 2, ClusterAborted(b"2" * 32, None, (), ()))
+    open_cluster(election, 1, b"3" * 32)
+    assert send_messages(election, 1, StoreEvidence(b"3" * 32, b"y", None, False)) == [b"y"]
+
+
+def test_coordinator_cannot_overwrite_acknowledged_evidence(election):
+    world, overwritten_servers = election.world, set()
+
+    def send_other_evidence(sender, receiver, message):
+        is_complete = isinstance(message, EvidenceStored) and message.is_complete
+        if is_complete and sender not in overwritten_servers:
+            overwritten_servers.add(sender)
+            forgery = StoreEvidence(message.cluster_id, b"draft", b"completion", False)
+            world.schedule(0, world.hosts[receiver].runtime.send, sender, forgery)
+        return True
+
+    world.message_filters.append(send_other_evidence)
+    entry = commit_subtotal(election)
+    for holder in entry.holders:
+        assert has_valid_copy(world.hosts[holder], entry)
+        assert b"draft" not in world.hosts[holder].disk.list_values(Table.EVIDENCE)
+
+
+def test_invalid_completion_is_not_attested(election):
+    world = election.world
+
+    def replace_completion(sender, receiver, message):
+        if not isinstance(message, StoreEvidence) or message.completion in (None, b"invalid"):
+            return True
+        forgery = replace(message, completion=b"invalid")
+        world.schedule(0, world.hosts[sender].runtime.send, receiver, forgery)
+        return False
+
+    acknowledgements = record_acknowledgements(election)
+    world.message_filters.append(replace_completion)
+    election.add_devices(24, rtt_ms=70, region=0)
+    world.run_for(10)
+    assert any(item.is_complete for item in acknowledgements)
+    assert not any(item.attestation for item in acknowledgements)
+    assert not election.ledger.subtotals
+
+
+@pytest.mark.parametrize("fault", ["lost", "other_draft", "other_sender"])
+def test_certificate_waits_until_the_draft_is_durable_on_a_second_server(election, fault):
+    world, certificates, targets, forged_cluster_ids = election.world, [], set(), []
+
+    def replace_acknowledgement(sender, receiver, message):
+        if isinstance(message, StoreEvidence):
+            targets.add(receiver)
+        if not isinstance(message, EvidenceStored) or sender == receiver:
+            return True
+        if sender not in targets or message.draft_digest == bytes(32):
+            return True
+        if fault == "other_draft":
+            forgery = replace(message, draft_digest=bytes(32))
+            world.schedule(0, world.hosts[sender].runtime.send, receiver, forgery)
+        if fault == "other_sender" and not forged_cluster_ids:
+            for index in set(range(len(world.hosts))) - targets:
+                world.schedule(0, world.hosts[index].runtime.send, receiver, message)
+        forged_cluster_ids.append(message.cluster_id)
+        return False
+
+    def record_certificate(_socket, frame):
+        if isinstance(frame, frames.Certificate):
+            certificates.append(frame)
+
+    world.message_filters.append(replace_acknowledgement)
+    election.frame_observers.append(record_certificate)
+    devices = election.add_devices(24, rtt_ms=70, region=0)
+    election.wait_until(lambda: forged_cluster_ids, 30, "acknowledgement")
+    world.run_for(3)
+    assert certificates == []
+    world.message_filters.remove(replace_acknowledgement)
+    wait_for_receipts(election, devices)
+    assert certificates
+
+
+@pytest.mark.parametrize("is_version_1", [False, True])
+def test_fetch_skips_holders_with_a_false_completion(election, is_version_1):
+    entry = commit_subtotal(election)
+    cluster_id, hosts = entry.subtotal.cluster_id, election.world.hosts
+    expected = read_evidence(hosts[entry.holders[0]].disk, cluster_id)
+    for holder in entry.holders[:-1]:
+        parts = {b"/1": expected.draft, b"/2": expected.completion[:-1] + b"?"}
+        writes = [Put(Table.EVIDENCE, cluster_id + key, part) for key, part in parts.items()]
+        hosts[holder].disk.write([DELETE_ALL_EVIDENCE, *writes])
+    if is_version_1:
+        entry = replace(entry, completion_digest=None)
+    evidence = fetch_evidence(election, entry.holders[0], entry)
+    assert decode_evidence(evidence).completion == expected.completion
+
+
+def test_copy_that_a_request_finds_missing_is_fetched_again(election):
+    entry = commit_subtotal(election)
+    election.world.run_for(40)  # Both scans after the start have ended.
+    host = election.world.hosts[entry.holders[0]]
+    host.disk.write([DELETE_ALL_EVIDENCE])
+    assert fetch_evidence(election, host.index, entry)
+    election.wait_until(lambda: has_valid_copy(host, entry), 5, "restored copy")
+
+
+def test_evidence_that_is_lost_everywhere_is_reported_and_does_not_block_readiness(election):
+    entry = commit_subtotal(election)
+    for host in election.world.hosts:
+        host.disk.write([DELETE_ALL_EVIDENCE])
+    repair = restart_without_evidence(election, entry.holders[0])
+    assert repair.is_restored and repair.missing_clusters == {entry.subtotal.cluster_id}
+
+
+def test_readiness_waits_while_live_holders_do_not_answer(election):
+    entry = commit_subtotal(election)
+    filters = election.world.message_filters
+    filters.append(lambda _sender, _receiver, message: not isinstance(message, EvidenceResponse))
+    repair = restart_without_evidence(election, entry.holders[0])
+    assert not repair.is_restored
+    filters.pop()
+    election.wait_until(lambda: repair.is_restored, 60, "restored evidence")
+    assert has_valid_copy(election.world.hosts[entry.holders[0]], entry)
+    assert not repair.missing_clusters

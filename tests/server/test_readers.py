@@ -1,0 +1,77 @@
+"""The limits that keep readers of the API from taking voters' memory and CPU time."""
+
+import asyncio
+import heapq
+import socket
+
+import pytest
+
+from ruvera.server import large_responses, views
+from ruvera.server.api_types import MIN_REFRESH_INTERVAL_S
+from ruvera.server.status import MAX_REFRESHES_PER_S, RefreshSchedule
+from tests.server.support import wait_until
+
+# Above the kernel's buffers, so that a reader that stalls leaves most of it in the server.
+PAGE_BYTES = 16 * 2**20
+LEDGER_REQUEST = b"GET /v1/ledger HTTP/1.1\r\nHost: server\r\n\r\n"
+
+
+async def test_longest_stalled_reader_is_disconnected_and_delays_nobody(deployment, monkeypatch):
+    await deployment.open_election()
+    monkeypatch.setattr(views, "build_ledger_page", lambda *_: "x" * PAGE_BYTES)
+    monkeypatch.setattr(large_responses, "MAX_UNSENT_BYTES", 2.5 * PAGE_BYTES)
+    monkeypatch.setattr(large_responses, "MAX_CPU_FRACTION_WHILE_VOTING", 1)
+    streams = [await deployment.open_stream() for _ in range(2)]
+    for reader, writer in streams:
+        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**17)
+        writer.write(LEDGER_REQUEST)
+        await reader.readuntil(b"\r\n\r\n")
+    assert len((await deployment.send_request("/v1/ledger")).body) > PAGE_BYTES
+    with pytest.raises((asyncio.IncompleteReadError, ConnectionError)):
+        await streams[0][0].readexactly(PAGE_BYTES)
+    await streams[1][0].readexactly(PAGE_BYTES)
+    for _, writer in streams:
+        writer.transport.abort()
+
+
+async def test_pages_wait_for_their_cpu_share_and_status_does_not(deployment, monkeypatch):
+    await deployment.open_election()
+    built_pages = []
+    monkeypatch.setattr(views, "build_ledger_page", lambda *_: built_pages.append(None))
+    monkeypatch.setattr(large_responses, "SEND_COST_S_PER_BYTE", 1000)
+    _, writer = await deployment.open_stream()
+    writer.write(LEDGER_REQUEST * 2)
+    await wait_until(lambda: built_pages)
+    for _ in range(3):
+        assert (await deployment.send_request("/v1/status")).status == 200
+    assert len(built_pages) == 1
+    writer.transport.abort()
+
+
+@pytest.mark.parametrize("page_count", [10, 16_000])
+def test_refresh_schedule_bounds_the_request_rate(page_count):
+    schedule = RefreshSchedule()
+    due_times_s = [index * MIN_REFRESH_INTERVAL_S / page_count for index in range(page_count)]
+    request_count = 0
+    while (now_s := due_times_s[0]) < 1100:
+        request_count += now_s >= 100
+        heapq.heapreplace(due_times_s, now_s + schedule.assign_delay_s(now_s))
+    expected_rate = min(MAX_REFRESHES_PER_S, page_count / MIN_REFRESH_INTERVAL_S)
+    assert request_count / 1000 == pytest.approx(expected_rate, rel=0.01)
+
+
+async def test_status_states_a_longer_interval_to_further_readers(deployment, monkeypatch):
+    monkeypatch.setattr("ruvera.server.status.MAX_REFRESHES_PER_S", 0.001)
+    await deployment.start_server(0)
+    responses = [await deployment.send_request("/v1/status") for _ in range(2)]
+    assert [item.document["refresh_after_s"] for item in responses] == [5, 600]
+
+
+async def test_roll_download_can_resume(deployment):
+    await deployment.start_server(0)
+    url, data = deployment.build_url("/v1/roll"), deployment.election.roll.data
+    async with deployment.session.get(url, headers={"Range": "bytes=100-"}) as response:
+        assert (response.status, await response.read()) == (206, data[100:])
+    for value in (f"bytes={len(data)}-", "bytes=5-2", "pages=1", "bytes=" + "9" * 5000 + "-"):
+        async with deployment.session.get(url, headers={"Range": value}) as response:
+            assert (response.status, (await response.json())["error"]) == (416, "bad_range")
