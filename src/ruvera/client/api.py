@@ -98,7 +98,7 @@ class ApiClient:
 
     async def get_turnout(self) -> TurnoutResponse:
         """Return the number of stored ballots over time."""
-        return await self._fetch_json("/v1/turnout", TurnoutResponse)
+        return await self.fetch_json("/v1/turnout", TurnoutResponse)
 
     async def get_election_key(self) -> Point:
         """Return the verified election key. Raises ApiError during key generation."""
@@ -180,7 +180,7 @@ class ApiClient:
         next_start: int | None = start
         while next_start is not None:
             path = f"/v1/subtotals?start={next_start}&limit={MAX_PAGE_LIMIT}"
-            page = await self._fetch_json(path, SubtotalPage)
+            page = await self.fetch_json(path, SubtotalPage)
             for subtotal in page.subtotals:
                 yield subtotal
             next_start = page.next_start
@@ -190,7 +190,7 @@ class ApiClient:
         next_start: int | None = start
         while next_start is not None:
             path = f"/v1/ledger?start={next_start}&limit={MAX_PAGE_LIMIT}"
-            page = await self._fetch_json(path, LedgerPage)
+            page = await self.fetch_json(path, LedgerPage)
             for entry in page.entries:
                 yield entry
             next_start = page.next_start
@@ -219,12 +219,17 @@ class ApiClient:
         """Give the server that answered last the lowest priority."""
         self._servers.append(self._servers.pop(0))
 
-    async def _fetch_json(self, path: str, body_type: type[T]) -> T:
-        return await self._fetch_value(path, lambda data: _decode_json(data, body_type))
+    async def fetch_json(self, path: str, body_type: type[T], request_body: object = None) -> T:
+        """Return the decoded response. A `request_body` makes it a POST, which may be repeated."""
+        body = None if request_body is None else msgspec.json.encode(request_body)
+        return await self._fetch_value(path, lambda data: _decode_json(data, body_type), body)
 
-    async def _fetch_value(self, path: str, parse: Callable[[bytes], T]) -> T:
+    async def _fetch_value(
+        self, path: str, parse: Callable[[bytes], T], request_body: bytes | None = None
+    ) -> T:
         async def request_value(server: ServerInfo) -> T:
-            return parse(await _read_body(await self._open_response(server, path)))
+            response = await self._open_response(server, path, request_body=request_body)
+            return parse(await _read_body(response))
 
         return await self._run_request(request_value)
 
@@ -251,12 +256,15 @@ class ApiClient:
             raise UnreachableError(f"no server answered within {self._timeout_s:g} s") from None
 
     async def _open_response(
-        self, server: ServerInfo, path: str, offset: int = 0
+        self, server: ServerInfo, path: str, offset: int = 0, request_body: bytes | None = None
     ) -> aiohttp.ClientResponse:
         url = build_url(server, path)
         context = get_pinned_context(server.certificate)
         headers = {"Range": f"bytes={offset}-"} if offset else None
-        response = await self._session.get(url, headers=headers, ssl=context, allow_redirects=False)
+        method = "GET" if request_body is None else "POST"
+        response = await self._session.request(
+            method, url, data=request_body, headers=headers, ssl=context, allow_redirects=False
+        )
         status = response.status
         if status == (HTTPStatus.PARTIAL_CONTENT if offset else HTTPStatus.OK):
             return response

@@ -26,6 +26,7 @@ from ruvera.server.downloads import (
     split_into_chunks,
 )
 from ruvera.server.large_responses import LargeResponses
+from ruvera.server.officer_api import OfficerHandlers
 from ruvera.server.responses import (
     ApiError,
     add_common_headers,
@@ -69,6 +70,7 @@ def create_application(
             web.get("/v1/record", handlers.get_record, allow_head=False),
         ]
     )
+    application.add_routes(OfficerHandlers(node.context).list_routes())
     return application
 
 
@@ -133,7 +135,7 @@ class _Handlers:
         return build_json_response(context.replica.prove_entry(context.state.opened_index))
 
     async def get_turnout(self, _: web.Request) -> web.Response:
-        return build_json_response(views.build_turnout(self._get_ready_context()))
+        return build_json_response(views.build_turnout(self._get_ready_context().state))
 
     async def get_ledger(self, request: web.Request) -> web.StreamResponse:
         return await self._send_page(request, views.build_ledger_page)

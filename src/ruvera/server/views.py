@@ -4,6 +4,7 @@ from itertools import accumulate
 
 from ruvera.election.entries import SubtotalCommitted, decode_entry
 from ruvera.errors import InvariantError
+from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.server.api_types import (
     LedgerEntry,
@@ -19,16 +20,16 @@ MAX_PAGE_BYTES = 2**20
 MAX_PAGE_BALLOTS = 5000
 
 
-def build_turnout(context: NodeContext) -> TurnoutResponse:
+def build_turnout(state: ElectionState) -> TurnoutResponse:
     """Return the cumulative ballot count at the opening and at the end of each time bucket."""
-    turnout = context.state.turnout
+    turnout = state.turnout
     samples = []
     for bucket_count, total in enumerate(accumulate(turnout.ballot_counts, initial=0)):
         time_s = int(turnout.start_s + bucket_count * turnout.bucket_duration_s)
         samples.append(TurnoutSample(time_s, total))
-        if total == context.state.ballot_count:
+        if total == state.ballot_count:
             break
-    return TurnoutResponse(context.state.ballot_count, context.manifest.roll_size, samples)
+    return TurnoutResponse(state.ballot_count, state.manifest.roll_size, samples)
 
 
 def build_ledger_page(context: NodeContext, start: int, limit: int) -> LedgerPage:
