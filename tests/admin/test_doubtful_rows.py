@@ -66,6 +66,7 @@ def test_eligibility_column_needs_a_decision(run_command, column, usual_value, v
 @pytest.mark.parametrize(
     "text",
     [
+        "member_id,email\n1,a@example.org\n2,\nboard,b@example.org\n",
         "member_id\nann\nbo\ncy\n",
         "member_id,name\nM 1-23,Ann Berg\nM 12-3,Ann Berg\nM 100,Cy\n",
         "member_id,name,email\n1,Ann,home@example.org\n2,Bo,home@example.org\n10,Cy,ö@bücher.se\n",

@@ -9,7 +9,7 @@ from hashlib import sha256
 from msgspec.structs import astuple
 
 from ruvera.admin.doubts import Decisions, Doubt, DoubtfulRow
-from ruvera.admin.member import Member, compute_id_key, decode_member, split_name
+from ruvera.admin.member import Member, compute_id_key, decode_member, is_email_address, split_name
 from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
 from ruvera.serialization import encode
@@ -48,7 +48,7 @@ class MemberTable:
         self.encoded_members.append(encode(member))
         self.encoded_other_cells.append("\n".join(["", *other_cells]).encode())
         self.line_numbers.append(line_number)
-        self._record_features(index, member, other_cells)
+        self._record_features(index, member)
         id_doubt = self._compare_id(index, member)
         person_doubt = self._compare_person(index, member, other_cells)
         if duplicate_doubt := id_doubt or person_doubt:
@@ -58,12 +58,7 @@ class MemberTable:
 
     def apply_decisions(self, decisions: Decisions) -> tuple[list[int], list[DoubtfulRow]]:
         """Return the indexes of the skipped rows, and the undecided rows. Call this once."""
-        for description, indexes in self._indexes_by_feature.items():
-            if len(indexes) <= _MAX_OUTLIER_FRACTION * len(self.encoded_members):
-                for index in indexes:
-                    member_id = self._get_member(index).member_id
-                    text = f"{member_id!r} may be a total or a comment: {description}"
-                    self._doubts[index].append(Doubt("non-member", text))
+        self._add_outlier_doubts()
         decisions.check_line_numbers({self.line_numbers[index] for index in self._doubts})
         skipped_indexes, undecided_rows = [], []
         # The first duplicate of a skipped row replaces it, so that the member keeps one vote.
@@ -91,13 +86,25 @@ class MemberTable:
             self.line_numbers[index], cells, f"row-{digest.hexdigest()[:16]}", doubts
         )
 
-    def _record_features(self, index: int, member: Member, other_cells: list[str]) -> None:
+    def _record_features(self, index: int, member: Member) -> None:
         if not _find_digit(member.member_id):
             self._indexes_by_feature["unlike most IDs, it has no digit"].append(index)
         if " " in member.member_id:
             self._indexes_by_feature["unlike most IDs, it has a space"].append(index)
-        if not _find_letter("".join([member.name, member.email, *other_cells])):
-            self._indexes_by_feature["unlike most rows, it has no name or address"].append(index)
+        if not _find_letter(member.name):
+            self._indexes_by_feature["unlike most rows, it has no name"].append(index)
+
+    def _add_outlier_doubts(self) -> None:
+        features_by_index = {
+            index: feature
+            for feature, indexes in self._indexes_by_feature.items()
+            if len(indexes) <= _MAX_OUTLIER_FRACTION * len(self.encoded_members)
+            for index in indexes
+            if not is_email_address(self._get_member(index).email)
+        }
+        for index, feature in features_by_index.items():
+            description = f"{self._get_member(index).member_id!r} may be a total or a comment"
+            self._doubts[index].append(Doubt("non-member", f"{description}: {feature}"))
 
     def _compare_id(self, index: int, member: Member) -> Doubt | None:
         member_id = self._fold_id(member.member_id)
