@@ -6,19 +6,15 @@ from ruvera.election.entries import ClusterOpened, decode_entry, encode_entry
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.replica import Replica, initialize_storage
 from ruvera.node.context import NodeContext
-from ruvera.node.evidence.sampled_audit import SampledAudit
-from ruvera.node.lifecycle.closing import Closing
-from ruvera.node.lifecycle.decryption import Decryption
-from ruvera.node.lifecycle.drain_clock import DrainClock
-from ruvera.node.lifecycle.key_generation import KeyGeneration
-from ruvera.node.lifecycle.majority_clock import MajorityClock
+from ruvera.node.lifecycle.services import Lifecycle
 from tests.simulation.world import START_WALL_TIME_S, World
+from tests.support.closing import MemoryClosingStore
 from tests.support.elections import create_test_election
 from tests.support.ledgers import attest_subtotal, create_subtotal
 
 
 class CeremonyServer:
-    """One server process. It is also the evidence source of its own audit."""
+    """One server process."""
 
     def __init__(self, ceremony, runtime, storage):
         election = ceremony.election
@@ -29,31 +25,24 @@ class CeremonyServer:
         self.context = NodeContext(
             runtime, storage, manifest, election.roll, identity, self.replica, machine
         )
-        self.evidence = ceremony.evidence
-        self.fetched_cluster_ids = []
-        self.key_generation = KeyGeneration(self.context)
-        drain_clock = DrainClock(self.context, MajorityClock(self.context))
-        drain_clock.start()
-        self.closing = Closing(self.context, drain_clock)
-        self.audit = SampledAudit(self.context, self)
-        self.decryption = Decryption(self.context, self.key_generation, self.audit)
+        self.lifecycle = Lifecycle(self.context, ceremony.closing_stores[runtime.server_index])
+        self.clock, self.key_generation = self.lifecycle.clock, self.lifecycle.key_generation
         self.replica.start()
-        for service in (self.key_generation, self.closing, self.audit, self.decryption):
-            service.start()
-
-    def fetch(self, entry, callback):
-        cluster_id = entry.subtotal.cluster_id
-        self.fetched_cluster_ids.append(cluster_id)
-        self.context.runtime.call_later(0.01, lambda: callback(self.evidence.get(cluster_id)))
+        self.lifecycle.start()
 
 
 class Ceremony:
-    """An election that closes `close_s` after the start. `evidence` maps cluster IDs to bytes."""
+    """An election that opens `open_s` and closes `close_s` after the start."""
 
-    def __init__(self, server_count, seed=0, close_s=20, voter_count=30):
-        closes_at_s = START_WALL_TIME_S + close_s
-        self.election = create_test_election(server_count, voter_count, closes_at_s=closes_at_s)
-        self.evidence = {}
+    def __init__(self, server_count, seed=0, close_s=20, voter_count=30, grace_s=6, open_s=0):
+        self.election = create_test_election(
+            server_count,
+            voter_count,
+            opens_at_s=START_WALL_TIME_S + open_s,
+            closes_at_s=START_WALL_TIME_S + close_s,
+            grace_s=grace_s,
+        )
+        self.closing_stores = [MemoryClosingStore() for _ in range(server_count)]
         self.rng = Random(f"ceremony-{seed}")
         regions = [server.region for server in self.election.manifest.servers]
         self.world = World(seed, regions, lambda *io: CeremonyServer(self, *io))

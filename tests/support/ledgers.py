@@ -20,7 +20,11 @@ from ruvera.election.checkpoint import (
     pack_signatures,
 )
 from ruvera.election.entries import Entry, Subtotal, SubtotalCommitted, Verdict
-from ruvera.election.limits import compute_attester_count, compute_holder_count
+from ruvera.election.limits import (
+    compute_attester_count,
+    compute_closing_quorum,
+    compute_holder_count,
+)
 from ruvera.ledger.machine import ElectionMachine
 from tests.support.elections import TestElection
 
@@ -33,6 +37,17 @@ def sign_as_servers(
         ServerSignature(index, election.identities[index].signing_key.sign(digest))
         for index in server_indexes
     )
+
+
+def add_statements(
+    election: TestElection, entry: entries.JointEntry, server_indexes: Iterable[int] | None = None
+) -> entries.JointEntry:
+    """Return `entry` signed by `server_indexes`, by default a quorum for any entry type."""
+    manifest = election.manifest
+    if server_indexes is None:
+        server_indexes = range(compute_closing_quorum(manifest))
+    digest = entries.compute_statement_digest(manifest.digest, entry)
+    return replace(entry, statements=sign_as_servers(election, digest, server_indexes))
 
 
 def attest_subtotal(
@@ -77,7 +92,21 @@ class LedgerBuilder:
         self.tree = MerkleTree()
 
     def append_entry(self, entry: Entry) -> Verdict:
-        payload = entries.encode_entry(entry)
+        """Append `entry`. An abort without a proof and statements is signed by f + 1 servers."""
+        if isinstance(entry, entries.ClusterAborted) and not (
+            entry.dissolve_proof or entry.statements
+        ):
+            entry = add_statements(self.election, entry, range(self.manifest.fault_limit + 1))
+        return self.append_payload(entries.encode_entry(entry))
+
+    def append_joint_entry(
+        self, entry: entries.JointEntry, server_indexes: Iterable[int] | None = None
+    ) -> Verdict:
+        return self.append_payload(
+            entries.encode_entry(add_statements(self.election, entry, server_indexes))
+        )
+
+    def append_payload(self, payload: bytes) -> Verdict:
         verdict = self.machine.append(payload)
         self.log.append((payload, verdict))
         self.tree.append(hash_ledger_leaf(payload, verdict))
@@ -116,7 +145,9 @@ class LedgerBuilder:
 
     def append_opening(self) -> Verdict:
         key = self.state.get_joint_key().public_key
-        return self.append_entry(entries.ElectionOpened(key.encode()))
+        return self.append_joint_entry(
+            entries.ElectionOpened(key.encode()), range(self.manifest.fault_limit + 1)
+        )
 
     def open_election(self) -> None:
         """Run the whole key generation."""
@@ -167,11 +198,26 @@ class LedgerBuilder:
         )
         return cluster_id, cluster.DissolveProof(keys, signatures)
 
-    def close_election(self, server_indexes: Sequence[int] | None = None) -> Verdict:
-        digest = entries.compute_close_digest(self.manifest.digest)
-        signers = server_indexes or range(self.manifest.majority)
-        statements = sign_as_servers(self.election, digest, signers)
-        return self.append_entry(entries.ElectionClosed(statements))
+    def start_grace(self) -> Verdict:
+        closes_at_ms = entries.convert_to_ms(self.state.closes_at_s)
+        return self.append_joint_entry(entries.GraceStarted(closes_at_ms))
+
+    def end_grace(self) -> Verdict:
+        """End the grace, after starting it if necessary."""
+        if self.state.grace_started_index is None:
+            self.start_grace()
+        ended_at_ms = entries.convert_to_ms(self.state.compute_grace_end_s())
+        return self.append_joint_entry(entries.GraceEnded(ended_at_ms))
+
+    def close_election(self) -> Verdict:
+        """End the grace, abort every open cluster, and append both closing phases."""
+        if self.state.grace_ended_index is None:
+            self.end_grace()
+        for cluster_id in list(self.state.open_clusters):
+            self.append_entry(entries.ClusterAborted(cluster_id, None, (), ()))
+        root = self.state.compute_closing_root()
+        self.append_joint_entry(entries.ClosePrepared(1, root))
+        return self.append_joint_entry(entries.ElectionClosed(term=1, root=root))
 
     def append_decryption_share(self, server_index: int) -> Verdict:
         share = threshold.create_decryption_share(

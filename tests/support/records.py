@@ -115,7 +115,7 @@ def _create_member(
         attempt=1,
         signing_key=signing_key.public_key,
         exchange_key=rng.randbytes(32),
-        is_exposed=False,
+        exposure_count=0,
         ballot_digest=digests.compute_ballot_digest(ballot),
         signature=bytes(64),
     )

@@ -18,13 +18,14 @@ from ruvera.election.entries import (
     Verdict,
     decode_verdict,
     encode_verdict,
+    get_entry_version,
+    try_decode_entry,
 )
 from ruvera.election.record import CHECKPOINT_FILE, EVIDENCE_FILE, LEDGER_FILE
 from ruvera.election.record_lines import (
     EvidenceLine,
     LedgerLine,
     restore_ledger_entry,
-    try_decode_entry,
 )
 from ruvera.election.roll import Roll
 from ruvera.errors import InvariantError, VerificationError
@@ -61,9 +62,9 @@ class LedgerReplay:
             payload, recorded_verdict = restore_ledger_entry(line)
         except VerificationError as error:
             raise VerificationError(f"ledger entry {line.index} was changed: {error}") from error
-        entry = try_decode_entry(payload)
+        entry, version = try_decode_entry(payload), get_entry_version(payload)
         self._check_index(line.index, entry)
-        verdict = judge_entry(self.state, entry)
+        verdict = judge_entry(self.state, entry, version)
         leaf_hash = hash_ledger_leaf(payload, recorded_verdict)
         faults = []
         if leaf_hash.hex() != line.leaf_hash:
@@ -79,7 +80,7 @@ class LedgerReplay:
         if isinstance(entry, ElectionClosed) and verdict.is_accepted:
             self._clusters_open_at_close = list(self.state.open_clusters)
             self._check_evidence_exhausted()
-        self.state.apply_entry(entry, verdict)
+        self.state.apply_entry(entry, verdict, version)
         self.tree.append(leaf_hash)
         return entry if verdict.is_accepted else None
 

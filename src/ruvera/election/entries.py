@@ -1,19 +1,24 @@
 """The entries of the ledger, their verdicts and their encoding."""
 
 from enum import StrEnum
-from typing import Annotated
+from typing import Annotated, Any
+
+import msgspec
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.threshold import Dealing
+from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ServerSignature
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT, DissolveProof
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, encode
 
-ENTRY_VERSION = 1
+ENTRY_VERSION = 2
 COMMITMENT_DIGEST_SIZE = 32
 
 VoterIndexes = Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
+UnixMs = Annotated[int, msgspec.Meta(ge=0, lt=2**53)]
+Statements = tuple[ServerSignature, ...]
 
 
 class TermStarted(Record, frozen=True, tag="term_started"):
@@ -24,10 +29,20 @@ class TermStarted(Record, frozen=True, tag="term_started"):
 
 
 class Rejoined(Record, frozen=True, tag="rejoined"):
-    """The start of a new incarnation of `server`."""
+    """The start of a new incarnation of `server`, which signs the nonce that it replaces."""
 
     server: Index
     nonce: bytes
+    previous_nonce: bytes = b""
+    signature: bytes = b""
+
+
+class Recovered(Record, frozen=True, tag="recovered"):
+    """A majority's operators resumed the ledger in `term`. `index` is this entry's own."""
+
+    term: Index
+    index: Index
+    statements: Statements
 
 
 class KeyDealt(Record, frozen=True, tag="key_dealt"):
@@ -54,9 +69,10 @@ class KeyShareConfirmed(Record, frozen=True, tag="key_share_confirmed"):
 
 
 class ElectionOpened(Record, frozen=True, tag="election_opened"):
-    """Fixes the dealer set and publishes its key."""
+    """Fixes the dealer set and publishes its key. The signers have waited for complaints."""
 
     election_key: bytes
+    statements: Statements = ()
 
 
 class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
@@ -91,7 +107,7 @@ class Subtotal(Record, frozen=True):
         return self.commitment_digests[offset : offset + COMMITMENT_DIGEST_SIZE]
 
 
-class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed", omit_defaults=True):
+class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
     """Counts a subtotal. `wall_time_s`, the coordinator's Unix time, only feeds the turnout.
 
     With the subtotal's `draft_digest`, `completion_digest` identifies the attested evidence.
@@ -106,18 +122,59 @@ class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed", omit_defa
 
 
 class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
-    """Frees a cluster's voters, and marks them exposed unless `dissolve_proof` is valid."""
+    """Frees a cluster's voters.
+
+    Without a valid `dissolve_proof` it exposes them, and needs `statements` that it has stalled.
+    """
 
     cluster_id: Bytes32
     dissolve_proof: DissolveProof | None
     absent_voters: VoterIndexes
     reported_voters: VoterIndexes
+    statements: Statements = ()
+
+
+class DowntimeReported(Record, frozen=True, tag="downtime_reported"):
+    """A period in which `server` saw no live ledger. `sequence` counts its earlier reports."""
+
+    server: Index
+    sequence: Index
+    started_at_ms: UnixMs
+    ended_at_ms: UnixMs
+    signature: Signature
+
+
+class GraceStarted(Record, frozen=True, tag="grace_started"):
+    """A majority's statements that `closes_at_ms` has passed. An extension supersedes it."""
+
+    closes_at_ms: UnixMs
+    statements: Statements = ()
+
+
+class GraceEnded(Record, frozen=True, tag="grace_ended"):
+    """A majority's statements that `ended_at_ms` has passed. No cluster opens after it."""
+
+    ended_at_ms: UnixMs
+    statements: Statements = ()
+
+
+class ClosePrepared(Record, frozen=True, tag="close_prepared"):
+    """The prepare certificate: a closing quorum's statements on the closing `root` in `term`."""
+
+    term: Index
+    root: Bytes32
+    statements: Statements = ()
 
 
 class ElectionClosed(Record, frozen=True, tag="election_closed"):
-    """A majority's signatures on the close digest. Aborts every open cluster."""
+    """The commit certificate: a closing quorum has locked the `root` prepared in `term`.
 
-    statements: tuple[ServerSignature, ...]
+    In version 1 it has only a majority's clock statements, and aborts every open cluster.
+    """
+
+    statements: Statements = ()
+    term: Index = 0
+    root: Bytes32 = bytes(32)
 
 
 class DecryptionShared(Record, frozen=True, tag="decryption_shared"):
@@ -127,7 +184,7 @@ class DecryptionShared(Record, frozen=True, tag="decryption_shared"):
     share: bytes
 
 
-Entry = (
+Version1Entry = (
     TermStarted
     | Rejoined
     | KeyDealt
@@ -140,6 +197,19 @@ Entry = (
     | ClusterAborted
     | ElectionClosed
     | DecryptionShared
+)
+Entry = (
+    Version1Entry
+    | Recovered
+    | Amended
+    | DowntimeReported
+    | GraceStarted
+    | GraceEnded
+    | ClosePrepared
+)
+# The entries that carry several servers' signatures on `compute_statement_digest`.
+JointEntry = (
+    ElectionOpened | ClusterAborted | GraceStarted | GraceEnded | ClosePrepared | ElectionClosed
 )
 
 
@@ -158,6 +228,8 @@ class Rejection(StrEnum):
     SET_TOO_SMALL = "set_too_small"
     VOTER_NOT_RESERVED = "voter_not_reserved"
     TOO_FEW_UNEXPOSED = "too_few_unexposed"
+    WRONG_TIME = "wrong_time"
+    WRONG_ROOT = "wrong_root"
 
 
 class Verdict(Record, frozen=True):
@@ -177,23 +249,55 @@ class Verdict(Record, frozen=True):
         return self.rejection is None
 
 
-_VERSION_PREFIX = bytes([ENTRY_VERSION])
-_ENTRY_DECODER: Decoder[Entry] = Decoder(Entry, "ledger entry")
+# Version 2 appended fields, with defaults, to these types.
+_VERSION_1_FIELD_COUNTS: dict[type[Entry], int] = {
+    TermStarted: 2,
+    Rejoined: 2,
+    ElectionOpened: 1,
+    SubtotalCommitted: 4,
+    ClusterAborted: 4,
+    ElectionClosed: 1,
+}
+_ENTRY_DECODERS: dict[int, Decoder[Entry]] = {
+    1: Decoder(Version1Entry, "ledger entry"),
+    2: Decoder(Entry, "ledger entry"),
+}
 _VERDICT_DECODER: Decoder[Verdict] = Decoder(Verdict, "verdict")
 
 
-def encode_entry(entry: Entry) -> bytes:
+def get_entry_version(payload: bytes) -> int:
+    """Return the version byte of `payload`, or 0 if it is empty."""
+    return int.from_bytes(payload[:1])
+
+
+def get_entry_fields(entry: Entry, version: int) -> dict[str, Any]:
+    """Return the fields that `entry` has in `version`, in their encoded order."""
+    field_count = _VERSION_1_FIELD_COUNTS.get(type(entry)) if version == 1 else None
+    return {name: getattr(entry, name) for name in entry.__struct_fields__[:field_count]}
+
+
+def encode_entry(entry: Entry, version: int = ENTRY_VERSION) -> bytes:
     """Return the payload of `entry`: one version byte, then MessagePack."""
-    return _VERSION_PREFIX + encode(entry)
+    values = get_entry_fields(entry, version).values()
+    return bytes([version]) + encode([entry.__struct_config__.tag, *values])
 
 
 def decode_entry(payload: bytes) -> Entry:
     """Return the entry in `payload`, or raise VerificationError."""
-    if payload and payload[0] != ENTRY_VERSION:
+    version = get_entry_version(payload)
+    if version not in _ENTRY_DECODERS:
         raise VerificationError(
-            f"unsupported ledger entry version {payload[0]}; expected {ENTRY_VERSION}"
+            f"unsupported ledger entry version {version}; expected 1 to {ENTRY_VERSION}"
         )
-    return _ENTRY_DECODER.decode(payload[1:])
+    return _ENTRY_DECODERS[version].decode(payload[1:])
+
+
+def try_decode_entry(payload: bytes) -> Entry | None:
+    """Return the entry in `payload`, or None for a malformed one, which a ledger may hold."""
+    try:
+        return decode_entry(payload)
+    except VerificationError:
+        return None
 
 
 def encode_verdict(verdict: Verdict) -> bytes:
@@ -229,6 +333,23 @@ def compute_key_context(manifest_digest: bytes, server_index: int) -> bytes:
     return hash_fields("key-context", manifest_digest, server_index)
 
 
-def compute_close_digest(manifest_digest: bytes) -> bytes:
-    """Return the message that a server signs once its clock has passed the closing time."""
-    return hash_fields("close", manifest_digest)
+def compute_recovery_digest(manifest_digest: bytes, term: int, index: int) -> bytes:
+    """Return the message that a server signs in a recovery that its operator has authorized."""
+    return hash_fields("recovery", manifest_digest, term, index)
+
+
+def compute_downtime_digest(manifest_digest: bytes, entry: DowntimeReported) -> bytes:
+    """Return the message that the server of `entry` signs."""
+    fields = (entry.server, entry.sequence, entry.started_at_ms, entry.ended_at_ms)
+    return hash_fields("downtime", manifest_digest, *fields)
+
+
+def compute_statement_digest(manifest_digest: bytes, entry: JointEntry) -> bytes:
+    """Return the message that each of `entry.statements` signs: all the other fields."""
+    unsigned_entry = msgspec.structs.replace(entry, statements=())
+    return hash_fields("statement", manifest_digest, encode(unsigned_entry))
+
+
+def convert_to_ms(time_s: float) -> int:
+    """Return `time_s` in the whole milliseconds that entries hold."""
+    return round(time_s * 1000)

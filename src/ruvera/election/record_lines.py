@@ -11,11 +11,11 @@ import msgspec
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import hash_ledger_leaf
 from ruvera.election.entries import (
-    ENTRY_VERSION,
-    Entry,
-    decode_entry,
     decode_verdict,
     encode_entry,
+    get_entry_fields,
+    get_entry_version,
+    try_decode_entry,
 )
 from ruvera.errors import VerificationError
 from ruvera.serialization import Index, Record, encode
@@ -28,7 +28,8 @@ class LedgerLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """One entry and its verdict, with fields in their binary order and bytes in hexadecimal.
 
     A payload that is not canonical has the `type` "raw" and the one field "payload".
-    `leaf_hash` is redundant: it lets the verifier name a changed line.
+    `leaf_hash` is redundant: it lets the verifier name a changed line. `version` is the entry's
+    version, which records up to release 0.2.0 omit.
     """
 
     index: Index
@@ -36,6 +37,7 @@ class LedgerLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     entry: dict[str, Any]
     verdict: dict[str, Any]
     leaf_hash: str
+    version: int = 1
 
 
 class EvidenceLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -48,10 +50,18 @@ class EvidenceLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def build_ledger_line(index: int, payload: bytes, verdict: bytes) -> LedgerLine:
     """Return the readable form of the encoded entry and verdict at `index`."""
-    entry_type, fields = _describe_payload(payload)
-    leaf_hash = hash_ledger_leaf(payload, verdict).hex()
+    entry, version = try_decode_entry(payload), get_entry_version(payload)
+    if entry is None or encode_entry(entry, version) != payload:
+        entry_type, fields, version = RAW_ENTRY_TYPE, {"payload": payload}, 1
+    else:
+        entry_type, fields = str(entry.__struct_config__.tag), get_entry_fields(entry, version)
     return LedgerLine(
-        index, entry_type, fields, _convert_to_json(decode_verdict(verdict)), leaf_hash
+        index=index,
+        type=entry_type,
+        entry={name: _convert_to_json(value) for name, value in fields.items()},
+        verdict=_convert_to_json(decode_verdict(verdict)),
+        leaf_hash=hash_ledger_leaf(payload, verdict).hex(),
+        version=version,
     )
 
 
@@ -61,7 +71,7 @@ def restore_ledger_entry(line: LedgerLine) -> tuple[bytes, bytes]:
         if line.type == RAW_ENTRY_TYPE:
             payload = bytes.fromhex(line.entry["payload"])
         else:
-            payload = bytes([ENTRY_VERSION]) + encode([line.type, *_convert_from_json(line.entry)])
+            payload = bytes([line.version]) + encode([line.type, *_convert_from_json(line.entry)])
         verdict = encode(list(line.verdict.values()))
     except (KeyError, OverflowError, RecursionError, TypeError, ValueError) as error:
         raise VerificationError(f"a field is malformed: {error}") from error
@@ -69,21 +79,6 @@ def restore_ledger_entry(line: LedgerLine) -> tuple[bytes, bytes]:
     if msgspec.structs.replace(expected_line, leaf_hash=line.leaf_hash) != line:
         raise VerificationError("its fields do not match its type")
     return payload, verdict
-
-
-def try_decode_entry(payload: bytes) -> Entry | None:
-    """Return the entry in `payload`, or None for a malformed one, which a ledger may hold."""
-    try:
-        return decode_entry(payload)
-    except VerificationError:
-        return None
-
-
-def _describe_payload(payload: bytes) -> tuple[str, dict[str, Any]]:
-    entry = try_decode_entry(payload)
-    if entry is None or encode_entry(entry) != payload:
-        return RAW_ENTRY_TYPE, {"payload": payload.hex()}
-    return str(entry.__struct_config__.tag), _convert_to_json(entry)
 
 
 def _convert_to_json(value: Any) -> Any:

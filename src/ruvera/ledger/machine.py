@@ -3,9 +3,16 @@
 from collections import deque
 from collections.abc import Callable
 
-from ruvera.election.entries import Entry, Verdict, decode_entry, decode_verdict, encode_verdict
+from ruvera.election.entries import (
+    Entry,
+    Verdict,
+    decode_verdict,
+    encode_verdict,
+    get_entry_version,
+    try_decode_entry,
+)
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InvariantError, VerificationError
+from ruvera.errors import InvariantError
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.state import ElectionState
 
@@ -22,7 +29,7 @@ class ElectionMachine:
     def __init__(self, manifest: Manifest) -> None:
         self.committed = ElectionState(manifest)
         self._speculative = ElectionState(manifest)
-        self._uncommitted: deque[tuple[Entry | None, Verdict]] = deque()
+        self._uncommitted: deque[tuple[Entry | None, Verdict, int]] = deque()
         self._listeners: list[Listener] = []
 
     @property
@@ -43,16 +50,13 @@ class ElectionMachine:
         `known_verdict` skips the rules and their signature checks. Pass only a verdict that this
         server computed after the same prefix, or one that a majority checkpoint covers.
         """
-        try:
-            entry = decode_entry(payload)
-        except VerificationError:
-            entry = None
+        entry, version = try_decode_entry(payload), get_entry_version(payload)
         if known_verdict is None:
-            verdict = judge_entry(self._speculative, entry)
+            verdict = judge_entry(self._speculative, entry, version)
         else:
             verdict = decode_verdict(known_verdict)
-        self._speculative.apply_entry(entry, verdict)
-        self._uncommitted.append((entry, verdict))
+        self._speculative.apply_entry(entry, verdict, version)
+        self._uncommitted.append((entry, verdict, version))
         return encode_verdict(verdict)
 
     def truncate(self, size: int) -> None:
@@ -66,16 +70,16 @@ class ElectionMachine:
         for _ in range(self.size - size):
             self._uncommitted.pop()
         self._speculative = self.committed.create_copy()
-        for entry, verdict in self._uncommitted:
-            self._speculative.apply_entry(entry, verdict)
+        for entry, verdict, version in self._uncommitted:
+            self._speculative.apply_entry(entry, verdict, version)
 
     def commit(self, size: int) -> None:
         """Apply the entries below index `size` to `committed`. A listener may append entries."""
         if size > self.size:
             raise InvariantError(f"cannot commit size {size}: {self.size} entries are appended")
         while (index := self.committed.size) < size:
-            entry, verdict = self._uncommitted.popleft()
-            self.committed.apply_entry(entry, verdict)
+            entry, verdict, version = self._uncommitted.popleft()
+            self.committed.apply_entry(entry, verdict, version)
             if entry is not None:
                 for listener in self._listeners:
                     listener(index, entry, verdict)

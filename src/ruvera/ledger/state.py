@@ -6,33 +6,54 @@ from copy import copy
 from enum import Enum
 from typing import NamedTuple
 
+from ruvera.crypto.elgamal import encode_ciphertexts
 from ruvera.crypto.group import Point
+from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.threshold import Dealing, JointKey, combine_dealings, combine_decryption_shares
+from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.election.entries import (
+    ENTRY_VERSION,
+    ClosePrepared,
     ClusterAborted,
     ClusterOpened,
     ClusterReassigned,
     DealerAccused,
     DecryptionShared,
+    DowntimeReported,
     ElectionClosed,
     ElectionOpened,
     Entry,
+    GraceEnded,
+    GraceStarted,
     KeyDealt,
     KeyShareConfirmed,
+    Recovered,
     SubtotalCommitted,
     Verdict,
 )
+from ruvera.election.limits import compute_closing_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
+from ruvera.ledger.outages import Outage, OutageLog, compute_grace_end_s
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 
 MAX_INCIDENT_COUNT = 255
 
-_MUTABLE_TYPES = (dict, set, array, bytearray, EncryptedTotal, TurnoutHistogram)
+_MUTABLE_TYPES = (
+    dict,
+    list,
+    set,
+    array,
+    bytearray,
+    AmendmentLog,
+    OutageLog,
+    EncryptedTotal,
+    TurnoutHistogram,
+)
 
 
 class Phase(Enum):
-    """OPEN means that the key is ready; gateways enforce the voting period by their clocks."""
+    """OPEN means that the key is ready; the election clock has the voting period."""
 
     KEY_GENERATION = "key_generation"
     OPEN = "open"
@@ -49,16 +70,28 @@ class OpenCluster(NamedTuple):
     holders: tuple[int, ...] = ()
 
 
+class Recovery(NamedTuple):
+    """An accepted Recovered entry, and the servers whose operators authorized it."""
+
+    ledger_index: int
+    signers: tuple[int, ...]
+
+
 class ElectionState:
     """A deterministic function of the manifest and the entries. Only `apply_entry` modifies it.
 
-    Every `voter_index` argument must be less than the roll size.
+    Every `voter_index` argument must be less than `amendments.index_count`.
     """
 
     def __init__(self, manifest: Manifest) -> None:
         self.manifest = manifest
         self.size = 0
         self.phase = Phase.KEY_GENERATION
+        # Version 1 entries have weaker rules, so a ledger never returns to them.
+        self.min_entry_version = min(manifest.version, ENTRY_VERSION)
+        self.amendments = AmendmentLog(manifest)
+        self.amendment_indexes = array("I")
+        self.recoveries: list[Recovery] = []
 
         self.dealings: dict[int, Dealing] = {}
         self.disqualified_dealers: set[int] = set()
@@ -76,14 +109,66 @@ class ElectionState:
         self._reserving_clusters: dict[int, bytes] = {}
         self._receipt_indexes = array("i", [-1]) * manifest.roll_size
         self._ever_reserved = bytearray(manifest.roll_size)
-        self._exposed = bytearray(manifest.roll_size)
+        self._exposure_counts = bytearray(manifest.roll_size)
         self._absence_counts = bytearray(manifest.roll_size)
         self._report_counts = bytearray(manifest.roll_size)
 
+        self.outage_log = OutageLog(manifest)
+        self.grace_started_index: int | None = None
+        self.grace_ended_index: int | None = None
+        self.grace_ended_at_s: float | None = None
+        # The counted ballots of the clusters that opened in the grace.
+        self.grace_ballot_count = 0
+        self._grace_clusters: set[bytes] = set()
+
+        self.prepared_term: int | None = None
         self.closed_index: int | None = None
         self.decryption_shares: dict[int, bytes] = {}
         self.counts: tuple[int, ...] | None = None
         self.decryption_error: str | None = None
+
+    @property
+    def closes_at_s(self) -> float:
+        """The closing time after all extensions."""
+        return self.amendments.closes_at_s
+
+    @property
+    def outages(self) -> list[Outage]:
+        """The periods, from the opening to the end of the grace, in which the ledger was down."""
+        return self.outage_log.outages
+
+    @property
+    def is_total_final(self) -> bool:
+        """Whether the grace and every cluster have ended, so that no subtotal can follow."""
+        return self.grace_ended_index is not None and not self.open_clusters
+
+    @property
+    def closing_quorum(self) -> int:
+        """How many servers sign each closing phase. After a recovery, how many of its signers.
+
+        That is a bare majority only if few more recovered, so any two quorums still share an
+        honest server.
+        """
+        manifest = self.manifest
+        if not self.recoveries:
+            return compute_closing_quorum(manifest)
+        signer_count = len(self.recoveries[-1].signers)
+        return max(manifest.majority, signer_count // 2 + manifest.fault_limit + 1)
+
+    def compute_grace_end_s(self, unreported_outages: Iterable[Outage] = ()) -> float:
+        """Return the Unix time at which the grace ends, unless it is paused or extended again."""
+        outages = [*self.outages, *unreported_outages]
+        return compute_grace_end_s(self.closes_at_s, self.manifest.grace_s, outages)
+
+    def compute_closing_root(self) -> bytes:
+        """Return a digest of every value that the result depends on."""
+        return hash_fields(
+            "closing-root",
+            self.election_key.encode() if self.election_key else b"",
+            encode_ciphertexts(self.encrypted_total.get_ciphertexts()),
+            self.ballot_count,
+            self.amendments.member_count,
+        )
 
     def get_joint_key(self) -> JointKey | None:
         """Return the key of the current dealer set, or None while that set is incomplete."""
@@ -112,7 +197,11 @@ class ElectionState:
 
     def is_exposed(self, voter_index: int) -> bool:
         """Return whether a cluster that reserved the voter was aborted without a dissolve proof."""
-        return bool(self._exposed[voter_index])
+        return self.get_exposure_count(voter_index) > 0
+
+    def get_exposure_count(self, voter_index: int) -> int:
+        """Return how many clusters reserved the voter and were aborted without a dissolve proof."""
+        return self._exposure_counts[voter_index]
 
     def was_reserved(self, voter_index: int) -> bool:
         """Return whether any cluster has ever reserved the voter."""
@@ -134,9 +223,12 @@ class ElectionState:
                 setattr(result, name, copy(value))
         return result
 
-    def apply_entry(self, entry: Entry | None, verdict: Verdict) -> None:
+    def apply_entry(
+        self, entry: Entry | None, verdict: Verdict, version: int = ENTRY_VERSION
+    ) -> None:
         """Apply the next entry under its `verdict`. `entry` is None for a malformed payload."""
         if verdict.is_accepted:
+            self.min_entry_version = version
             self._apply_accepted_entry(entry, verdict)
         self.size += 1
 
@@ -163,12 +255,38 @@ class ElectionState:
                 self.phase = Phase.OPEN
                 self.election_key = Point.decode(entry.election_key)
                 self.opened_index = self.size
+            case Recovered():
+                signers = sorted(item.server_index for item in entry.statements)
+                self.recoveries.append(Recovery(self.size, tuple(signers)))
+            case Amended():
+                self._apply_amendment(entry)
+            case DowntimeReported():
+                self.outage_log.add_report(entry)
+            case GraceStarted():
+                self.grace_started_index = self.size
+            case GraceEnded():
+                self.grace_ended_index, self.grace_ended_at_s = self.size, entry.ended_at_ms / 1000
+            case ClosePrepared():
+                self.prepared_term = entry.term
             case ElectionClosed():
                 self._close_election()
             case DecryptionShared():
                 self.decryption_shares[entry.server] = entry.share
                 if len(self.decryption_shares) == self.manifest.majority:
                     self._decrypt_total()
+
+    def _apply_amendment(self, entry: Amended) -> None:
+        self.amendments.append(entry)
+        self.amendment_indexes.append(self.size)
+        if entry.kind is AmendmentKind.ADD:
+            self._receipt_indexes.append(-1)
+            self._ever_reserved.append(False)
+            for counts in (self._exposure_counts, self._absence_counts, self._report_counts):
+                counts.append(0)
+        elif entry.kind is AmendmentKind.EXTEND:
+            self.grace_started_index, self.grace_ballot_count = None, 0
+            self._grace_clusters.clear()
+            self.turnout.extend_period(entry.closes_at_s)
 
     def _open_cluster(self, entry: ClusterOpened, verdict: Verdict) -> None:
         voters = entry.voter_indexes
@@ -179,6 +297,8 @@ class ElectionState:
             self._ever_reserved[voter] = True
         cluster = OpenCluster(entry.coordinator, 0, voters, entry.holders)
         self.open_clusters[entry.cluster_id] = cluster
+        if self.grace_started_index is not None:
+            self._grace_clusters.add(entry.cluster_id)
 
     def _reassign_cluster(self, entry: ClusterReassigned) -> None:
         # An unknown ID belongs to a coordinator that failed before ClusterOpened committed.
@@ -191,6 +311,8 @@ class ElectionState:
         subtotal = entry.subtotal
         for voter in subtotal.voter_indexes:
             self._receipt_indexes[voter] = self.size
+        if subtotal.cluster_id in self._grace_clusters:
+            self.grace_ballot_count += len(subtotal.voter_indexes)
         reserved_voters = self._end_cluster(subtotal.cluster_id, exposes_voters=False)
         _increment_counts(self._absence_counts, reserved_voters.difference(subtotal.voter_indexes))
         self.subtotal_indexes.append(self.size)
@@ -207,10 +329,11 @@ class ElectionState:
         """Remove an open cluster and its reservations, and return the voters that it reserved."""
         voters = self.open_clusters.pop(cluster_id).reserved_voters
         self._cluster_end_indexes[cluster_id] = self.size
+        self._grace_clusters.discard(cluster_id)
         for voter in voters:
             del self._reserving_clusters[voter]
-            if exposes_voters:
-                self._exposed[voter] = True
+        if exposes_voters:
+            _increment_counts(self._exposure_counts, voters)
         return set(voters)
 
     def _close_election(self) -> None:

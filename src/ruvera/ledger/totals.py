@@ -58,7 +58,17 @@ class TurnoutHistogram:
         bucket_index = int((wall_time_s - self.start_s) // self.bucket_duration_s)
         self.ballot_counts[min(max(bucket_index, 0), len(self.ballot_counts) - 1)] += ballot_count
 
+    def extend_period(self, closes_at_s: float) -> None:
+        """Cover the time up to the later `closes_at_s`, merging pairs of buckets if necessary."""
+        counts, duration_s = self.ballot_counts, closes_at_s - self.start_s
+        while duration_s > MAX_TURNOUT_BUCKET_COUNT * self.bucket_duration_s:
+            self.bucket_duration_s *= 2
+            counts = [sum(counts[index : index + 2]) for index in range(0, len(counts), 2)]
+        bucket_count = math.ceil(duration_s / self.bucket_duration_s)
+        self.ballot_counts = counts + [0] * (bucket_count - len(counts))
+
     def __copy__(self) -> "TurnoutHistogram":
         result = TurnoutHistogram(self._manifest)
+        result.bucket_duration_s = self.bucket_duration_s
         result.ballot_counts = copy(self.ballot_counts)
         return result

@@ -5,6 +5,7 @@ and the identity key. Nothing is stored, so a crash or an empty disk needs no sp
 """
 
 import logging
+from collections.abc import Iterator
 
 from ruvera.crypto.group import Point
 from ruvera.crypto.threshold import (
@@ -27,6 +28,8 @@ from ruvera.election.limits import compute_opening_quorum
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lifecycle.statements import Proposal, StatementExchange
 from ruvera.node.submission import RetryingSubmitter
 
 logger = logging.getLogger(__name__)
@@ -42,13 +45,18 @@ RESERVE_DEALER_DELAY_S = 0.5
 CONFIRMATION_INTERVAL_S = 0.01
 # Time for the servers beyond the opening quorum to verify their shares and complain.
 COMPLAINT_WINDOW_S = 2.0
+# Until this long before the opening time, the opening waits for every server to verify its share.
+OPENING_LEAD_S = 60.0
 
 
 class KeyGeneration:
-    """Deals, verifies this server's share, and as the leader proposes ElectionOpened."""
+    """Deals, verifies this server's share, and endorses ElectionOpened."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(
+        self, context: NodeContext, clock: ElectionClock, exchange: StatementExchange
+    ) -> None:
         self._context = context
+        self._clock = clock
         self._server_index = context.runtime.server_index
         self._proof_context = compute_key_context(context.manifest.digest, self._server_index)
         self._submitter = RetryingSubmitter(context)
@@ -58,9 +66,10 @@ class KeyGeneration:
         self._dealers: tuple[int, ...] = ()
         self._key_share: int | None = None
         self._response_payload: bytes | None = None
+        exchange.add_source(self._list_proposals)
 
     def start(self) -> None:
-        """Poll the ledger until the election is open."""
+        """Poll the ledger until the election is open and this server has confirmed its share."""
         self._context.runtime.call_later(POLL_INTERVAL_S, self._poll_ledger)
 
     def get_key_share(self) -> int | None:
@@ -98,21 +107,26 @@ class KeyGeneration:
                 f"{len(state.confirmed_servers)} of the {quorum} required servers have confirmed "
                 "their key share; start the servers that are down"
             )
-        return f"the election key is ready; complaints are accepted for {COMPLAINT_WINDOW_S:g} s"
+        return (
+            f"{len(state.confirmed_servers)} of {manifest.server_count} servers have confirmed "
+            f"their key share; the opening waits for the others until {OPENING_LEAD_S:g} s before "
+            "the opening time"
+        )
 
     def _poll_ledger(self) -> None:
-        state, replica = self._context.state, self._context.replica
-        if state.phase is not Phase.KEY_GENERATION:
+        state = self._context.state
+        is_confirmed = self._server_index in state.confirmed_servers
+        if state.phase is not Phase.KEY_GENERATION and (
+            is_confirmed or state.phase is not Phase.OPEN or self.get_key_share() is None
+        ):
             return
         self._context.runtime.call_later(POLL_INTERVAL_S, self._poll_ledger)
-        if not replica.is_live:
+        if not self._context.replica.is_live:
             return
         if len(state.dealings) < self._context.manifest.majority:
             self._submit_dealing()
-        elif self._server_index not in state.confirmed_servers:
+        elif not is_confirmed:
             self._submit_response()
-        elif replica.is_leader:
-            self._submit_opening()
 
     def _submit_dealing(self) -> None:
         state, manifest = self._context.state, self._context.manifest
@@ -158,16 +172,18 @@ class KeyGeneration:
                 return DealerAccused(self._server_index, dealer, complaint)
         raise InvariantError("the key share is invalid although every dealing is valid")
 
-    def _submit_opening(self) -> None:
+    def _list_proposals(self) -> Iterator[Proposal]:
         state, manifest = self._context.state, self._context.manifest
+        if state.phase is not Phase.KEY_GENERATION:
+            return
         joint_key = state.get_joint_key()
         confirmed_count = len(state.confirmed_servers)
-        if joint_key is None or confirmed_count < compute_opening_quorum(manifest):
-            return
-        has_all_confirmations = confirmed_count == manifest.server_count
-        if has_all_confirmations or self._has_waited("opening", COMPLAINT_WINDOW_S):
-            entry = ElectionOpened(joint_key.public_key.encode())
-            self._submitter.submit_if_due(encode_entry(entry))
+        if joint_key is not None and confirmed_count >= compute_opening_quorum(manifest):
+            is_due = confirmed_count == manifest.server_count or (
+                self._has_waited("opening", COMPLAINT_WINDOW_S)
+                and self._clock.get_time_until_opening_s() <= OPENING_LEAD_S
+            )
+            yield Proposal(ElectionOpened(joint_key.public_key.encode()), is_due)
 
     def _has_waited(self, step_name: str, delay_s: float) -> bool:
         """Return whether `delay_s` has passed since the first call with `step_name`."""

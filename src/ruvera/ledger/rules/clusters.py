@@ -1,0 +1,97 @@
+"""The rules of reservations, subtotals and aborts."""
+
+from contextlib import suppress
+
+from ruvera.crypto.group import decode_points
+from ruvera.election import entries
+from ruvera.election.checkpoint import verify_server_signatures
+from ruvera.election.cluster import verify_dissolve_proof
+from ruvera.election.entries import Rejection, Verdict
+from ruvera.election.exposure import is_balanced
+from ruvera.election.limits import MIN_SET_SIZE, compute_attester_count
+from ruvera.errors import VerificationError
+from ruvera.ledger.rules.indexes import verify_indexes
+from ruvera.ledger.rules.statements import judge_statements
+from ruvera.ledger.state import ElectionState
+
+
+def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> Verdict:
+    has_ended = state.get_cluster_end_index(entry.cluster_id) is not None
+    if has_ended or entry.cluster_id in state.open_clusters:
+        return Verdict(Rejection.DUPLICATE)
+    if state.grace_ended_index is not None:
+        return Verdict(Rejection.WRONG_PHASE)
+    verify_indexes([entry.coordinator], state.manifest.server_count)
+    verify_indexes(entry.holders, state.manifest.server_count)
+    verify_indexes(entry.voter_indexes, state.amendments.index_count)
+    has_key = state.amendments.has_key
+    voters = [item for item in entry.voter_indexes if not (state.is_free(item) and has_key(item))]
+    return Verdict(unreserved_voters=tuple(voters))
+
+
+def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassigned) -> Verdict:
+    if state.get_cluster_end_index(entry.cluster_id) is not None:
+        return Verdict(Rejection.CLUSTER_NOT_OPEN)
+    verify_indexes([entry.coordinator], state.manifest.server_count)
+    cluster = state.open_clusters.get(entry.cluster_id)
+    if cluster is None and state.grace_ended_index is not None:
+        return Verdict(Rejection.WRONG_PHASE)
+    current_epoch = 0 if cluster is None else cluster.epoch
+    return Verdict() if entry.epoch == current_epoch + 1 else Verdict(Rejection.WRONG_EPOCH)
+
+
+def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommitted) -> Verdict:
+    if rejection := check_membership(state, entry.subtotal):
+        return Verdict(rejection)
+    if not is_balanced(map(state.get_exposure_count, entry.subtotal.voter_indexes)):
+        return Verdict(Rejection.TOO_FEW_UNEXPOSED)
+    attesters = {item.server_index for item in entry.attestations}
+    if not attesters.issubset(entry.holders):
+        return Verdict(Rejection.VERIFICATION_FAILED)
+    verify_attested_subtotal(state, entry, compute_attester_count(state.manifest))
+    return Verdict()
+
+
+def judge_cluster_aborted(state: ElectionState, entry: entries.ClusterAborted) -> Verdict:
+    """Require the consent of the members or of an honest server, so that no abort is censorship."""
+    return judge_dissolve_proof(state, entry) or judge_statements(state, entry)
+
+
+def judge_dissolve_proof(state: ElectionState, entry: entries.ClusterAborted) -> Verdict | None:
+    """Return the verdict on `entry`, or None if its cluster is open and it has no valid proof."""
+    if entry.cluster_id not in state.open_clusters:
+        return Verdict(Rejection.CLUSTER_NOT_OPEN)
+    if entry.dissolve_proof is not None:
+        with suppress(VerificationError):
+            verify_dissolve_proof(state.manifest, entry.cluster_id, entry.dissolve_proof)
+            return Verdict(is_dissolved=True)
+    return None
+
+
+def check_membership(state: ElectionState, subtotal: entries.Subtotal) -> Rejection | None:
+    """Enforce the minimum set size and disjoint sets."""
+    cluster = state.open_clusters.get(subtotal.cluster_id)
+    voters = subtotal.voter_indexes
+    verify_indexes(voters, state.amendments.index_count)
+    if cluster is None:
+        return Rejection.CLUSTER_NOT_OPEN
+    if len(voters) < MIN_SET_SIZE:
+        return Rejection.SET_TOO_SMALL
+    # A counted voter is never reserved again, so this check excludes every overlap.
+    if not set(cluster.reserved_voters).issuperset(voters):
+        return Rejection.VOTER_NOT_RESERVED
+    return None
+
+
+def verify_attested_subtotal(
+    state: ElectionState, entry: entries.SubtotalCommitted, attester_count: int
+) -> None:
+    """Require a well-formed subtotal with `attester_count` valid attestations."""
+    manifest, subtotal = state.manifest, entry.subtotal
+    verify_indexes(entry.holders, manifest.server_count)
+    expected_size = entries.COMMITMENT_DIGEST_SIZE * len(subtotal.voter_indexes)
+    if len(subtotal.commitment_digests) != expected_size:
+        raise VerificationError(f"commitment_digests must have {expected_size} bytes")
+    decode_points(subtotal.ciphertexts, 2 * manifest.slot_count)
+    digest = entries.compute_subtotal_digest(manifest.digest, subtotal, entry.completion_digest)
+    verify_server_signatures(manifest, digest, entry.attestations, attester_count)

@@ -1,0 +1,84 @@
+"""The rules of key generation and decryption."""
+
+from ruvera.crypto.group import Point
+from ruvera.crypto.threshold import (
+    verify_complaint,
+    verify_dealing,
+    verify_decryption_share,
+    verify_key_share,
+)
+from ruvera.election import entries
+from ruvera.election.checkpoint import verify_server_signature
+from ruvera.election.entries import Rejection, Verdict, compute_key_context
+from ruvera.election.limits import compute_opening_quorum
+from ruvera.errors import VerificationError
+from ruvera.ledger.rules.indexes import verify_indexes
+from ruvera.ledger.rules.statements import judge_statements
+from ruvera.ledger.state import ElectionState
+
+
+def judge_key_dealt(state: ElectionState, entry: entries.KeyDealt) -> Verdict:
+    manifest = state.manifest
+    if entry.dealer in state.dealings or entry.dealer in state.disqualified_dealers:
+        return Verdict(Rejection.DUPLICATE)
+    if len(state.dealings) >= manifest.majority:
+        return Verdict(Rejection.DEALER_SET_FULL)
+    digest = entries.compute_dealing_digest(manifest.digest, entry.dealer, entry.dealing)
+    verify_server_signature(manifest, entry.dealer, digest, entry.signature)
+    context = compute_key_context(manifest.digest, entry.dealer)
+    verify_dealing(context, entry.dealing, manifest.server_count, manifest.majority)
+    return Verdict()
+
+
+def judge_dealer_accused(state: ElectionState, entry: entries.DealerAccused) -> Verdict:
+    manifest = state.manifest
+    dealing = state.dealings.get(entry.dealer)
+    if dealing is None:
+        return Verdict(Rejection.UNKNOWN_DEALER)
+    verify_indexes([entry.accuser], manifest.server_count)
+    context = compute_key_context(manifest.digest, entry.accuser)
+    exchange_key = Point.decode(manifest.servers[entry.accuser].exchange_key)
+    verify_complaint(context, dealing, entry.accuser, exchange_key, entry.complaint)
+    return Verdict()
+
+
+def judge_key_share_confirmed(state: ElectionState, entry: entries.KeyShareConfirmed) -> Verdict:
+    if entry.server in state.confirmed_servers:
+        return Verdict(Rejection.DUPLICATE)
+    context = compute_key_context(state.manifest.digest, entry.server)
+    verify_key_share(context, _get_verification_key(state, entry.server), entry.proof)
+    return Verdict()
+
+
+def judge_election_opened(state: ElectionState, entry: entries.ElectionOpened) -> Verdict:
+    rejection = check_election_key(state, entry, compute_opening_quorum(state.manifest))
+    return Verdict(rejection) if rejection else judge_statements(state, entry)
+
+
+def check_election_key(
+    state: ElectionState, entry: entries.ElectionOpened, quorum: int
+) -> Rejection | None:
+    """Require the key of the dealer set, and `quorum` confirmed shares of it."""
+    joint_key = state.get_joint_key()
+    if joint_key is None or len(state.confirmed_servers) < quorum:
+        return Rejection.NO_QUORUM
+    if entry.election_key != joint_key.public_key.encode():
+        return Rejection.VERIFICATION_FAILED
+    return None
+
+
+def judge_decryption_shared(state: ElectionState, entry: entries.DecryptionShared) -> Verdict:
+    if entry.server in state.decryption_shares:
+        return Verdict(Rejection.DUPLICATE)
+    context = compute_key_context(state.manifest.digest, entry.server)
+    total = state.encrypted_total.get_ciphertexts()
+    verify_decryption_share(context, total, _get_verification_key(state, entry.server), entry.share)
+    return Verdict()
+
+
+def _get_verification_key(state: ElectionState, server_index: int) -> Point:
+    verify_indexes([server_index], state.manifest.server_count)
+    joint_key = state.get_joint_key()
+    if joint_key is None:
+        raise VerificationError("the dealer set is incomplete")
+    return joint_key.get_verification_key(server_index)

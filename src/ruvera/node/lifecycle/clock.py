@@ -1,0 +1,73 @@
+"""The election clock: the only reader of the opening and closing times on a server."""
+
+from ruvera.ledger.state import Phase
+from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.downtime import DowntimeReporter
+from ruvera.node.lifecycle.majority_time import MajorityTime
+from ruvera.protocol.frames import Period
+
+__all__ = ["ElectionClock", "Period"]
+
+
+class ElectionClock:
+    """The period, as a function of the committed ledger and the majority's time."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._time = MajorityTime(context)
+        self._downtime = DowntimeReporter(context, self._time)
+
+    def start(self) -> None:
+        """Start the timers."""
+        self._time.start()
+        self._downtime.start()
+
+    @property
+    def period(self) -> Period:
+        """The current period. It is CLOSED only once a committed entry proves that."""
+        state = self._context.state
+        if state.grace_ended_index is not None or state.closed_index is not None:
+            return Period.CLOSED
+        if state.grace_started_index is not None:
+            return Period.GRACE
+        if state.phase is Phase.KEY_GENERATION or self.get_time_until_opening_s() > 0:
+            return Period.BEFORE_OPENING
+        return Period.OPEN if self.get_time_until_close_s() > 0 else Period.GRACE
+
+    def get_time_s(self) -> float:
+        """Return the majority's Unix time, as far as this server has read the peers' clocks."""
+        return self._time.get_time_s()
+
+    def get_time_until_opening_s(self) -> float:
+        """Return the seconds until the opening time, which are negative afterwards."""
+        return self._context.manifest.opens_at_s - self.get_time_s()
+
+    def get_time_until_close_s(self) -> float:
+        """Return the seconds until the extended closing time, which are negative afterwards."""
+        return self._context.state.closes_at_s - self.get_time_s()
+
+    def get_remaining_grace_s(self) -> float:
+        """Return the unused part of `grace_s`. It stays constant while the ledger is down."""
+        if self.period is Period.CLOSED:
+            return 0.0
+        downtime = self._downtime.get_recent_downtime()
+        end_s = self._context.state.compute_grace_end_s([downtime] if downtime else [])
+        return min(max(end_s - self.get_time_s(), 0.0), self._context.manifest.grace_s)
+
+    def is_opening_ahead(self) -> bool:
+        """Return whether a majority's clocks are before the opening time, as a refusal requires."""
+        return self._time.is_majority_before(self._context.manifest.opens_at_s)
+
+    def is_grace_start_due(self) -> bool:
+        """Return whether this server may state that the closing time has passed."""
+        return self._has_passed(self._context.state.closes_at_s)
+
+    def is_grace_end_due(self) -> bool:
+        """Return whether this server may state that the grace, with all its pauses, has passed."""
+        has_passed = self._has_passed(self._context.state.compute_grace_end_s())
+        return has_passed and self._downtime.get_recent_downtime() is None
+
+    def _has_passed(self, time_s: float) -> bool:
+        # A majority's statements imply a majority's clocks in either case.
+        has_own_clock_passed = self._context.runtime.get_wall_time_s() >= time_s
+        return has_own_clock_passed or self._time.is_majority_past(time_s)

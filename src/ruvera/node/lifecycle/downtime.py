@@ -1,0 +1,96 @@
+"""Reports each period in which this server saw no live ledger."""
+
+from msgspec.structs import replace
+
+from ruvera.election.entries import (
+    DowntimeReported,
+    Entry,
+    Verdict,
+    compute_downtime_digest,
+    convert_to_ms,
+    encode_entry,
+)
+from ruvera.ledger.outages import Outage
+from ruvera.ledger.state import Phase
+from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.majority_time import POLL_INTERVAL_S, MajorityTime
+from ruvera.node.submission import RetryingSubmitter
+from ruvera.runtime import Put, Table, call_periodically
+
+TICK_INTERVAL_S = POLL_INTERVAL_S / 4
+# A change of leader is shorter, and costs no reports.
+MIN_DOWNTIME_S = 2 * POLL_INTERVAL_S
+# The value is a big-endian Unix time in seconds. The suffix is its format version.
+STORAGE_KEY = b"live_time/1"
+
+
+class DowntimeReporter:
+    """Stores the time up to which it has nothing to report, so a restart loses no downtime.
+
+    A server with an empty disk reports nothing: it can only rejoin a majority that has the data.
+    """
+
+    def __init__(self, context: NodeContext, time: MajorityTime) -> None:
+        self._context = context
+        self._time = time
+        self._submitter = RetryingSubmitter(context)
+        self._stored_time_s = int.from_bytes(
+            context.storage.get(Table.METADATA, STORAGE_KEY) or b""
+        )
+        self._live_monotonic_s: float | None = None
+        self._downtime: Outage | None = None
+        self._is_reported = False
+        context.machine.subscribe(self._handle_entry)
+
+    def start(self) -> None:
+        """Start the timer."""
+        call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+
+    def get_recent_downtime(self) -> Outage | None:
+        """Return this server's latest downtime, as long as the ledger may lack reports of it."""
+        now_s = self._time.get_time_s()
+        if self._live_monotonic_s is None:
+            live_at_s = self._stored_time_s or now_s
+        else:
+            live_at_s = now_s - (self._context.runtime.get_monotonic_s() - self._live_monotonic_s)
+        if now_s - live_at_s < MIN_DOWNTIME_S:
+            return self._downtime
+        if self._downtime is not None and not self._is_reported:
+            live_at_s = min(live_at_s, self._downtime.started_at_s)
+        return Outage(max(live_at_s, 0), now_s)
+
+    def _handle_tick(self) -> None:
+        context, state = self._context, self._context.state
+        is_voting = state.phase is Phase.OPEN and state.grace_ended_index is None
+        if not is_voting or not context.replica.is_live:
+            return
+        downtime, now_s = self.get_recent_downtime(), self._time.get_time_s()
+        self._live_monotonic_s = context.runtime.get_monotonic_s()
+        if downtime != self._downtime:
+            self._downtime, self._is_reported = downtime, False
+        if downtime is not None and not self._is_reported:
+            self._submitter.submit_if_due(encode_entry(self._create_report(downtime)))
+            return
+        if downtime is not None and abs(now_s - downtime.ended_at_s) >= MIN_DOWNTIME_S:
+            self._downtime = None
+        if int(now_s) != self._stored_time_s:
+            self._stored_time_s = int(now_s)
+            context.storage.write([Put(Table.METADATA, STORAGE_KEY, int(now_s).to_bytes(8))])
+
+    def _create_report(self, downtime: Outage) -> DowntimeReported:
+        context, server = self._context, self._context.runtime.server_index
+        sequence = context.state.outage_log.get_report_count(server)
+        started_at_ms, ended_at_ms = map(convert_to_ms, downtime)
+        report = DowntimeReported(server, sequence, started_at_ms, ended_at_ms, b"")
+        digest = compute_downtime_digest(context.manifest.digest, report)
+        return replace(report, signature=context.identity.signing_key.sign(digest))
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if (
+            self._downtime is not None
+            and isinstance(entry, DowntimeReported)
+            and verdict.is_accepted
+            and entry.server == self._context.runtime.server_index
+            and entry.ended_at_ms == convert_to_ms(self._downtime.ended_at_s)
+        ):
+            self._is_reported = True
