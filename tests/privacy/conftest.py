@@ -7,11 +7,12 @@ from functools import partial
 import pytest
 from aiohttp import web
 
-from ruvera.client import voter as voter_module
+from ruvera.client import failover, gateway_link
 from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import VoterClient
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
-from ruvera.protocol.device import Step
+from ruvera.protocol.device import CAST_TIMEOUT_S, Step
 from ruvera.protocol.upgrade import HELLO_HEADER, decode_hello_header
 from ruvera.serialization import encode
 from tests.support.clusters import LocalVoter, create_open_ledger, start_voters
@@ -31,12 +32,13 @@ class NetworkVoter(LocalVoter):
     def cast_ballot(self, choice):
         ledger = self.ledger
         credential = ledger.election.credentials[self.voter_index]
-        client = voter_module.VoterClient(
+        client = VoterClient(
             ledger.manifest,
             ledger.state.election_key,
             credential,
             MemoryStateStore(),
             rng=ledger.rng,
+            wall_clock=lambda: self.wall_time_s,
         )
         self._cast = self._runner.get_loop().create_task(client.cast(choice))
         self._cast.add_done_callback(lambda _: self._websockets.put_nowait((None, None)))
@@ -72,8 +74,8 @@ class NetworkVoter(LocalVoter):
 
 @pytest.fixture
 def start_network_voters(tmp_path, caplog, monkeypatch):
-    monkeypatch.setattr(voter_module, "FRAME_SLACK_S", voter_module.CAST_TIMEOUT_S)
-    monkeypatch.setattr(voter_module, "MAX_CONCURRENT_CONNECTS", 1)
+    monkeypatch.setattr(gateway_link, "FRAME_SLACK_S", CAST_TIMEOUT_S)
+    monkeypatch.setattr(failover, "HEDGE_DELAY_S", CAST_TIMEOUT_S)
     listeners = [socket.create_server((HOST, 0)) for _ in range(SERVER_COUNT)]
     ports = [(listener.getsockname()[1], 0) for listener in listeners]
     ledger = create_open_ledger(SERVER_COUNT, ports=ports)

@@ -51,6 +51,7 @@ class LocalVoter:
         self.state: bytes | None = None
         self.result: CastResult | None = None
         self.traffic: list[frames.ServerFrame | frames.DeviceFrame] = []
+        self.wall_time_s = ledger.manifest.opens_at_s
         self._device_class = device_class
 
     @property
@@ -62,7 +63,9 @@ class LocalVoter:
         ledger = self.ledger
         credential = ledger.election.credentials[self.voter_index]
         key = ledger.state.election_key
-        return self._device_class(ledger.manifest, key, credential, self.state, ledger.rng)
+        device = self._device_class(ledger.manifest, key, credential, self.state, ledger.rng)
+        device.wall_clock = lambda: self.wall_time_s
+        return device
 
     def cast_ballot(self, choice: int | None) -> None:
         self.apply_step(self.load_device().cast(choice))
@@ -98,7 +101,7 @@ class ScriptedCluster:
         nonce = Random(seed).randbytes(32)
         self.deals = DealCollector(self.ledger.manifest, nonce, [voter.join for voter in voters])
         self.cluster_id = self.deals.cluster.cluster_id
-        self.roster = build_roster(self.ledger.election.roll, nonce, self.deals.headers)
+        self.roster = build_roster(self.ledger.election.electorate, nonce, self.deals.headers)
 
     def broadcast_frame(self, frame, receivers: Iterable[int] | None = None) -> dict:
         """Return the replies to `frame` by position."""
@@ -130,8 +133,8 @@ class ScriptedCluster:
 
     def create_release_collector(self) -> ReleaseCollector:
         ledger = self.ledger
-        key, roll = ledger.state.election_key, ledger.election.roll
-        draft = verify_draft(ledger.manifest, key, encode(self.draft), roll)
+        key, electorate = ledger.state.election_key, ledger.election.electorate
+        draft = verify_draft(ledger.manifest, key, encode(self.draft), electorate)
         return ReleaseCollector(draft, self.certificate)
 
     def collect_releases(self, receivers: Iterable[int] | None = None) -> None:

@@ -1,12 +1,13 @@
 """`ruvera vote`: cast one ballot."""
 
 import asyncio
-from http import HTTPStatus
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from threading import Thread
 
 import click
 
-from ruvera.cli.api_query import query_api
 from ruvera.cli.client_support import (
     code_option,
     format_time,
@@ -17,10 +18,8 @@ from ruvera.cli.client_support import (
     prompt_code,
 )
 from ruvera.cli.receipt import output_option, print_receipt, save_receipt, summarize_receipt
-from ruvera.client.api import ApiClient, ApiError
 from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import CastProgress, VoterClient
-from ruvera.crypto.group import Point
 from ruvera.election.credentials import parse_code
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest, normalize_label
@@ -77,27 +76,28 @@ def cast_vote(
         raise click.UsageError("--resume and --choice are mutually exclusive")
     region_index = None if region is None else _find_label(manifest.region_names, region, "region")
     credential = parse_code(prompt_code() if code is None else code)
-    option_index = None if resume else _read_choice(manifest, choice)
-    with open_file_store(state_directory, manifest, credential.voter_index) as store:
-        election_key = _fetch_election_key(manifest)
+    option_index = None if choice is None else _find_label(manifest.options, choice, "choice")
+    with (
+        open_file_store(state_directory, manifest, credential.voter_index) as store,
+        asyncio.Runner() as runner,
+    ):
         try:
             client = VoterClient(
-                manifest,
-                election_key,
-                credential,
-                store,
-                region=region_index,
-                on_progress=_print_progress,
+                manifest, None, credential, store, region=region_index, on_progress=_print_progress
             )
         except RuveraError as error:
             raise InputError(f"{store.path}: {error}") from error
+        if option_index is None and not resume:
+            runner.run(client.open())
+            with _run_in_background(runner.get_loop()):
+                option_index = _prompt_choice(manifest)
         try:
-            result = asyncio.run(client.cast(option_index))
+            result = runner.run(client.cast(option_index))
         except KeyboardInterrupt:
             raise RuveraError(
                 "interrupted before a receipt arrived; continue with `ruvera vote --resume`"
             ) from None
-    _print_result(manifest, result, use_json)
+    _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
     if result.receipt is not None and output_path is not None:
         save_receipt(result.receipt, output_path)
     raise click.exceptions.Exit(EXIT_CODES[result.outcome])
@@ -110,43 +110,45 @@ def _find_label(labels: tuple[str, ...], text: str, description: str) -> int:
     raise InputError(f"{description} is {text!r}, expected one of {', '.join(map(repr, labels))}")
 
 
-def _read_choice(manifest: Manifest, choice: str | None) -> int:
-    # Numbers are not accepted: a voter who counted from 0 instead of 1 would cast a wrong ballot.
-    if choice is None:
-        print_line(manifest.question, err=True)
-        for option in manifest.options:
-            print_line(f"  {option}", err=True)
-        choice = str(click.prompt("Type your choice", err=True))
-    return _find_label(manifest.options, choice, "choice")
-
-
-def _fetch_election_key(manifest: Manifest) -> Point:
+@contextmanager
+def _run_in_background(loop: asyncio.AbstractEventLoop) -> Iterator[None]:
+    """Run `loop` in another thread. A prompt must stay in the main one, which receives Ctrl-C."""
+    thread = Thread(target=loop.run_forever)
+    thread.start()
     try:
-        return query_api(manifest, None, ApiClient.get_election_key)
-    except ApiError as error:
-        if error.status != HTTPStatus.CONFLICT:
-            raise
-        raise RuveraError(
-            "Voting has not opened yet: the servers are still generating the election key. "
-            "This ballot is not saved."
-        ) from error
+        yield
+    finally:
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+
+
+def _prompt_choice(manifest: Manifest) -> int:
+    # Numbers are not accepted: a voter who counted from 0 instead of 1 would cast a wrong ballot.
+    print_line(manifest.question, err=True)
+    for option in manifest.options:
+        print_line(f"  {option}", err=True)
+    return _find_label(manifest.options, click.prompt("Type your choice", err=True), "choice")
 
 
 def _print_progress(progress: CastProgress) -> None:
-    if progress.server is None:
-        activity = "connecting"
+    if progress.is_queued:
+        activity = "the servers are busy; waiting in the queue"
+    elif progress.server is None or progress.stage not in _STAGE_DESCRIPTIONS:
+        activity = "connecting; this retries for up to 5 minutes"
     else:
         activity = f"{_STAGE_DESCRIPTIONS[progress.stage]} (through {progress.server.name})"
     print_line(f"Not saved yet: {activity}", err=True)
 
 
-def _print_result(manifest: Manifest, result: CastResult, use_json: bool) -> None:
+def _print_result(
+    manifest: Manifest, result: CastResult, closes_at_s: float, use_json: bool
+) -> None:
     summary = None if result.receipt is None else summarize_receipt(manifest, result.receipt)
     message = result.message
     if result.reason in ("not_open", "closed"):
         message += (
             f" The voting period is {format_time(manifest.opens_at_s)}"
-            f" to {format_time(manifest.closes_at_s)}."
+            f" to {format_time(closes_at_s)}."
         )
     if use_json:
         fields = {"outcome": result.outcome, "reason": result.reason, "message": message}

@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError
+from ruvera.protocol.frames import MAX_BACKOFF_S
 
 T = TypeVar("T")
 
@@ -17,15 +18,8 @@ MAX_HEDGE_DELAY_S = 5.0
 # A request with its TLS handshake spans about this many iterations of the event loop.
 REQUEST_ITERATION_COUNT = 10
 IMMEDIATE_RETRY_COUNT = 3
-INITIAL_BACKOFF_S = 0.25
-MAX_BACKOFF_S = 3.0
-# With its jitter, this returns every waiting device within 20 s of the end of an outage.
-MAX_RETRY_AFTER_BACKOFF_S = 10.0
-# The first retry moves a burst to another region. Later ones must be rare, because the packets of
-# a refused connection cost a server about a tenth of a ballot. See journal/overload-control.md.
-INITIAL_RESET_BACKOFF_S = 0.5
-RESET_BACKOFF_FACTOR = 4.0
-MAX_RESET_BACKOFF_S = 20.0
+INITIAL_BACKOFF_S = 0.5
+RETRY_AFTER_JITTER = 0.2
 _MAX_EXPONENT = 16
 
 
@@ -51,43 +45,32 @@ def iterate_servers(manifest: Manifest, region: int | None, rng: Random) -> Iter
 
 
 class Backoff:
-    """Jittered exponential delays between the connections of one cast."""
+    """Jittered exponential delays between a device's connections, up to MAX_BACKOFF_S."""
 
     def __init__(self, rng: Random) -> None:
         self._rng = rng
-        self.reset()
+        self._failure_count = 0
 
     def reset(self) -> None:
         """Forget earlier failures."""
         self._failure_count = 0
-        self._retry_after_count = 0
-        self._reset_delay_s = INITIAL_RESET_BACKOFF_S
-
-    def skip_immediate_retries(self) -> None:
-        """Delay the next connection, because several servers have just failed."""
-        self._failure_count = max(self._failure_count, IMMEDIATE_RETRY_COUNT)
 
     def record_failure(self, retry_after_s: float = 0.0) -> float:
         """Return the delay before the next connection, at least the server's `retry_after_s`."""
         exponent = min(self._failure_count - IMMEDIATE_RETRY_COUNT, _MAX_EXPONENT)
         self._failure_count += 1
-        delay_s = 0.0 if exponent < 0 else min(INITIAL_BACKOFF_S * 2.0**exponent, MAX_BACKOFF_S)
-        if retry_after_s > 0:
-            doubled_s = retry_after_s * 2.0 ** min(self._retry_after_count, _MAX_EXPONENT)
-            self._retry_after_count += 1
-            delay_s = max(delay_s, retry_after_s, min(doubled_s, MAX_RETRY_AFTER_BACKOFF_S))
-        return delay_s * self._rng.uniform(1, 2)
+        limit_s = 0.0 if exponent < 0 else min(INITIAL_BACKOFF_S * 2.0**exponent, MAX_BACKOFF_S)
+        jitter = self._rng.random()
+        return max(limit_s * (1 + jitter) / 2, retry_after_s * (1 + RETRY_AFTER_JITTER * jitter))
 
     def record_connect_error(self, error: OSError) -> float:
         """Return the delay before the next connection, after one failed with `error` before TLS.
 
-        An overloaded server resets a connection at that point, where it cannot send a frame.
+        A server that has no free connection resets it at that point, so no retry is immediate.
         """
-        if not isinstance(error, ConnectionResetError):
-            return 0.0
-        delay_s = self._reset_delay_s
-        self._reset_delay_s = min(RESET_BACKOFF_FACTOR * delay_s, MAX_RESET_BACKOFF_S)
-        return delay_s * self._rng.uniform(1, 2)
+        if isinstance(error, ConnectionResetError):
+            self._failure_count = max(self._failure_count, IMMEDIATE_RETRY_COUNT)
+        return self.record_failure()
 
 
 async def run_hedged(
@@ -129,11 +112,11 @@ async def run_hedged(
                         await (_wait_for_first(tasks, delay_s) if tasks else asyncio.sleep(delay_s))
                     continue
                 # `finished` stays in `tasks` across this await, so a cancellation discards it.
-                await _cancel_tasks(tasks, discard, finished)
+                await cancel_tasks(tasks, discard, finished)
                 tasks.clear()
                 return result
     finally:
-        await _cancel_tasks(tasks, discard)
+        await cancel_tasks(tasks, discard)
     raise UnreachableError(f"no server is available; last failure: {last_failure}")
 
 
@@ -150,7 +133,7 @@ async def _wait_for_first(tasks: list[asyncio.Future[T]], timeout_s: float) -> N
         await asyncio.wait(tasks, timeout=extension_s, return_when=asyncio.FIRST_COMPLETED)
 
 
-async def _cancel_tasks(
+async def cancel_tasks(
     tasks: list[asyncio.Future[T]],
     discard: Callable[[T], Awaitable[None]] | None,
     retained_task: asyncio.Future[T] | None = None,

@@ -1,41 +1,34 @@
-"""The voter client: it runs one Device over the network until the cast has a result."""
+"""The voter client: it runs one Device over the network, from before the cast to its result."""
 
 import asyncio
 import logging
-import math
-from collections.abc import Callable, Iterator
-from contextlib import closing
+import time
+from collections.abc import Callable
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
-from itertools import islice
 from random import Random, SystemRandom
-from typing import NamedTuple
+from typing import Self
 
-from ruvera.client.failover import (
-    Backoff,
-    UnreachableError,
-    iterate_servers,
-    run_hedged,
-)
+from ruvera.client.failover import cancel_tasks, iterate_servers
+from ruvera.client.gateway_link import Gateway, GatewayLink
 from ruvera.client.state_store import StateStore
-from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connection, Connector, open_websocket
+from ruvera.client.transport import Connector, open_websocket
 from ruvera.crypto.group import Point
 from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError, VerificationError
-from ruvera.protocol.device import Device, Stage, Step
-from ruvera.protocol.outcome import CastResult
+from ruvera.protocol.device import CAST_TIMEOUT_S, Device, Stage, Step
+from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, WaitReason
+from ruvera.protocol.outcome import CastResult, build_result
+from ruvera.protocol.welcome import BallotStatus
 
 logger = logging.getLogger(__name__)
 
-CAST_TIMEOUT_S = 285.0
-CONNECT_TIMEOUT_S = 20.0
-MAX_CONCURRENT_CONNECTS = 8
 DEAL_COMPUTE_TIME_S = 0.02
-FRAME_SLACK_S = 0.75
-MAX_FRAME_SLACK_S = 12.0
-READ_GRACE_S = 0.05
+# An abandoned ballot releases its connection after this time. A later cast opens a new one.
+IDLE_TIMEOUT_S = 1800.0
 
-DeviceFactory = Callable[[Manifest, Point, Credential, bytes | None, Random], Device]
+DeviceFactory = Callable[[Manifest, Point | None, Credential, bytes | None, Random], Device]
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,25 +37,21 @@ class CastProgress:
 
     stage: Stage
     server: ServerInfo | None
-
-
-class _Gateway(NamedTuple):
-    server: ServerInfo
-    connection: Connection
-    round_trip_s: float
+    is_queued: bool = False
 
 
 class VoterClient:
-    """Casts the ballot of one voter. `election_key` comes from `ApiClient.get_election_key`.
+    """Casts the ballot of one voter. Without `election_key`, it verifies the key of its gateway.
 
     The client prefers servers of the region index `region`. Each instance has its own
-    connection, so one process can run many at once.
+    connection, so one process can run many at once. As a context manager it calls `open` and
+    `close`.
     """
 
     def __init__(
         self,
         manifest: Manifest,
-        election_key: Point,
+        election_key: Point | None,
         credential: Credential,
         store: StateStore,
         *,
@@ -71,6 +60,7 @@ class VoterClient:
         device_class: DeviceFactory = Device,
         rng: Random | None = None,
         on_progress: Callable[[CastProgress], None] | None = None,
+        wall_clock: Callable[[], float] = time.time,
     ) -> None:
         self._manifest = manifest
         self._store = store
@@ -80,93 +70,143 @@ class VoterClient:
         self._on_progress = on_progress
         self._progress: CastProgress | None = None
         self._result: CastResult | None = None
-        self._backoff = Backoff(self._rng)
-        self._frame_slack_s = FRAME_SLACK_S
-        self._cast_start_s = 0.0
+        self._link: GatewayLink | None = None
+        self._task: asyncio.Task[None] | None = None
+        self._status_event = asyncio.Event()
         self._cast_lock = asyncio.Lock()
         self.device = device_class(manifest, election_key, credential, store.load(), self._rng)
+        self.device.wall_clock = wall_clock
+
+    async def __aenter__(self) -> Self:
+        await self.open()
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self.close()
+
+    async def open(self) -> None:
+        """Start to connect and to prepare the ballot in the background, and return at once."""
+        if not self._is_running():
+            self._apply_step(self.device.open())
+            self._start_task()
+
+    async def wait_for_status(self) -> BallotStatus:
+        """Call `open`, and return whether the voter can cast. This waits through an outage."""
+        await self.open()
+        while self.device.status is None:
+            if not self._is_running():
+                raise RuveraError("the client stopped before a server answered")
+            self._status_event.clear()
+            await self._status_event.wait()
+        return self.device.status
 
     async def cast(self, choice: int | None) -> CastResult:
         """Vote for the option index `choice`, or resume the stored cast if it is None.
 
-        Returns within CAST_TIMEOUT_S. The ballot is saved only if the result has a receipt.
-        After a cancellation or a crash, a client with the same store can resume.
+        Returns within CAST_TIMEOUT_S of the cast's start, with the connection closed. The ballot is
+        saved only if the result has a receipt. After a cancellation or a crash, a client with the
+        same store can resume.
         """
         async with self._cast_lock:
-            self._backoff.reset()
-            step = self._apply_step(self.device.cast(choice))
-            servers = iterate_servers(self._manifest, self._region, self._rng)
-            self._cast_start_s = asyncio.get_running_loop().time()
-            while self._result is None:
-                try:
-                    async with asyncio.timeout_at(self._cast_start_s + CAST_TIMEOUT_S):
-                        if step.retry_after_s is not None:
-                            await asyncio.sleep(self._backoff.record_failure(step.retry_after_s))
-                        step = await self._run_connection(servers)
-                except TimeoutError:
-                    # The deadline may pass while the connection closes, after the result.
-                    if self._result is None:
-                        self._apply_step(self.device.give_up())
-            return self._result
+            if not self._is_running():
+                self.device.open()
+            try:
+                self._result = self._apply_step(self.device.cast(choice)).result
+                if self._link is not None:
+                    self._link.interrupt()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(CAST_TIMEOUT_S - self.device.get_cast_duration_s()):
+                        while self._result is None:
+                            await self._start_task()
+                # The deadline may pass while the connection closes, after the result.
+                return self._result or self._finish_cast()
+            finally:
+                await self.close()
 
-    async def _run_connection(self, servers: Iterator[ServerInfo]) -> Step:
-        """Use one gateway. Return a step with either a result or `retry_after_s`."""
-        self._report_progress(None)
-        try:
-            gateway = await run_hedged(
-                islice(servers, MAX_CONCURRENT_CONNECTS),
-                self._connect_gateway,
-                lambda unused: unused.connection.close(),
-                self._backoff.record_connect_error,
-            )
-        except UnreachableError as error:
-            logger.info("%s", error)
-            self._backoff.skip_immediate_retries()
-            return Step(retry_after_s=0)
-        try:
-            return await self._exchange_frames(gateway)
-        except TimeoutError:
-            # On a link with low bandwidth, a fixed slack would interrupt the same frame forever.
-            self._frame_slack_s = min(2 * self._frame_slack_s, MAX_FRAME_SLACK_S)
-            logger.info("server %s sent no frame in time", gateway.server.name)
-        except OSError as error:
-            logger.info("connection to server %s was lost: %s", gateway.server.name, error)
-        except VerificationError as error:
-            logger.warning("server %s sent an invalid frame: %r", gateway.server.name, str(error))
-        finally:
-            await gateway.connection.close()
-        return Step(retry_after_s=0)
+    async def close(self) -> None:
+        """Release the connection. This cancels a running cast, which can be resumed."""
+        if self._task is not None:
+            await cancel_tasks([self._task], None)
+            self._task = None
 
-    async def _connect_gateway(self, server: ServerInfo) -> _Gateway:
-        loop = asyncio.get_running_loop()
-        start_s = loop.time()
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            connection = await self._connector(server)
-        return _Gateway(server, connection, (loop.time() - start_s) / CONNECT_ROUND_TRIP_COUNT)
+    def _is_running(self) -> bool:
+        """Return whether the background task runs. Raise, once, the error that has ended it."""
+        if (task := self._task) is not None and task.done():
+            self._task = None
+            if not task.cancelled():
+                task.result()
+        return self._task is not None
 
-    async def _exchange_frames(self, gateway: _Gateway) -> Step:
+    def _start_task(self) -> asyncio.Task[None]:
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._run_device())
+            self._task.add_done_callback(lambda _: self._status_event.set())
+        return self._task
+
+    async def _run_device(self) -> None:
+        """Exchange frames with one gateway after another, until the device has a result."""
+        servers = iterate_servers(self._manifest, self._region, self._rng)
+        idle_deadline_s = asyncio.get_running_loop().time() + IDLE_TIMEOUT_S
+        async with aclosing(GatewayLink(servers, self._connector, self._rng)) as link:
+            self._link = link
+            while True:
+                self._report_progress(None)
+                if link.gateway is None:
+                    await link.receive()
+                elif await self._exchange_frames(link, link.gateway, idle_deadline_s):
+                    return
+
+    async def _exchange_frames(
+        self, link: GatewayLink, gateway: Gateway, idle_deadline_s: float
+    ) -> bool:
+        """Use `gateway` until `link` leaves it. Return whether the client is done."""
+        device, loop = self.device, asyncio.get_running_loop()
         response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
-        earlier_wait_ms = round(1000 * (asyncio.get_running_loop().time() - self._cast_start_s))
-        step = Step(frames=(self.device.build_hello(response_time_ms, earlier_wait_ms),))
-        async with asyncio.timeout(None) as timeout:
-            with closing(_FrameTimer(timeout)) as timer:
-                while step.result is None and step.retry_after_s is None:
-                    slack_s = self._frame_slack_s + 2 * gateway.round_trip_s
-                    timer.set_timeout(step.next_frame_s + slack_s)
-                    for frame in step.frames:
-                        await gateway.connection.send(frame)
-                    frame = await gateway.connection.receive()
-                    step = self._handle_frame(gateway.server, frame)
-        return step
+        has_sent_hello, has_answered = device.can_build_hello, False
+        link.expect_frame(DEFAULT_NEXT_FRAME_S)
+        await link.send(
+            device.build_hello(response_time_ms) if has_sent_hello else device.build_open()
+        )
+        while link.gateway is gateway:
+            if not device.is_casting and loop.time() > idle_deadline_s:
+                return True
+            if has_answered and not has_sent_hello and device.can_build_hello:
+                has_sent_hello = True
+                link.expect_frame(0.0)
+                await link.send(device.build_hello(response_time_ms))
+            elif (frame := await link.receive()) is not None:
+                has_answered = True
+                if await self._handle_frame(link, gateway.server, frame):
+                    return True
+        return False
 
-    def _handle_frame(self, server: ServerInfo, frame: bytes) -> Step:
-        previous_stage = self.device.stage
-        step = self._apply_step(self.device.handle_frame(frame))
+    async def _handle_frame(self, link: GatewayLink, server: ServerInfo, frame: bytes) -> bool:
+        """Perform the device's reaction to `frame`. Return whether it has a result."""
+        previous_stage, was_casting = self.device.stage, self.device.is_casting
+        try:
+            step = self._apply_step(self.device.handle_frame(frame))
+        except VerificationError as error:
+            logger.warning("server %s sent an invalid frame: %r", server.name, str(error))
+            await link.disconnect("a frame failed verification")
+            return False
+        self._status_event.set()
+        if step.result is not None:
+            self._result = step.result if was_casting else None
+            return True
+        if step.retry_after_s is not None:
+            await link.disconnect("it cannot serve the device", step.retry_after_s)
+            return False
         if self.device.stage is not previous_stage:
-            self._backoff.reset()
-        if step.result is None and step.retry_after_s is None:
-            self._report_progress(server)
-        return step
+            link.backoff.reset()
+        self._report_progress(server, step.wait_reason is WaitReason.QUEUED)
+        link.expect_frame(step.next_frame_s)
+        for reply in step.frames:
+            await link.send(reply)
+        return False
+
+    def _finish_cast(self) -> CastResult:
+        self._apply_step(self.device.give_up())
+        return build_result("no_receipt")
 
     def _apply_step(self, step: Step) -> Step:
         if step.state is not None:
@@ -175,49 +215,12 @@ class VoterClient:
             except OSError as error:
                 # Failing over instead would send frames that the stored state does not cover.
                 raise RuveraError(f"cannot save the device state: {error}") from error
-        self._result = step.result
         return step
 
-    def _report_progress(self, server: ServerInfo | None) -> None:
-        if self._on_progress is None:
+    def _report_progress(self, server: ServerInfo | None, is_queued: bool = False) -> None:
+        if self._on_progress is None or not self.device.is_casting:
             return
-        progress = CastProgress(self.device.stage, server)
+        progress = CastProgress(self.device.stage, server, is_queued)
         if progress != self._progress:
             self._progress = progress
             self._on_progress(progress)
-
-
-class _FrameTimer:
-    """Expires `timeout` when a frame is overdue. Postponing the deadline creates no timer."""
-
-    def __init__(self, timeout: asyncio.Timeout) -> None:
-        self._timeout = timeout
-        self._loop = asyncio.get_running_loop()
-        self._handle: asyncio.TimerHandle | None = None
-        self._deadline_s = self._check_time_s = math.inf
-
-    def set_timeout(self, timeout_s: float) -> None:
-        """Move the deadline to `timeout_s` from now."""
-        self._deadline_s = self._loop.time() + timeout_s
-        if self._deadline_s < self._check_time_s:
-            self._timeout.reschedule(None)
-            self._schedule_check()
-
-    def close(self) -> None:
-        """Cancel the pending check of the deadline."""
-        if self._handle is not None:
-            self._handle.cancel()
-
-    def _schedule_check(self) -> None:
-        self.close()
-        self._check_time_s = self._deadline_s
-        self._handle = self._loop.call_at(self._check_time_s, self._check_deadline)
-
-    def _check_deadline(self) -> None:
-        if self._deadline_s > self._check_time_s:
-            self._schedule_check()
-            return
-        # After this process was paused, the timer is due while the frame waits in the socket.
-        # Expiring in two phases lets the event loop read it first.
-        self._check_time_s = math.inf
-        self._timeout.reschedule(self._loop.time() + READ_GRACE_S)

@@ -23,28 +23,28 @@ def compute_macs(seat: Seat, positions: tuple[int, ...]) -> bytes:
     """Return the MAC of the set `positions` from the member of `seat` to each position."""
     digest = compute_set_digest(seat.cluster.cluster_id, positions)
     return b"".join(
-        _compute_mac(secret, digest, seat.position, receiver)
-        for receiver, secret in enumerate(seat.pair_secrets, 1)
+        _compute_mac(keys.mac_key, digest, seat.position, receiver)
+        for receiver, keys in enumerate(seat.pair_keys, 1)
     )
 
 
 def authenticate_signers(seat: Seat, certificate: Certificate) -> frozenset[int]:
     """Return the positions of the signers whose MAC for the member of `seat` is valid."""
     digest = compute_set_digest(seat.cluster.cluster_id, certificate.positions)
-    secrets = dict(enumerate(seat.pair_secrets, 1))
+    pair_keys = dict(enumerate(seat.pair_keys, 1))
     senders = (signature.position for signature in certificate.signatures)
     return frozenset(
         sender
         for index, sender in enumerate(senders)
-        if sender in secrets
+        if sender in pair_keys
         and compare_digest(
             get_mac(certificate.macs, index),
-            _compute_mac(secrets[sender], digest, sender, seat.position),
+            _compute_mac(pair_keys[sender].mac_key, digest, sender, seat.position),
         )
     )
 
 
-def _compute_mac(pair_secret: bytes, set_digest: bytes, sender: int, receiver: int) -> bytes:
+def _compute_mac(mac_key: bytes, set_digest: bytes, sender: int, receiver: int) -> bytes:
     # The positions keep a server from reflecting a MAC to its sender, or from attributing it to
     # a member who copied the sender's exchange key.
-    return hash_fields("confirm-mac", pair_secret, set_digest, sender, receiver)[:MAC_SIZE]
+    return hash_fields("confirm-mac", mac_key, set_digest, sender, receiver)[:MAC_SIZE]

@@ -1,44 +1,51 @@
-"""The state machine of a voter's device, from the cast to the verified receipt."""
+"""The state machine of a voter's device, from the opened ballot to the verified receipt."""
 
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
 from enum import Enum
 from random import Random
 
 from msgspec import Struct
 
-from ruvera.crypto.channel import ExchangeKey
+from ruvera.crypto.channel import EXCHANGE_KEY_SIZE, ExchangeKey
 from ruvera.crypto.elgamal import Opening
 from ruvera.crypto.group import Point
 from ruvera.crypto.signing import SigningKey
-from ruvera.election.cluster import verify_dissolve_proof
 from ruvera.election.credentials import Credential
-from ruvera.election.entries import ClusterAborted, ElectionClosed, SubtotalCommitted
+from ruvera.election.entries import ElectionClosed
+from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
 from ruvera.election.manifest import Manifest
-from ruvera.election.receipt import Receipt, verify_proven_entry, verify_receipt
+from ruvera.election.receipt import (
+    Receipt,
+    verify_election_key,
+    verify_proven_entry,
+    verify_receipt,
+)
 from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.protocol import frames
-from ruvera.protocol.device_state import Attempt, Seat, load_device_state
+from ruvera.protocol.device_state import Attempt, Seat, StateCipher, load_device_state
 from ruvera.protocol.digests import (
-    compute_ballot_context,
     compute_ballot_digest,
     compute_coefficients_digest,
     compute_commitment_digest,
     compute_deal_digest,
 )
-from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S
-from ruvera.protocol.join import seal_ballot, sign_header
+from ruvera.protocol.exclusion import is_exposed_by
+from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, Period, RefusalReason, WaitReason
+from ruvera.protocol.join import PreparedJoin, prepare_join, seal_ballot, sign_header
 from ruvera.protocol.member import Member
 from ruvera.protocol.outcome import CastResult, build_result
-from ruvera.protocol.roster import Cluster, derive_cluster, verify_certificate, verify_members
-from ruvera.protocol.shares import (
-    ShareExchange,
-    decode_openings,
-    derive_pair_secrets,
-    encode_openings,
-)
+from ruvera.protocol.pair_keys import PairKeys, derive_pair_keys, derive_pair_secrets
+from ruvera.protocol.roster import Cluster, derive_cluster, verify_members
+from ruvera.protocol.shares import ShareExchange, decode_openings, encode_openings
+from ruvera.protocol.welcome import BallotStatus, verify_period, verify_welcome
 from ruvera.serialization import encode
 
-# One server's clock may be wrong, so a second server has to repeat these refusals.
-_CLOCK_REFUSALS = (frames.RefusalReason.NOT_OPEN, frames.RefusalReason.CLOSED)
+CAST_TIMEOUT_S = 285.0
+# An overloaded gateway's heartbeats are late, and a failover would only add to the load.
+QUEUED_SLACK_S = 5.0
 
 
 class Stage(Enum):
@@ -64,30 +71,40 @@ class Step(Struct, frozen=True):
     result: CastResult | None = None
     retry_after_s: float | None = None
     next_frame_s: float = DEFAULT_NEXT_FRAME_S
+    wait_reason: WaitReason | None = None
 
 
 class Device:
     """One voter on one device. Every method that a server's data reaches may raise
-    VerificationError, after which the driver connects to another server."""
+    VerificationError, after which the driver connects to another server.
+
+    `status` is what the gateways have said since `open`. `wall_clock` returns Unix seconds.
+    """
 
     def __init__(
         self,
         manifest: Manifest,
-        election_key: Point,
+        election_key: Point | None,
         credential: Credential,
         stored_state: bytes | None,
         rng: Random,
     ) -> None:
+        self.wall_clock: Callable[[], float] = time.time
+        self.status: BallotStatus | None = None
         self._manifest = manifest
         self._election_key = election_key
-        self._credential = credential
+        self._voter_key = credential.derive_signing_key()
         self._rng = rng
-        self._state = load_device_state(stored_state, manifest.digest, credential.voter_index)
+        self._cipher = StateCipher(credential, rng)
+        self._state = load_device_state(
+            stored_state, manifest, credential.voter_index, self._cipher
+        )
+        self.is_casting = self._state.cast_at_s is not None
+        self._closes_at_s: float = manifest.closes_at_s
+        self._prepared_join: PreparedJoin | None = None
+        self._refusal_counts: Counter[RefusalReason] = Counter()
         self._response_time_ms = 0
-        self._has_clock_refusal = False
-        # Each key expansion costs a scalar multiplication. No other device shares these caches.
-        self._signing_key: SigningKey | None = None
-        self._exchange_key: ExchangeKey | None = None
+        self._dealt_at_s = 0.0
 
     @property
     def commitment_digests(self) -> tuple[bytes, ...]:
@@ -106,6 +123,25 @@ class Device:
             return Stage.RELEASED
         return Stage.DEALT if attempt.seat.confirmed_positions is None else Stage.CONFIRMED
 
+    @property
+    def can_build_hello(self) -> bool:
+        """Whether a cast has a join to send. Until then, a connection begins with `build_open`."""
+        has_join = self._state.attempt is not None and self._election_key is not None
+        return self.is_casting and has_join
+
+    def get_cast_duration_s(self) -> float:
+        """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S."""
+        if self._state.cast_at_s is None:
+            return 0.0
+        return min(max(self.wall_clock() - self._state.cast_at_s, 0.0), CAST_TIMEOUT_S)
+
+    def open(self) -> Step:
+        """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""
+        self.status, self.is_casting = None, False
+        self._refusal_counts.clear()
+        self._get_begin_time_s()
+        return Step(encode(self._state))
+
     def cast(self, choice: int | None) -> Step:
         """Start a cast for the option index `choice`, or resume the stored one if it is None.
 
@@ -118,52 +154,69 @@ class Device:
             reason = "saved" if choice is None and state.cast_digests else "already_voted"
             return Step(result=build_result(reason, state.receipt))
         if choice is None:
-            if state.attempt is None:
+            if state.attempt is None and not state.encrypted_choice:
                 raise InputError("there is no unfinished ballot to resume; give a choice")
-        elif choice != state.choice:
-            state.choice, state.cast_digests = choice, ()
-            if state.attempt is None or state.attempt.seat is None:
-                self._start_attempt(choice)
+        elif choice != self._decrypt_choice():
+            state.erase_cast()
+            state.encrypted_choice = self._cipher.encrypt(bytes([choice]))
+        if state.cast_at_s is None or self.get_cast_duration_s() == CAST_TIMEOUT_S:
+            state.cast_at_s = self.wall_clock()
+        self.is_casting = True
+        # Only a Welcome can show whether a voter who began after the closing time is too late.
+        is_welcome = self.status is not None and self.status.refusal is None
+        if self._get_begin_time_s() < self._closes_at_s or is_welcome:
+            self._start_attempt()
+        if self._election_key is None and self.status is not None and self.status.refusal:
+            return self._finish_cast(self.status.refusal.value)
         return Step(encode(state))
 
-    def build_hello(self, response_time_ms: int, earlier_wait_ms: int = 0) -> bytes:
-        """Return the first frame of a connection. The coordinator sizes its wait for this
-        device's deal by `response_time_ms`."""
+    def build_open(self) -> bytes:
+        """Return the first frame of a connection without a Hello. It has nothing of the choice."""
+        version, digest = frames.PROTOCOL_VERSION, self._manifest.digest
+        return encode(frames.Open(version, digest, self._state.voter_index))
+
+    def build_hello(self, response_time_ms: int) -> bytes:
+        """Return the frame that starts the attempt on a connection. The coordinator sizes its wait
+        for this device's deal by `response_time_ms`."""
         self._response_time_ms = response_time_ms
-        attempt = self._get_attempt()
-        cluster_id = None if attempt.seat is None else attempt.seat.cluster.cluster_id
+        attempt, wait_s = self._get_attempt(), self.get_cast_duration_s()
+        seated_s = min(wait_s, max(self.wall_clock() - self._dealt_at_s, 0.0))
         hello = frames.Hello(
             frames.PROTOCOL_VERSION,
             self._manifest.digest,
             attempt.join,
-            cluster_id,
+            None if attempt.seat is None else attempt.seat.cluster.cluster_id,
             response_time_ms,
-            self._state.arrival_token,
-            earlier_wait_ms,
+            earlier_wait_ms=round(1000 * wait_s),
+            seated_ms=0 if attempt.seat is None else round(1000 * seated_s),
         )
         return encode(hello)
 
     def handle_frame(self, data: bytes) -> Step:
         """Process one frame from the gateway."""
         match frame := frames.decode_server_frame(data):
-            case frames.Roster():
-                return self._handle_roster(frame)
+            case frames.Welcome():
+                return self._handle_welcome(frame)
             case frames.Counted():
                 return self._handle_receipt(frame.receipt)
             case frames.Waiting():
-                replies = (encode(frames.Present()),) if frame.is_reply_required else ()
-                return Step(frames=replies, next_frame_s=frame.next_frame_ms / 1000)
+                slack_s = QUEUED_SLACK_S if frame.reason is WaitReason.QUEUED else 0.0
+                return Step(
+                    frames=(encode(frames.Present()),) if frame.is_reply_required else (),
+                    next_frame_s=frame.next_frame_ms / 1000 + slack_s,
+                    wait_reason=frame.reason,
+                )
             case frames.ArrivalToken():
-                self._state.arrival_token = frame
-                return Step(encode(self._state))
-            case frames.Welcome():
-                raise VerificationError("the server sent Welcome without an Open")
+                return Step()
             case frames.RetryAfter():
                 return Step(retry_after_s=frame.delay_ms / 1000)
             case frames.Refused():
-                return self._handle_refusal(frame.reason)
-            case _:
-                return self._handle_request(frame)
+                return self._handle_refusal(frame)
+        if not self.can_build_hello:
+            raise VerificationError("the server sent a cluster's frame before the device's join")
+        if isinstance(frame, frames.Roster):
+            return self._handle_roster(frame)
+        return self._handle_request(frame)
 
     def give_up(self) -> Step:
         """End the cast at the client's own deadline."""
@@ -174,40 +227,87 @@ class Device:
             raise InvariantError("the device has no cast in progress")
         return self._state.attempt
 
-    def _get_signing_key(self, seed: bytes) -> SigningKey:
-        if self._signing_key is None or self._signing_key.seed != seed:
-            self._signing_key = SigningKey(seed)
-        return self._signing_key
+    def _get_begin_time_s(self) -> float:
+        if self._state.began_at_s is None:
+            self._state.began_at_s = self.wall_clock()
+        return self._state.began_at_s
 
-    def _get_exchange_key(self, seed: bytes) -> ExchangeKey:
-        if self._exchange_key is None or self._exchange_key.seed != seed:
-            self._exchange_key = ExchangeKey(seed)
-        return self._exchange_key
+    def _decrypt_choice(self) -> int | None:
+        data = self._state.encrypted_choice
+        return self._cipher.decrypt(data)[0] if data else None
 
     def _encode_choice(self, choice: int) -> list[int]:
         return [int(choice == slot + 1) for slot in range(self._manifest.slot_count)]
 
-    def _start_attempt(self, choice: int) -> None:
-        state, manifest, rng = self._state, self._manifest, self._rng
-        signing_seed, exchange_seed = rng.randbytes(32), rng.randbytes(32)
-        signing_key = self._get_signing_key(signing_seed).public_key
-        context = compute_ballot_context(manifest.digest, state.voter_index, signing_key)
+    def _handle_welcome(self, welcome: frames.Welcome) -> Step:
+        manifest, state = self._manifest, self._state
+        closes_at_s = verify_welcome(manifest, state.voter_index, welcome)
+        self._closes_at_s = max(self._closes_at_s, closes_at_s)
+        is_own_key = welcome.voter_key == self._voter_key.public_key
+        if receipt := state.receipt or (welcome.receipt if is_own_key else None):
+            return self._handle_receipt(receipt, welcome.period)
+        if self._election_key is None and welcome.opening_entry is not None:
+            self._election_key = verify_election_key(manifest, welcome.opening_entry)
+        status = BallotStatus(welcome.period, self._closes_at_s)
+        # A join may already hold a seat, so only the answer to its Hello can end it.
+        if state.attempt is None:
+            if self._is_closed(welcome):
+                return self._refuse(RefusalReason.CLOSED, welcome.period)
+            if not is_own_key or welcome.period is Period.BEFORE_OPENING:
+                reason = RefusalReason.NOT_OPEN if is_own_key else RefusalReason.WRONG_CODE
+                if not self._confirm_refusal(reason):
+                    return Step(retry_after_s=0.0)
+                if self.is_casting or not is_own_key:
+                    return self._refuse(reason, welcome.period)
+                status = replace(status, refusal=reason)
+        if self._election_key is None and status.refusal is None:
+            return Step(retry_after_s=0.0)
+        self.status, had_attempt = status, state.attempt is not None
+        self._start_attempt()
+        is_changed = state.attempt is not None and not had_attempt
+        return Step(
+            encode(state) if is_changed else None, next_frame_s=welcome.next_frame_ms / 1000
+        )
+
+    def _is_closed(self, welcome: frames.Welcome) -> bool:
+        """Return whether the grace has provably ended, or has begun before this voter did.
+
+        Either clock may be wrong, so the device's and the gateway's must both say "late".
+        """
+        period = verify_period(self._manifest, welcome.grace_entry)
+        began_at_s = self._get_begin_time_s()
+        is_late = (
+            self._state.attempt_count == 0
+            and began_at_s >= self._closes_at_s
+            and self.wall_clock() - began_at_s < -welcome.time_until_close_ms / 1000
+        )
+        return period is Period.CLOSED or (period is Period.GRACE and is_late)
+
+    def _start_attempt(self) -> None:
+        """Create the next join, or as much of it as the election key and the choice allow."""
+        state, manifest, election_key = self._state, self._manifest, self._election_key
+        if election_key is None or state.attempt is not None:
+            return
+        if self._prepared_join is None:
+            self._prepared_join = prepare_join(manifest, election_key, state.voter_index, self._rng)
+        if not self.is_casting or (choice := self._decrypt_choice()) is None:
+            return
+        (signing_key, exchange_key, context, mask), self._prepared_join = self._prepared_join, None
         ballot, remainders = seal_ballot(
-            self._election_key, context, self._encode_choice(choice), rng
+            election_key, context, self._encode_choice(choice), self._rng, mask
         )
         header = frames.JoinHeader(
             voter_index=state.voter_index,
             attempt=state.attempt_count,
-            signing_key=signing_key,
-            exchange_key=self._get_exchange_key(exchange_seed).public_key,
-            exposure_count=int(state.is_exposed),
+            signing_key=signing_key.public_key,
+            exchange_key=exchange_key.public_key,
+            exposure_count=state.exposure_count,
             ballot_digest=compute_ballot_digest(ballot),
             signature=b"",
         )
-        header = sign_header(manifest, header, self._credential.derive_signing_key())
-        state.attempt = Attempt(
-            frames.Join(header, ballot), signing_seed, exchange_seed, encode_openings(remainders)
-        )
+        join = frames.Join(sign_header(manifest, header, self._voter_key), ballot)
+        secrets = self._cipher.encrypt(exchange_key.seed + encode_openings(remainders))
+        state.attempt = Attempt(join, signing_key.seed, secrets)
         state.attempt_count += 1
         digest = compute_commitment_digest(ballot)
         state.cast_digests += (digest,)
@@ -224,22 +324,24 @@ class Device:
             raise VerificationError("the roster does not contain this device's join")
         position = headers.index(attempt.join.header) + 1
         cluster = verify_members(self._manifest, roster, position)
-        pair_secrets = derive_pair_secrets(
-            self._get_exchange_key(attempt.exchange_seed), headers, position, self._rng
-        )
-        exchange = self._create_exchange(cluster, position, pair_secrets)
-        remainders = decode_openings(attempt.remainders, self._manifest.slot_count)
+        secrets = self._cipher.decrypt(attempt.encrypted_secrets)
+        exchange_key = ExchangeKey(secrets[:EXCHANGE_KEY_SIZE])
+        remainders = decode_openings(secrets[EXCHANGE_KEY_SIZE:], self._manifest.slot_count)
+        pair_secrets = derive_pair_secrets(exchange_key, headers, position, self._rng)
+        pair_keys = derive_pair_keys(pair_secrets, cluster.cluster_id, position)
+        exchange = self._create_exchange(cluster, position, pair_keys)
         commitments, shares = self._split_ballot(exchange, remainders)
         digest = compute_deal_digest(
             cluster.cluster_id, position, compute_coefficients_digest(commitments)
         )
-        signature = self._get_signing_key(attempt.signing_seed).sign(digest)
         deal = frames.Deal(
-            cluster.cluster_id, commitments, exchange.encrypt_shares(shares), signature
+            cluster.cluster_id,
+            commitments,
+            exchange.encrypt_shares(shares, pair_secrets),
+            SigningKey(attempt.signing_seed).sign(digest),
         )
-        attempt.seat = Seat(cluster, position, pair_secrets, deal)
-        attempt.remainders = attempt.exchange_seed = b""
-        self._exchange_key = None
+        attempt.seat, attempt.encrypted_secrets = Seat(cluster, position, pair_keys, deal), b""
+        self._dealt_at_s = self.wall_clock()
         return Step(encode(self._state), (encode(deal),))
 
     def _split_ballot(
@@ -248,18 +350,20 @@ class Device:
         return exchange.split(remainders, self._rng)
 
     def _create_exchange(
-        self, cluster: Cluster, position: int, pair_secrets: tuple[bytes, ...]
+        self, cluster: Cluster, position: int, pair_keys: tuple[PairKeys, ...]
     ) -> ShareExchange:
+        if self._election_key is None:
+            raise InvariantError("the device has no election key")
         slot_count = self._manifest.slot_count
-        return ShareExchange(self._election_key, slot_count, cluster, position, pair_secrets)
+        return ShareExchange(self._election_key, slot_count, cluster, position, pair_keys)
 
     def _handle_request(self, request: frames.ClusterRequest) -> Step:
         attempt = self._get_attempt()
         seat = attempt.seat
         if seat is None or request.cluster_id != seat.cluster.cluster_id:
             raise VerificationError("the frame is for a cluster that this device has not dealt in")
-        exchange = self._create_exchange(seat.cluster, seat.position, seat.pair_secrets)
-        member = Member(seat, exchange, self._get_signing_key(attempt.signing_seed), self._rng)
+        exchange = self._create_exchange(seat.cluster, seat.position, seat.pair_keys)
+        member = Member(seat, exchange, SigningKey(attempt.signing_seed), self._rng)
         reply: frames.ClusterReply | None
         match request:
             case frames.Proposal():
@@ -273,54 +377,55 @@ class Device:
             case frames.DissolveRequest():
                 reply = member.dissolve_cluster()
             case frames.Excluded():
-                return self._handle_exclusion(seat, request)
+                return self._handle_exclusion(attempt.join, seat, request)
         return Step(encode(self._state), () if reply is None else (encode(reply),))
 
-    def _handle_exclusion(self, seat: Seat, frame: frames.Excluded) -> Step:
-        state, cluster = self._state, seat.cluster
-        match entry := verify_proven_entry(self._manifest, frame.entry):
-            case ElectionClosed():
-                state.attempt, state.is_exposed = None, True
-                return self._finish_cast("closed")
-            case ClusterAborted() if entry.cluster_id == cluster.cluster_id:
-                is_exposed = not self._is_dissolved(entry)
-            case SubtotalCommitted(subtotal=subtotal) if (
-                subtotal.cluster_id == cluster.cluster_id
-                and state.voter_index not in subtotal.voter_indexes
-            ):
-                if frame.certificate is not None:
-                    verify_certificate(cluster, frame.certificate)
-                certified_set = seat.certified_set or frame.certificate
-                is_exposed = certified_set is None or seat.position in certified_set.positions
-            case _:
-                raise VerificationError("the ledger entry does not exclude this voter")
-        state.is_exposed |= is_exposed
+    def _handle_exclusion(self, join: frames.Join, seat: Seat, frame: frames.Excluded) -> Step:
+        state, manifest = self._state, self._manifest
+        entry = verify_proven_entry(manifest, frame.entry)
+        is_exposed = is_exposed_by(manifest, state.voter_index, seat, entry, frame.certificate)
+        state.exposure_count += is_exposed
         state.attempt = None
-        if state.choice is None:
+        if isinstance(entry, ElectionClosed):
+            return self._finish_cast("closed")
+        if not state.encrypted_choice:
             return self._finish_cast("no_receipt")
-        self._start_attempt(state.choice)
+        # A cast that was made after this join has not used its own sum yet.
+        has_used_cast = is_exposed and compute_commitment_digest(join.ballot) in state.cast_digests
+        if has_used_cast and state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT:
+            return self._finish_cast("exposed")
+        self._start_attempt()
         return Step(encode(state), (self.build_hello(self._response_time_ms),))
 
-    def _is_dissolved(self, entry: ClusterAborted) -> bool:
-        # The verdict is not enough: privacy must hold against a colluding majority of servers.
-        if entry.dissolve_proof is None:
-            return False
-        try:
-            verify_dissolve_proof(self._manifest, entry.cluster_id, entry.dissolve_proof)
-        except VerificationError:
-            return False
-        return True
-
-    def _handle_refusal(self, reason: frames.RefusalReason) -> Step:
-        if self._get_attempt().seat is not None:
-            # Only a ledger entry can show that a dealt ballot will not be counted.
-            raise VerificationError(f"unproven refusal after the deal: {reason.value}")
-        if reason in _CLOCK_REFUSALS and not self._has_clock_refusal:
-            self._has_clock_refusal = True
+    def _handle_refusal(self, frame: frames.Refused) -> Step:
+        attempt = self._state.attempt
+        if self.can_build_hello and attempt is not None and attempt.seat is not None:
+            # Only an exclusion can show that a dealt ballot will not be counted.
+            raise VerificationError(f"unproven refusal after the deal: {frame.reason.value}")
+        if frame.reason is RefusalReason.CLOSED:
+            if verify_period(self._manifest, frame.entry) is not Period.CLOSED:
+                raise VerificationError("unproven refusal: no ledger entry ends the grace")
+        elif not self._confirm_refusal(frame.reason):
             return Step(retry_after_s=0.0)
-        return self._finish_cast(reason.value)
+        return self._refuse(frame.reason)
 
-    def _handle_receipt(self, receipt: Receipt) -> Step:
+    def _confirm_refusal(self, reason: RefusalReason) -> bool:
+        """Count one server's unproven refusal, and return whether to accept it."""
+        self._refusal_counts[reason] += 1
+        return (
+            self._refusal_counts[reason] > max(1, self._manifest.fault_limit)
+            # This one only tells the voter to vote again.
+            or (reason is RefusalReason.TOO_FEW_VOTERS and self.can_build_hello)
+            or (reason is RefusalReason.NOT_OPEN and self.wall_clock() < self._manifest.opens_at_s)
+        )
+
+    def _refuse(self, reason: RefusalReason, period: Period | None = None) -> Step:
+        self.status = BallotStatus(period, self._closes_at_s, refusal=reason)
+        if self.is_casting:
+            return self._finish_cast(reason.value)
+        return Step(result=build_result(reason.value))
+
+    def _handle_receipt(self, receipt: Receipt, period: Period | None = None) -> Step:
         state = self._state
         if receipt.voter_index != state.voter_index:
             raise VerificationError(
@@ -328,15 +433,14 @@ class Device:
             )
         digest = verify_receipt(self._manifest, receipt).commitment_digest
         is_from_this_cast = digest in state.cast_digests
-        state.receipt, state.attempt, state.choice = receipt, None, None
+        state.erase_cast()
+        state.receipt, state.attempt, self.is_casting = receipt, None, False
         state.cast_digests = (digest,) if is_from_this_cast else ()
+        self.status = BallotStatus(period, self._closes_at_s, receipt)
         reason = "saved" if is_from_this_cast else "already_voted"
         return Step(encode(state), result=build_result(reason, receipt))
 
     def _finish_cast(self, reason: str) -> Step:
-        """Erase the choice. A dealt attempt stays, but its secrets lack the sealed share."""
-        state = self._state
-        state.choice, state.cast_digests = None, ()
-        if state.attempt is not None and state.attempt.seat is None:
-            state.attempt = None
-        return Step(encode(state), result=build_result(reason))
+        self._state.erase_cast()
+        self.is_casting = False
+        return Step(encode(self._state), result=build_result(reason))

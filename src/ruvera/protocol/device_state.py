@@ -1,82 +1,156 @@
-"""What a device stores between frames, so that it can resume and never contradicts itself."""
+"""What a device stores between frames, so that it can resume and never contradicts itself.
+
+The stored state does not determine the ballot, even with the election's secret key and all traffic.
+The values that would are encrypted under the voting code, and are erased when the cast ends.
+"""
+
+from random import Random
+from typing import Any
 
 from msgspec import Struct
 
+from ruvera.crypto.channel import decrypt_once, encrypt_once
+from ruvera.crypto.hashing import hash_fields
+from ruvera.election.credentials import Credential
+from ruvera.election.limits import compute_threshold
+from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
-from ruvera.errors import InputError
-from ruvera.protocol.frames import ArrivalToken, Deal, Join, MemberSignatures
+from ruvera.errors import InputError, VerificationError
+from ruvera.protocol.frames import Deal, Join
+from ruvera.protocol.pair_keys import PairKeys, derive_pair_keys
 from ruvera.protocol.roster import Cluster
-from ruvera.serialization import Decoder, Record
+from ruvera.serialization import Decoder, encode
 
-DEVICE_STATE_VERSION = 1
-
-
-class CertifiedSet(Record, frozen=True, tag="certificate"):
-    """A set that, as this device has verified, a threshold of members confirmed.
-
-    `signatures` is part of the stored format, and is written empty and never read.
-    """
-
-    cluster_id: bytes
-    positions: tuple[int, ...]
-    signatures: MemberSignatures = ()
+DEVICE_STATE_VERSION = 2
+_SALT_SIZE = 16
 
 
 class Seat(Struct, array_like=True):
-    """The device's part in the one cluster that it dealt in with its current join."""
+    """The device's part in the one cluster that it dealt in with its current join.
+
+    `certified_positions` is a set that, as this device has verified, a threshold confirmed.
+    """
 
     cluster: Cluster
     position: int
-    pair_secrets: tuple[bytes, ...]
+    pair_keys: tuple[PairKeys, ...]
     deal: Deal
     confirmed_positions: tuple[int, ...] | None = None
     partial_sum: bytes = b""
-    certified_set: CertifiedSet | None = None
+    certified_positions: tuple[int, ...] | None = None
     has_released: bool = False
     has_dissolved: bool = False
 
 
 class Attempt(Struct, array_like=True):
-    """One join and its secrets. `remainders` is erased by the deal."""
+    """One join. Until the deal, `encrypted_secrets` holds its X25519 seed and its remainders."""
 
     join: Join
     signing_seed: bytes
-    exchange_seed: bytes
-    remainders: bytes
+    encrypted_secrets: bytes
     seat: Seat | None = None
 
 
 class DeviceState(Struct):
-    """The stored state of one voter on one device.
+    """The stored state of one voter on one device. Times are Unix seconds on the device's clock.
 
-    `choice` exists only during a cast. `cast_digests` names the commitments made for it.
+    `began_at_s` is when the voter first opened the ballot. `cast_at_s`, `encrypted_choice` and
+    `cast_digests`, which names the commitments made for the choice, exist only during a cast.
     """
 
     version: int
     manifest_digest: bytes
     voter_index: int
+    code_digest: bytes = b""
     attempt_count: int = 0
-    is_exposed: bool = False
-    choice: int | None = None
+    exposure_count: int = 0
+    began_at_s: float | None = None
+    cast_at_s: float | None = None
+    encrypted_choice: bytes = b""
     cast_digests: tuple[bytes, ...] = ()
     commitment_digests: tuple[bytes, ...] = ()
     attempt: Attempt | None = None
     receipt: Receipt | None = None
-    arrival_token: ArrivalToken | None = None
+
+    def erase_cast(self) -> None:
+        """Erase the choice and an undealt attempt. A dealt one stays, since it may be counted."""
+        self.cast_at_s, self.encrypted_choice, self.cast_digests = None, b"", ()
+        if self.attempt is not None and self.attempt.seat is None:
+            self.attempt = None
 
 
-_decoder = Decoder[DeviceState](DeviceState, "device state")
+class StateCipher:
+    """Encrypts the secrets of an unfinished cast under the voting code, which is never stored."""
+
+    def __init__(self, credential: Credential, rng: Random) -> None:
+        self._secret = hash_fields("state-secret", credential.voter_index, credential.secret)
+        self._rng = rng
+        self.code_digest = hash_fields("state-code", self._secret)
+
+    def encrypt(self, plaintext: bytes) -> bytes:
+        """Return a random salt and the ciphertext of `plaintext`."""
+        salt = self._rng.randbytes(_SALT_SIZE)
+        return salt + encrypt_once(hash_fields("state-key", self._secret, salt), plaintext)
+
+    def decrypt(self, data: bytes) -> bytes:
+        """Invert `encrypt`, or raise VerificationError."""
+        key = hash_fields("state-key", self._secret, data[:_SALT_SIZE])
+        return decrypt_once(key, data[_SALT_SIZE:])
 
 
-def load_device_state(data: bytes | None, manifest_digest: bytes, voter_index: int) -> DeviceState:
-    """Decode `data`, or return the initial state if it is None."""
+_decode_fields = Decoder[dict[str, Any]](dict[str, Any], "device state").decode
+decode_device_state = Decoder[DeviceState](DeviceState, "device state").decode
+
+
+def load_device_state(
+    data: bytes | None, manifest: Manifest, voter_index: int, cipher: StateCipher
+) -> DeviceState:
+    """Decode `data` of any supported version, or return the initial state if it is None."""
     if data is None:
-        return DeviceState(DEVICE_STATE_VERSION, manifest_digest, voter_index)
-    state = _decoder.decode(data)
-    if state.version != DEVICE_STATE_VERSION:
-        raise InputError(
-            f"device state has version {state.version}, expected {DEVICE_STATE_VERSION}"
-        )
-    if (state.manifest_digest, state.voter_index) != (manifest_digest, voter_index):
+        return DeviceState(DEVICE_STATE_VERSION, manifest.digest, voter_index, cipher.code_digest)
+    fields = _decode_fields(data)
+    if (version := fields.get("version")) == 1:
+        try:
+            data = encode(_migrate_version_1(fields, manifest, cipher))
+        except (KeyError, IndexError, TypeError, ValueError, OverflowError) as error:
+            raise VerificationError(f"malformed version 1 device state: {error!r}") from error
+    elif version != DEVICE_STATE_VERSION:
+        raise InputError(f"device state has version {version}, expected {DEVICE_STATE_VERSION}")
+    state = decode_device_state(data)
+    if (state.manifest_digest, state.voter_index) != (manifest.digest, voter_index):
         raise InputError("device state belongs to another election or voter")
+    if state.code_digest not in (b"", cipher.code_digest):
+        # The code was reissued, so no server accepts the stored join. Its sum may be released.
+        state.erase_cast()
+        state.exposure_count += state.attempt is not None
+        state.attempt = None
+    state.code_digest = cipher.code_digest
     return state
+
+
+def _migrate_version_1(
+    fields: dict[str, Any], manifest: Manifest, cipher: StateCipher
+) -> dict[str, Any]:
+    fields |= {"version": DEVICE_STATE_VERSION, "exposure_count": int(fields["is_exposed"])}
+    if fields["choice"] is not None:
+        fields["encrypted_choice"] = cipher.encrypt(bytes([fields["choice"]]))
+    if fields["attempt"] is None:
+        return fields
+    join, signing_seed, exchange_seed, remainders, seat = fields["attempt"]
+    secrets = cipher.encrypt(exchange_seed + remainders) if seat is None else b""
+    if seat is not None:
+        (cluster_id, keys, flags), position, pair_secrets, *progress = seat
+        deal, confirmed_positions, partial_sum, certificate, has_released, has_dissolved = progress
+        threshold = compute_threshold(manifest, len(flags))
+        seat = Seat(
+            Cluster(cluster_id, keys, tuple(map(int, flags)), threshold),
+            position,
+            derive_pair_keys(pair_secrets, cluster_id, position),
+            deal,
+            confirmed_positions,
+            partial_sum,
+            certificate and certificate[2],
+            has_released,
+            has_dissolved,
+        )
+    return fields | {"attempt": Attempt(join, signing_seed, secrets, seat)}

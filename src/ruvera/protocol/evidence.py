@@ -19,12 +19,18 @@ from ruvera.crypto.group import Point, sum_points
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.proofs import verify_sealed
 from ruvera.crypto.sharing import interpolate_points
+from ruvera.election.amendments import AmendmentLog
+from ruvera.election.electorate import Electorate
 from ruvera.election.entries import Subtotal
 from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
-from ruvera.protocol.digests import compute_commitment_digest, compute_release_context
+from ruvera.protocol.digests import (
+    compute_commitment_digest,
+    compute_join_id,
+    compute_release_context,
+)
 from ruvera.protocol.frames import (
     Certificate,
     Join,
@@ -37,15 +43,16 @@ from ruvera.protocol.join import BallotPoints, verify_header, verify_sealed_ball
 from ruvera.protocol.roster import (
     Cluster,
     derive_cluster,
-    get_voter_key,
-    verify_certificate,
+    find_join_key,
+    verify_confirmations,
     verify_positions,
     verify_set,
 )
 from ruvera.protocol.shares import verify_deal_signature
 from ruvera.serialization import Bytes32, Decoder, Record, Signature, encode
 
-EVIDENCE_VERSION = 1
+# Version 2 has the layout of version 1, and a set that meets the exposure balance.
+EVIDENCE_VERSION = 2
 
 _NO_JOINS: Mapping[Join, BallotPoints] = {}
 
@@ -107,11 +114,11 @@ def encode_evidence(draft: bytes, completion: bytes) -> bytes:
 
 
 def decode_draft(data: bytes) -> Draft:
-    """Decode a draft of the supported version."""
+    """Decode a draft of a supported version."""
     draft = _draft_decoder.decode(data)
-    if draft.version != EVIDENCE_VERSION:
+    if not 1 <= draft.version <= EVIDENCE_VERSION:
         raise VerificationError(
-            f"evidence has version {draft.version}, expected {EVIDENCE_VERSION}"
+            f"evidence has version {draft.version}, expected 1 to {EVIDENCE_VERSION}"
         )
     return draft
 
@@ -131,6 +138,17 @@ class VerifiedDraft:
     cluster: Cluster
     commitment_sums: list[Point]
     sealed_share_sums: list[Ciphertext]
+
+    def verify_current_keys(self, electorate: Electorate) -> None:
+        """Verify that no amendment has withdrawn the key with which a dealer joined."""
+        manifest_digest = electorate.amendments.manifest.digest
+        for position in self.draft.positions:
+            header = self.draft.headers[position - 1]
+            voter = header.voter_index
+            if electorate.amendments.get_history(voter) and electorate.is_superseded(
+                voter, compute_join_id(manifest_digest, header), header.signature
+            ):
+                raise VerificationError(f"voter {voter} joined with a code that was withdrawn")
 
     def verify_partial_sum(self, partial_sum: PartialSum) -> Sequence[Ciphertext]:
         """Verify the proof of knowledge of `partial_sum`, and return its ciphertexts."""
@@ -166,7 +184,7 @@ class VerifiedDraft:
     def verify_completion(self, data: bytes) -> Subtotal:
         """Verify the encoded completion `data`, and return the subtotal that it yields."""
         completion, cluster = decode_completion(data), self.cluster
-        verify_certificate(
+        verify_confirmations(
             cluster, Certificate(cluster.cluster_id, self.draft.positions, completion.confirmations)
         )
         partial_sums = completion.partial_sums
@@ -184,7 +202,7 @@ def verify_draft(
     manifest: Manifest,
     election_key: Point,
     data: bytes,
-    roll: Roll,
+    electorate: Electorate | Roll,
     verified_joins: Mapping[Join, BallotPoints] = _NO_JOINS,
 ) -> VerifiedDraft:
     """Verify the roster, the set, and each dealer's ballot and deal in the encoded draft `data`.
@@ -193,7 +211,13 @@ def verify_draft(
     """
     draft = decode_draft(data)
     cluster = derive_cluster(manifest, draft.nonce, draft.headers)
-    verify_set(cluster, draft.positions)
+    if draft.version < manifest.version:
+        raise VerificationError(
+            f"evidence has version {draft.version}, but the manifest has version {manifest.version}"
+        )
+    if isinstance(electorate, Roll):
+        electorate = Electorate(electorate, AmendmentLog(manifest))
+    verify_set(cluster, draft.positions, is_version_1=draft.version == 1)
     unverified_headers = dict(enumerate(draft.headers, 1))
     ballots = []
     for dealer in draft.dealers:
@@ -207,9 +231,9 @@ def verify_draft(
             cluster, dealer.position, dealer.coefficients_digest, dealer.signature
         )
     for header in unverified_headers.values():
-        verify_header(manifest, header, get_voter_key(roll, header.voter_index))
+        verify_header(manifest, header, find_join_key(electorate, header))
     slots = range(manifest.slot_count)
-    return VerifiedDraft(
+    verified_draft = VerifiedDraft(
         election_key,
         draft,
         compute_draft_digest(data),
@@ -217,14 +241,20 @@ def verify_draft(
         [sum_points([ballot.commitments[slot] for ballot in ballots]) for slot in slots],
         [sum_ciphertexts([ballot.sealed_share[slot] for ballot in ballots]) for slot in slots],
     )
+    verified_draft.verify_current_keys(electorate)
+    return verified_draft
 
 
 def verify_evidence(
-    manifest: Manifest, election_key: Point, subtotal: Subtotal, evidence: bytes, roll: Roll
+    manifest: Manifest,
+    election_key: Point,
+    subtotal: Subtotal,
+    evidence: bytes,
+    electorate: Electorate | Roll,
 ) -> None:
     """Verify that `evidence` is valid and yields exactly `subtotal`."""
     parts = decode_evidence(evidence)
-    draft = verify_draft(manifest, election_key, parts.draft, roll)
+    draft = verify_draft(manifest, election_key, parts.draft, electorate)
     expected = draft.verify_completion(parts.completion)
     for field in Subtotal.__struct_fields__:
         if getattr(subtotal, field) != getattr(expected, field):

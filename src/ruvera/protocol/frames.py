@@ -5,6 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.cluster import MemberSignature, RosterKeys
 from ruvera.election.limits import MAX_CLUSTER_SIZE
@@ -19,7 +20,7 @@ MAX_SERVER_FRAME_BYTES = 1024 * 1024
 
 # A gateway sends its next frame within this time, unless a frame announces a longer one.
 DEFAULT_NEXT_FRAME_S = 1.25
-# A casting device starts a connection at least this often while it has none.
+# The longest delay after a failed connection, unless a full gateway asks for a longer one.
 MAX_BACKOFF_S = 5.0
 # After failed connections, Chromium delays each new WebSocket by up to 5 s more.
 MAX_RECONNECT_DELAY_S = MAX_BACKOFF_S + 5.0
@@ -28,6 +29,7 @@ CHALLENGE_SIZE = 16
 
 Position = Annotated[int, Meta(ge=1, le=MAX_CLUSTER_SIZE)]
 Positions = Annotated[tuple[Position, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
+Grants = Annotated[tuple[Amended, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 DelayMs = Annotated[int, Meta(ge=0, le=60_000)]
 MemberSignatures = Annotated[tuple[MemberSignature, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 
@@ -70,11 +72,10 @@ class Join(Record, frozen=True):
 
 
 class RosterMember(Record, frozen=True):
-    """A join header with its voter's key, and the officer's `grant` if that key is amended."""
+    """A join header with the key of its voter."""
 
     header: JoinHeader
     voter_key: Bytes32
-    grant: bytes = b""
 
 
 class SignedCommitments(Record, frozen=True):
@@ -102,7 +103,7 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
 
     `period` and `time_until_close_ms`, which is negative after the closing time, are the gateway's
     unproven statements. `voter_key` is None for an index without a key, and is otherwise proven by
-    `roll_proof` or the officer's `grant`. `extension` is the officer's latest signed extension.
+    `roll_proof` or the officer's `grants`. `extension` is the officer's latest signed extension.
     `opening_entry` is ElectionOpened. `grace_entry` is GraceEnded or ElectionClosed if the ledger
     has one, or else the GraceStarted of a running grace.
     """
@@ -112,19 +113,20 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
     time_until_close_ms: int
     voter_key: Bytes32 | None
     roll_proof: bytes = b""
-    grant: bytes = b""
-    extension: bytes = b""
+    grants: Grants = ()
+    extension: Amended | None = None
     opening_entry: ProvenEntry | None = None
     grace_entry: ProvenEntry | None = None
     receipt: Receipt | None = None
 
 
 class Roster(Record, frozen=True, tag="roster"):
-    """The members of a cluster in position order, and one multiproof of keys without a grant."""
+    """The members of a cluster in position order. A multiproof or a grant proves each key."""
 
     nonce: Bytes32
     members: Annotated[tuple[RosterMember, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
     roll_proof: bytes
+    grants: Grants = ()
 
 
 class Proposal(Record, frozen=True, tag="proposal"):

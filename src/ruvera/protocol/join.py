@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from ruvera.crypto.channel import ExchangeKey
 from ruvera.crypto.elgamal import (
     Ciphertext,
     Opening,
@@ -30,20 +31,53 @@ class BallotPoints(NamedTuple):
     sealed_share: Sequence[Ciphertext]
 
 
+class SealedMask(NamedTuple):
+    """The random share of a ballot that is sealed under the election key. It has no choice."""
+
+    openings: list[Opening]
+    ciphertexts: bytes
+    proof: bytes
+
+
+class PreparedJoin(NamedTuple):
+    """The parts of one join that do not depend on the choice. Use it for one join only."""
+
+    signing_key: SigningKey
+    exchange_key: ExchangeKey
+    context: bytes
+    mask: SealedMask
+
+
+def prepare_join(
+    manifest: Manifest, election_key: Point, voter_index: int, rng: Random
+) -> PreparedJoin:
+    """Return fresh keys and a fresh mask for one join of `voter_index`."""
+    signing_key, exchange_key = SigningKey(rng.randbytes(32)), ExchangeKey(rng.randbytes(32))
+    context = compute_ballot_context(manifest.digest, voter_index, signing_key.public_key)
+    mask = _seal_mask(election_key, context, manifest.slot_count, rng)
+    return PreparedJoin(signing_key, exchange_key, context, mask)
+
+
+def _seal_mask(election_key: Point, context: bytes, slot_count: int, rng: Random) -> SealedMask:
+    openings = [(generate_scalar(rng), generate_scalar(rng)) for _ in range(slot_count)]
+    ciphertexts = [seal(election_key, *opening) for opening in openings]
+    proof = prove_sealed(election_key, context, ciphertexts, openings, rng)
+    return SealedMask(openings, encode_ciphertexts(ciphertexts), proof)
+
+
 def seal_ballot(
-    election_key: Point, context: bytes, slot_values: Sequence[int], rng: Random
+    election_key: Point,
+    context: bytes,
+    slot_values: Sequence[int],
+    rng: Random,
+    mask: SealedMask | None = None,
 ) -> tuple[SealedBallot, list[Opening]]:
     """Return the sealed ballot and, for each slot, the remainder to share with the cluster."""
+    masks, sealed_share, proof = mask or _seal_mask(election_key, context, len(slot_values), rng)
     openings = [(value, generate_scalar(rng)) for value in slot_values]
-    masks = [(generate_scalar(rng), generate_scalar(rng)) for _ in slot_values]
     commitments = [commit(election_key, *opening) for opening in openings]
-    sealed_share = [seal(election_key, *mask) for mask in masks]
-    ballot = SealedBallot(
-        encode_points(commitments),
-        prove_ballot(election_key, context, commitments, openings, rng),
-        encode_ciphertexts(sealed_share),
-        prove_sealed(election_key, context, sealed_share, masks, rng),
-    )
+    validity_proof = prove_ballot(election_key, context, commitments, openings, rng)
+    ballot = SealedBallot(encode_points(commitments), validity_proof, sealed_share, proof)
     remainders = [
         ((value - mask_value) % ORDER, (blinding - mask_blinding) % ORDER)
         for (value, blinding), (mask_value, mask_blinding) in zip(openings, masks, strict=True)

@@ -10,7 +10,7 @@ from ruvera.crypto.signing import SigningKey
 from ruvera.election.cluster import MemberSignature, compute_dissolve_digest
 from ruvera.errors import VerificationError
 from ruvera.protocol.confirmation_macs import authenticate_signers, compute_macs
-from ruvera.protocol.device_state import CertifiedSet, Seat
+from ruvera.protocol.device_state import Seat
 from ruvera.protocol.digests import (
     compute_coefficients_digest,
     compute_release_context,
@@ -92,11 +92,9 @@ class Member(Struct, frozen=True):
         """Seal the partial sum, if this member confirmed the set and has not dissolved."""
         seat = self.seat
         verify_certificate(seat.cluster, certificate, authenticate_signers(seat, certificate))
-        if seat.confirmed_positions not in (None, certificate.positions) or (
-            seat.certified_set is not None and seat.certified_set.positions != certificate.positions
-        ):
+        if {seat.confirmed_positions, seat.certified_positions} - {None, certificate.positions}:
             raise VerificationError("the server certified a second set for one cluster")
-        seat.certified_set = CertifiedSet(certificate.cluster_id, certificate.positions)
+        seat.certified_positions = certificate.positions
         if seat.has_dissolved:
             return self._sign_dissolve()
         if seat.confirmed_positions is None:

@@ -41,9 +41,17 @@ _RESULTS = {
         "Your ballot is not saved: too few members were voting to keep it secret. "
         "Vote again while voting is open.",
     ),
+    "exposed": (
+        Outcome.VOTE_AGAIN,
+        "Your ballot is not saved: its clusters failed at a late step, and each further try "
+        "weakens its secrecy a little. Vote again while voting is open.",
+    ),
     "closed": (Outcome.CLOSED, "Voting has closed. This ballot is not saved."),
     "not_open": (Outcome.REJECTED, "Voting has not opened yet. This ballot is not saved."),
-    "wrong_code": (Outcome.REJECTED, "This voting code is not on the roll of this election."),
+    "wrong_code": (
+        Outcome.REJECTED,
+        "This voting code is not on the roll of this election, or has been replaced.",
+    ),
     "invalid_ballot": (Outcome.REJECTED, "The ballot is invalid: its proof does not verify."),
     "wrong_election": (Outcome.REJECTED, "The server runs an election with another manifest."),
     "unsupported_version": (

@@ -5,10 +5,11 @@ from itertools import pairwise
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.cluster import RosterKeys, compute_cluster_id, verify_member_signatures
-from ruvera.election.exposure import compute_required_unexposed, is_balanced
+from ruvera.election.electorate import Electorate, verify_member_keys
+from ruvera.election.exposure import compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
 from ruvera.election.manifest import Manifest
-from ruvera.election.roll import Roll, verify_voter_keys
+from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_join_id, compute_set_digest
 from ruvera.protocol.frames import Certificate, JoinHeader, Roster, RosterMember
@@ -74,22 +75,38 @@ def get_voter_key(roll: Roll, voter_index: int) -> bytes:
     return roll.get_public_key(voter_index)
 
 
-def build_roster(roll: Roll, nonce: bytes, headers: Sequence[JoinHeader]) -> Roster:
+def build_roster(
+    electorate: Electorate | Roll, nonce: bytes, headers: Sequence[JoinHeader]
+) -> Roster:
     """Return the roster frame for `headers`."""
-    members = (RosterMember(header, get_voter_key(roll, header.voter_index)) for header in headers)
-    return Roster(nonce, tuple(members), roll.prove_members(map_positions(headers)))
+    if isinstance(electorate, Roll):
+        roll = electorate
+        items = (RosterMember(item, get_voter_key(roll, item.voter_index)) for item in headers)
+        return Roster(nonce, tuple(items), roll.prove_members(map_positions(headers)))
+    members = tuple(RosterMember(header, find_join_key(electorate, header)) for header in headers)
+    return Roster(nonce, members, *electorate.prove_keys(_map_voter_keys(members)))
+
+
+def find_join_key(electorate: Electorate, header: JoinHeader) -> bytes:
+    """Return the current or superseded key under which to verify the signature of `header`."""
+    join_id = compute_join_id(electorate.amendments.manifest.digest, header)
+    return electorate.find_signing_key(header.voter_index, join_id, header.signature)
+
+
+def _map_voter_keys(members: Sequence[RosterMember]) -> dict[int, bytes]:
+    return {member.header.voter_index: member.voter_key for member in members}
 
 
 def verify_members(manifest: Manifest, roster: Roster, own_position: int) -> Cluster:
-    """Return the cluster of `roster`, if every member is on the roll and signed its keys and flag.
+    """Return the cluster of `roster`, if every member has a proven key and signed its header.
 
     The caller has compared the header at `own_position` with the one that it signed itself.
     """
     headers = [member.header for member in roster.members]
     # This rejects a repeated voter index, for which the proof would cover only the last key.
     cluster, join_ids = _hash_roster(manifest, roster.nonce, headers)
-    voter_keys = {member.header.voter_index: member.voter_key for member in roster.members}
-    verify_voter_keys(manifest, voter_keys, roster.roll_proof)
+    voter_keys = _map_voter_keys(roster.members)
+    verify_member_keys(manifest, voter_keys, roster.roll_proof, roster.grants)
     for position, (header, join_id) in enumerate(zip(headers, join_ids, strict=True), 1):
         if position != own_position:
             verify_join_signature(header, join_id, voter_keys[header.voter_index])
@@ -104,23 +121,21 @@ def verify_positions(cluster: Cluster, positions: Sequence[int]) -> None:
         )
 
 
-def verify_set(cluster: Cluster, positions: tuple[int, ...]) -> None:
-    """Verify that the sum of the ballots at `positions` may leave the cluster."""
+def verify_set(cluster: Cluster, positions: tuple[int, ...], is_version_1: bool = False) -> None:
+    """Verify that the sum of the ballots at `positions` may leave the cluster.
+
+    Enough of them must appear in no other sum. Version 1 evidence needs only MIN_SET_SIZE.
+    """
     verify_positions(cluster, positions)
     if len(positions) < MIN_SET_SIZE:
         raise VerificationError(
             f"set has {len(positions)} members, expected at least {MIN_SET_SIZE}"
         )
-    verify_balance(cluster, positions)
-
-
-def verify_balance(cluster: Cluster, positions: tuple[int, ...]) -> None:
-    """Verify that enough ballots at `positions` appear in no other sum, to bound differencing."""
     counts = [cluster.exposure_counts[position - 1] for position in positions]
-    if not is_balanced(counts):
+    required_count = MIN_SET_SIZE if is_version_1 else compute_required_unexposed(counts)
+    if counts.count(0) < required_count:
         raise VerificationError(
-            f"set has {counts.count(0)} unexposed members, "
-            f"expected at least {compute_required_unexposed(counts)}"
+            f"set has {counts.count(0)} unexposed members, expected at least {required_count}"
         )
 
 
@@ -132,6 +147,13 @@ def verify_certificate(
     `authenticated_positions` are the signers whose MAC of that set the caller has verified.
     """
     verify_set(cluster, certificate.positions)
+    verify_confirmations(cluster, certificate, authenticated_positions)
+
+
+def verify_confirmations(
+    cluster: Cluster, certificate: Certificate, authenticated_positions: Container[int] = ()
+) -> None:
+    """Verify the signers of `certificate`, whose set the caller has verified."""
     if len(certificate.signatures) != cluster.threshold:
         raise VerificationError(
             f"certificate has {len(certificate.signatures)} signatures, "

@@ -5,7 +5,7 @@ from random import Random
 
 from msgspec import Struct
 
-from ruvera.crypto.channel import TAG_SIZE, ExchangeKey, decrypt_once, encrypt_once
+from ruvera.crypto.channel import TAG_SIZE, decrypt_once, encrypt_once
 from ruvera.crypto.elgamal import Opening, commit
 from ruvera.crypto.group import (
     ORDER,
@@ -16,7 +16,6 @@ from ruvera.crypto.group import (
     encode_points,
     encode_scalars,
 )
-from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.sharing import (
     compute_inverse_lagrange_weights,
     compute_lagrange_weights,
@@ -27,7 +26,8 @@ from ruvera.crypto.sharing import (
 from ruvera.crypto.signing import verify_signature
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_deal_digest
-from ruvera.protocol.frames import JoinHeader, Proposal
+from ruvera.protocol.frames import Proposal
+from ruvera.protocol.pair_keys import PairKeys, derive_share_key
 from ruvera.protocol.roster import Cluster
 
 
@@ -79,18 +79,6 @@ def verify_deal_signature(
         raise VerificationError(f"deal of position {position}: {error}") from error
 
 
-def derive_pair_secrets(
-    exchange_key: ExchangeKey, headers: Sequence[JoinHeader], own_position: int, rng: Random
-) -> tuple[bytes, ...]:
-    """Return the secret shared with each member. The one at `own_position` is random."""
-    return tuple(
-        rng.randbytes(32)
-        if position == own_position
-        else exchange_key.derive_secret(header.exchange_key)
-        for position, header in enumerate(headers, 1)
-    )
-
-
 class ShareExchange(Struct, frozen=True):
     """The share arithmetic of the member at `position`."""
 
@@ -98,7 +86,7 @@ class ShareExchange(Struct, frozen=True):
     slot_count: int
     cluster: Cluster
     position: int
-    pair_secrets: tuple[bytes, ...]
+    pair_keys: tuple[PairKeys, ...]
 
     def split(
         self, remainders: Sequence[Opening], rng: Random
@@ -126,13 +114,17 @@ class ShareExchange(Struct, frozen=True):
         ]
         return encode_points(commitments), shares
 
-    def encrypt_shares(self, shares: Sequence[Sequence[Opening]]) -> bytes:
+    def encrypt_shares(
+        self, shares: Sequence[Sequence[Opening]], pair_secrets: Sequence[bytes]
+    ) -> bytes:
         """Encrypt each share to the member at its position."""
+        keys = (
+            derive_share_key(secret, self.cluster.cluster_id, self.position, receiver)
+            for receiver, secret in enumerate(pair_secrets, 1)
+        )
         return b"".join(
-            encrypt_once(self._derive_key(secret, self.position, receiver), encode_openings(share))
-            for receiver, (secret, share) in enumerate(
-                zip(self.pair_secrets, shares, strict=True), 1
-            )
+            encrypt_once(key, encode_openings(share))
+            for key, share in zip(keys, shares, strict=True)
         )
 
     def decrypt_shares(self, proposal: Proposal) -> list[list[Opening]]:
@@ -144,7 +136,7 @@ class ShareExchange(Struct, frozen=True):
             )
         shares = []
         for index, sender in enumerate(proposal.positions):
-            key = self._derive_key(self.pair_secrets[sender - 1], sender, self.position)
+            key = self.pair_keys[sender - 1].incoming_share_key
             try:
                 plaintext = decrypt_once(key, get_share(proposal.shares, index, self.slot_count))
                 shares.append(decode_openings(plaintext, self.slot_count))
@@ -177,6 +169,3 @@ class ShareExchange(Struct, frozen=True):
             commit(self.election_key, *opening) == evaluate_commitments(points, self.position)
             for opening, points in zip(partial_sum, coefficients, strict=True)
         )
-
-    def _derive_key(self, pair_secret: bytes, sender: int, receiver: int) -> bytes:
-        return hash_fields("share-key", pair_secret, self.cluster.cluster_id, sender, receiver)

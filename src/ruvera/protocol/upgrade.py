@@ -1,10 +1,12 @@
-"""The WebSocket upgrade request, which may carry the device's Hello to save one round trip."""
+"""The WebSocket upgrade request, which may carry the first frame to save one round trip."""
 
 from base64 import b64decode, b64encode
 
 from ruvera.errors import VerificationError
 
 HELLO_HEADER = "Ruvera-Hello"
+# A browser cannot set headers. It sends the same value, percent-encoded, in this query parameter.
+FRAME_PARAMETER = "frame"
 # A Hello is under 3 KB at 8 options.
 MAX_HELLO_BYTES = 4096
 

@@ -1,0 +1,139 @@
+"""A device's connection to one gateway at a time, with failure detection and failover."""
+
+import asyncio
+import logging
+from collections.abc import Iterator
+from random import Random
+from typing import Any, NamedTuple
+
+from ruvera.client.failover import Backoff, cancel_tasks, run_hedged
+from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connection, Connector
+from ruvera.election.manifest import ServerInfo
+
+logger = logging.getLogger(__name__)
+
+CONNECT_TIMEOUT_S = 20.0
+FRAME_SLACK_S = 0.25
+MAX_FRAME_SLACK_S = 12.0
+
+
+class Gateway(NamedTuple):
+    """An open connection, and the round trip time of its handshakes."""
+
+    server: ServerInfo
+    connection: Connection
+    round_trip_s: float
+
+
+class GatewayLink:
+    """Keeps `gateway` connected to one of the endless `servers` while the caller is in `receive`.
+
+    When a frame is overdue, the link connects to the next server, and changes to it only if the
+    frame has still not arrived. A false suspicion thus costs a handshake and no progress.
+    """
+
+    def __init__(self, servers: Iterator[ServerInfo], connector: Connector, rng: Random) -> None:
+        self.gateway: Gateway | None = None
+        self.backoff = Backoff(rng)
+        self._servers = servers
+        self._connector = connector
+        self._loop = asyncio.get_running_loop()
+        self._frame_slack_s = FRAME_SLACK_S
+        self._connect_at_s = self._loop.time()
+        self._connect_task: asyncio.Task[Gateway] | None = None
+        self._receive_task: asyncio.Task[bytes] | None = None
+        self._interrupt: asyncio.Future[None] = self._loop.create_future()
+
+    def expect_frame(self, delay_s: float) -> None:
+        """Fail over unless the gateway sends a frame within `delay_s` of the device's last."""
+        if self.gateway is not None:
+            slack_s = self._frame_slack_s + 2 * self.gateway.round_trip_s
+            self._connect_at_s = self._loop.time() + delay_s + slack_s
+
+    def interrupt(self) -> None:
+        """Make `receive` return, and forget the delays that earlier failures caused."""
+        self.backoff.reset()
+        self._frame_slack_s = FRAME_SLACK_S
+        if self.gateway is None:
+            self._connect_at_s = self._loop.time()
+        self._interrupt.cancel()
+
+    async def send(self, frame: bytes) -> None:
+        """Send `frame` if there is a gateway. A failure disconnects it."""
+        if self.gateway is not None:
+            try:
+                await self.gateway.connection.send(frame)
+            except OSError as error:
+                await self.disconnect(f"sending failed: {error}")
+
+    async def receive(self) -> bytes | None:
+        """Return the next frame, or None after `interrupt` or a change of `gateway`."""
+        while True:
+            await self._wait_for_event()
+            if self._receive_task is not None and self._receive_task.done():
+                task, self._receive_task = self._receive_task, None
+                try:
+                    frame = task.result()
+                except OSError as error:
+                    await self.disconnect(f"the connection was lost: {error}")
+                    return None
+                await self._cancel_connect()
+                return frame
+            if self._connect_task is not None and self._connect_task.done():
+                await self._close_gateway("no frame arrived in time")
+                self.gateway, self._connect_task = self._connect_task.result(), None
+                return None
+            if self._interrupt.done():
+                self._interrupt = self._loop.create_future()
+                return None
+            if self.gateway is not None:
+                # With low bandwidth, a fixed slack would interrupt the same frame forever.
+                self._frame_slack_s = min(2 * self._frame_slack_s, MAX_FRAME_SLACK_S)
+            self._connect_task = asyncio.create_task(
+                run_hedged(
+                    self._servers, self._connect, _close_unused, self.backoff.record_connect_error
+                )
+            )
+
+    async def disconnect(self, reason: str, retry_after_s: float = 0.0) -> None:
+        """Leave the gateway, and connect to the next after the backoff or `retry_after_s`."""
+        self._connect_at_s = self._loop.time() + self.backoff.record_failure(retry_after_s)
+        await self._close_gateway(reason)
+
+    async def aclose(self) -> None:
+        """Release every connection and task."""
+        await self._cancel_connect()
+        await self._close_gateway("the client is done")
+
+    async def _wait_for_event(self) -> None:
+        if self.gateway is not None and self._receive_task is None:
+            self._receive_task = asyncio.create_task(self.gateway.connection.receive())
+        events: list[asyncio.Future[Any]] = [
+            event for event in (self._receive_task, self._connect_task, self._interrupt) if event
+        ]
+        timeout_s = None if self._connect_task else self._connect_at_s - self._loop.time()
+        await asyncio.wait(events, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+
+    async def _connect(self, server: ServerInfo) -> Gateway:
+        start_s = self._loop.time()
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            connection = await self._connector(server)
+        return Gateway(server, connection, (self._loop.time() - start_s) / CONNECT_ROUND_TRIP_COUNT)
+
+    async def _cancel_connect(self) -> None:
+        if self._connect_task is not None:
+            await cancel_tasks([self._connect_task], _close_unused)
+            self._connect_task = None
+
+    async def _close_gateway(self, reason: str) -> None:
+        if self._receive_task is not None:
+            await cancel_tasks([self._receive_task], None)
+            self._receive_task = None
+        if (gateway := self.gateway) is not None:
+            logger.info("leaving server %s: %s", gateway.server.name, reason)
+            self.gateway = None
+            await gateway.connection.close()
+
+
+async def _close_unused(gateway: Gateway) -> None:
+    await gateway.connection.close()

@@ -1,0 +1,39 @@
+"""Whether the ledger entry that ends a seat leaves its ballot in a possibly released sum."""
+
+from ruvera.election.cluster import verify_dissolve_proof
+from ruvera.election.entries import ClusterAborted, ElectionClosed, Entry, SubtotalCommitted
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.protocol.device_state import Seat
+from ruvera.protocol.frames import Certificate
+from ruvera.protocol.roster import verify_certificate
+
+
+def is_exposed_by(
+    manifest: Manifest, voter_index: int, seat: Seat, entry: Entry, certificate: Certificate | None
+) -> bool:
+    """Return False only if clustermates' signatures prove that no sum has the ballot of `seat`.
+
+    The ledger's verdict is not enough, because privacy must hold against a majority of servers.
+    Raise VerificationError if `entry` does not end the seat.
+    """
+    cluster = seat.cluster
+    match entry:
+        case ElectionClosed():
+            return True
+        case ClusterAborted() if entry.cluster_id == cluster.cluster_id:
+            if entry.dissolve_proof is None:
+                return True
+            try:
+                verify_dissolve_proof(manifest, entry.cluster_id, entry.dissolve_proof)
+            except VerificationError:
+                return True
+            return False
+        case SubtotalCommitted(subtotal=subtotal) if (
+            subtotal.cluster_id == cluster.cluster_id and voter_index not in subtotal.voter_indexes
+        ):
+            if certificate is not None:
+                verify_certificate(cluster, certificate)
+            positions = seat.certified_positions or (certificate.positions if certificate else None)
+            return positions is None or seat.position in positions
+    raise VerificationError("the ledger entry does not exclude this voter")

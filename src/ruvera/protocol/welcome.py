@@ -1,0 +1,46 @@
+"""What a device learns about its voter and the election before the cast."""
+
+from dataclasses import dataclass
+
+from ruvera.election.amendments import verify_extension
+from ruvera.election.checkpoint import ProvenEntry
+from ruvera.election.electorate import verify_member_keys
+from ruvera.election.entries import ElectionClosed, GraceEnded, GraceStarted
+from ruvera.election.manifest import Manifest
+from ruvera.election.receipt import Receipt, verify_proven_entry
+from ruvera.errors import VerificationError
+from ruvera.protocol.frames import Period, RefusalReason, Welcome
+
+
+@dataclass(frozen=True, slots=True)
+class BallotStatus:
+    """Whether a voter can cast, which is the case if `receipt` and `refusal` are both None.
+
+    `closes_at_s` follows the officer's extensions. `period` is the gateway's own statement, or None
+    if it refused the connection.
+    """
+
+    period: Period | None
+    closes_at_s: float
+    receipt: Receipt | None = None
+    refusal: RefusalReason | None = None
+
+
+def verify_welcome(manifest: Manifest, voter_index: int, welcome: Welcome) -> float:
+    """Verify the voter's key and the extension in `welcome`, and return the closing time."""
+    if welcome.voter_key is not None:
+        keys = {voter_index: welcome.voter_key}
+        verify_member_keys(manifest, keys, welcome.roll_proof, welcome.grants)
+    return verify_extension(manifest, welcome.extension)
+
+
+def verify_period(manifest: Manifest, proven: ProvenEntry | None) -> Period | None:
+    """Return the period that the ledger entry `proven` begins, or None without an entry."""
+    if proven is None:
+        return None
+    match verify_proven_entry(manifest, proven):
+        case GraceStarted():
+            return Period.GRACE
+        case GraceEnded() | ElectionClosed():
+            return Period.CLOSED
+    raise VerificationError(f"ledger entry {proven.index} neither starts nor ends the grace")
