@@ -1,5 +1,6 @@
 """A whole tally server, assembled on an injected runtime and storage."""
 
+from ruvera.election.closing_record import ClosingStore
 from ruvera.election.identity import ServerIdentity
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
@@ -12,17 +13,14 @@ from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.repair import EvidenceRepair
-from ruvera.node.evidence.sampled_audit import SampledAudit
 from ruvera.node.evidence.store import EvidenceStore
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.gateway.receipts import build_receipt
 from ruvera.node.gateway.slow_voters import SlowVoters
 from ruvera.node.gateway.voting_period import VotingPeriod
-from ruvera.node.lifecycle.closing import Closing
-from ruvera.node.lifecycle.decryption import Decryption
 from ruvera.node.lifecycle.drain_clock import DrainClock
-from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.majority_clock import MajorityClock
+from ruvera.node.lifecycle.services import Lifecycle
 from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.placement import Placement
 from ruvera.runtime import Runtime, Storage
@@ -38,6 +36,7 @@ class TallyNode:
         manifest: Manifest,
         roll: Roll,
         identity: ServerIdentity,
+        closing_store: ClosingStore,
     ) -> None:
         machine = ElectionMachine(manifest)
         replica = Replica(runtime, storage, manifest, identity.signing_key, machine)
@@ -46,6 +45,8 @@ class TallyNode:
         rosters = RosterCache(context)
         slow_voters = SlowVoters(context, placement)
         self.context = context
+        self.lifecycle = Lifecycle(context, closing_store)
+        self.clock = self.lifecycle.clock
         self.evidence = EvidenceFetcher(context)
         self.evidence_store = EvidenceStore(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
@@ -58,10 +59,6 @@ class TallyNode:
         self.lobby = Lobby(context, placement, self.majority_clock, self.drain_clock, slow_voters)
         self.coordinator = Coordinator(context, placement, self.evidence, rosters)
         self.supervisor = Supervisor(context, self.majority_clock)
-        self.key_generation = KeyGeneration(context)
-        self.closing = Closing(context, self.drain_clock)
-        self.audit = SampledAudit(context, self.evidence)
-        self.decryption = Decryption(context, self.key_generation, self.audit)
 
     def start(self) -> None:
         """Replay the ledger, rejoin, and start the timers of every service."""
@@ -74,10 +71,7 @@ class TallyNode:
         self.lobby.start()
         self.coordinator.start()
         self.supervisor.start()
-        self.key_generation.start()
-        self.closing.start()
-        self.audit.start()
-        self.decryption.start()
+        self.lifecycle.start()
 
     def build_receipt(self, voter_index: int) -> Receipt | None:
         """Return the receipt of `voter_index`, or None if the voter is not counted."""
@@ -85,7 +79,5 @@ class TallyNode:
 
     def describe_blockers(self) -> list[str]:
         """Return what keeps this server from answering, or the election from its next phase."""
-        if blocker := self.context.replica.describe_blocker():
-            return [blocker]
-        services = (self.key_generation, self.closing, self.audit, self.decryption)
-        return [blocker for service in services if (blocker := service.describe_blocker())]
+        blocker = self.context.replica.describe_blocker() or self.lifecycle.describe_blocker()
+        return [blocker] if blocker else []
