@@ -3,7 +3,10 @@
 from collections import Counter
 
 import pytest
+from click.exceptions import Exit
+from msgspec.structs import replace
 
+from ruvera.cli.simulation_support import exit_on_failure
 from ruvera.errors import InputError
 from ruvera.simulator.checker import StoredBallot
 from ruvera.simulator.fleet_report import (
@@ -43,6 +46,9 @@ def create_record(voter_index: int, **fields) -> DeviceRecord:
     return DeviceRecord(
         history=history,
         ballot=StoredBallot(history.cluster_id, history.commitments[0]),
+        is_cold=False,
+        is_slow=voter_index < 10,
+        is_cast_in_time=history.cast_s < 100,
         lateness_s=voter_index / 1000,
         step_durations_s={"join": voter_index / 100},
         connection_count=1,
@@ -84,6 +90,47 @@ def test_latency_counts_vote_again_as_300_s_and_omits_dropouts_and_malicious_dev
     ]
     summary = write_summary(tmp_path, build_device_report(records, [USAGE]), None, [])
     assert (summary["latency_p50_s"], summary["latency_max_s"]) == (300, 300)
+
+
+def test_summary_names_the_connection_mode_and_the_slow_devices_latency(tmp_path):
+    summary = write_summary(tmp_path, build_device_report(RECORDS, [USAGE]), None, [])
+    assert (summary["connection_mode"], summary["slow_device_latency_p99_s"]) == ("open", 0.1)
+    records = [replace(RECORDS[0], is_cold=True), *RECORDS[1:]]
+    summary = write_summary(tmp_path, build_device_report(records, [USAGE]), None, [])
+    assert (summary["connection_mode"], summary["latency_p999_s"]) == ("mixed", 2)
+
+
+def summarize_refusal(tmp_path, reason, cast_s=1, leaderless_times_s=()):
+    record = create_record(
+        0, outcome="closed", reason=reason, cluster_id=None, cast_s=cast_s, finish_s=cast_s + 29
+    )
+    samples = [
+        ResourceSample(time_s, 0, 0, time_s not in leaderless_times_s) for time_s in range(99)
+    ]
+    devices = build_device_report([record], [USAGE])
+    return write_summary(tmp_path, devices, replace(SERVERS, samples=[samples]), [])
+
+
+@pytest.mark.parametrize("leaderless_times_s", [(), range(28, 33), range(40, 80)])
+def test_refused_timely_voter_counts_as_300_s_and_fails_the_run(tmp_path, leaderless_times_s):
+    summary = summarize_refusal(tmp_path, "closed", leaderless_times_s=leaderless_times_s)
+    assert (summary["uncounted_by_cause"], summary["latency_max_s"]) == ({"closed": 1}, 300)
+    with pytest.raises(Exit):
+        exit_on_failure(summary)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_causes"),
+    [
+        (("too_few_voters",), {"too_few_voters": 1}),
+        (("closed", 200), {}),
+        (("no_receipt", 1, range(10, 50)), {"lost_majority": 1}),
+    ],
+)
+def test_permitted_cause_or_late_cast_does_not_fail_the_run(tmp_path, arguments, expected_causes):
+    summary = summarize_refusal(tmp_path, *arguments)
+    assert summary["uncounted_by_cause"] == expected_causes
+    exit_on_failure(summary)
 
 
 def test_merge_detects_one_replaced_ballot(tmp_path):

@@ -2,11 +2,13 @@
 
 from collections import Counter
 from random import Random
-from statistics import mean, quantiles, variance
+from statistics import mean, median, quantiles, variance
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.errors import InputError
+from ruvera.simulator.schedule import compute_start_times_s
 from ruvera.simulator.trace_generator import TrafficProfile, generate_trace, parse_rate_step
 from ruvera.simulator.workload import (
     Fault,
@@ -29,9 +31,26 @@ def test_shards_partition_a_written_trace(tmp_path):
     rows, path = generate_rows("6000:2", dropout_share=0.5), tmp_path / "trace.csv"
     with path.open("w") as file:
         write_rows(file, TraceRow, rows)
-    assert path.read_text().startswith(TRACE_HEADER)
+    assert path.read_text().startswith(f"{TRACE_HEADER.strip()},reading_s\n")
     shards = [read_trace(path, parse_shard(f"{index}/3")) for index in range(3)]
     assert sorted(item for shard in shards for item in shard.items()) == list(enumerate(rows))
+
+
+def test_cold_trace_differs_only_in_the_reading_times():
+    rows = generate_rows("60000:5")
+    assert 14 < median(row.reading_s for row in rows) < 16
+    assert [replace(row, reading_s=None) for row in rows] == generate_rows("60000:5", is_cold=True)
+
+
+def test_slow_share_adds_round_trips_of_1_to_3_s():
+    rows = generate_rows("60000:5", slow_share=0.2)
+    assert 0.18 < mean(1000 <= row.rtt_ms <= 3000 for row in rows) < 0.22
+
+
+def test_ballots_opened_before_voting_are_spread_over_the_lead_time():
+    row = replace(generate_rows("60:1")[0], arrival_s=10)
+    rows = [replace(row, reading_s=reading_s) for reading_s in (90, 80, 70, 10.5, 4, None)]
+    assert compute_start_times_s(rows, lead_s=4) == [-4, -3, -2, -0.5, 6, 10]
 
 
 def test_trace_accepts_spreadsheet_formatting(tmp_path):

@@ -23,6 +23,7 @@ from ruvera.election.credentials import format_code
 from ruvera.errors import InputError, RuveraError
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.neighbors import count_neighbors, run_neighbors
+from ruvera.simulator.schedule import SHORT_GRACE_S
 from ruvera.simulator.tasks import run_interruptibly
 
 _PID_FILE = "supervisor.pid"
@@ -42,6 +43,7 @@ class _ClusterOptions:
     option_count: int
     open_s: float
     close_s: float
+    grace_s: float
     has_neighbors: bool
 
 
@@ -61,6 +63,7 @@ def manage_cluster() -> None:
 @support.option_count_option
 @click.option("--open-s", type=support.DELAY, default=0, help="Seconds until voting opens.")
 @click.option("--close-s", type=support.DURATION, default=3600, help="Seconds until it closes.")
+@support.grace_option(default=SHORT_GRACE_S)
 @click.option(
     "--neighbors",
     "has_neighbors",
@@ -137,7 +140,7 @@ async def _supervise_cluster(options: _ClusterOptions) -> None:
     async with cluster:
         _write_codes(cluster, options.voter_count)
         now_s = int(time.time())
-        await cluster.start(now_s + options.open_s, now_s + options.close_s)
+        await cluster.start(now_s + options.open_s, now_s + options.close_s, options.grace_s)
         await cluster.wait_until_open()
         click.echo(f"Test codes: {directory / _CODES_FILE}")
         click.echo(f"Vote: ruvera vote --election {cluster.election_directory}")

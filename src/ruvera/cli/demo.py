@@ -16,7 +16,8 @@ from ruvera.simulator.history import ServerResult
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.monitor import Monitor
 from ruvera.simulator.neighbors import count_neighbors, run_neighbors
-from ruvera.simulator.observation import RESULT_TIMEOUT_S
+from ruvera.simulator.observation import compute_result_timeout_s
+from ruvera.simulator.schedule import SHORT_GRACE_S
 from ruvera.simulator.simulation import Simulation, SimulationOptions
 from ruvera.simulator.tasks import run_interruptibly
 from ruvera.simulator.trace_generator import RateStep, TrafficProfile, generate_trace
@@ -43,30 +44,38 @@ _PERSONAL_LINK_COUNT = 3
     default=600,
     help="With --interactive: seconds until voting closes.",
 )
+@support.grace_option(default=SHORT_GRACE_S)
 def run_demo(
     server_count: int,
     voter_count: int,
     output_directory: Path | None,
     is_interactive: bool,
     close_s: float,
+    grace_s: float,
 ) -> None:
     """Run a whole referendum on this machine and verify its result."""
     if is_interactive and output_directory:
         raise click.UsageError("--output cannot be used with --interactive")
     with tempfile.TemporaryDirectory(prefix="ruvera-demo-") as directory:
         if is_interactive:
-            run_interruptibly(_run_interactive_demo(Path(directory), server_count, close_s))
+            run_interruptibly(
+                _run_interactive_demo(Path(directory), server_count, close_s, grace_s)
+            )
         else:
-            _run_simulated_demo(output_directory or Path(directory), server_count, voter_count)
+            _run_simulated_demo(
+                output_directory or Path(directory), server_count, voter_count, grace_s
+            )
 
 
-def _run_simulated_demo(output_directory: Path, server_count: int, voter_count: int) -> None:
+def _run_simulated_demo(
+    output_directory: Path, server_count: int, voter_count: int, grace_s: float
+) -> None:
     profile = TrafficProfile(max_return_delay_s=3, repeat_share=0)
     steps = [RateStep(voter_count, voter_count / _VOTERS_PER_SECOND)]
     rows = dict(enumerate(generate_trace(steps, profile, Random())))
     click.echo(f"{voter_count} devices will vote, and about {profile.dropout_share:.0%} vanish.")
     options = SimulationOptions(
-        server_count=server_count, rows=rows, output_directory=output_directory
+        server_count=server_count, rows=rows, output_directory=output_directory, grace_s=grace_s
     )
     result = run_interruptibly(Simulation(options, click.echo).run())
     _print_results(result.manifest, result.results)
@@ -76,11 +85,13 @@ def _run_simulated_demo(output_directory: Path, server_count: int, voter_count: 
     click.echo(f"\nThe record is verified: {result.summary['stored_ballot_count']} ballots.")
 
 
-async def _run_interactive_demo(directory: Path, server_count: int, close_s: float) -> None:
+async def _run_interactive_demo(
+    directory: Path, server_count: int, close_s: float, grace_s: float
+) -> None:
     click.echo(f"Starting {server_count} servers.")
     roll_size = _PERSONAL_LINK_COUNT + count_neighbors(close_s)
     async with LocalCluster(directory, server_count, roll_size) as cluster:
-        await cluster.start(int(time.time()), time.time() + close_s)
+        await cluster.start(int(time.time()), time.time() + close_s, grace_s)
         await cluster.wait_until_open()
         async with serve_local_site(cluster.manifest, port=0) as site_url:
             click.echo("Each of these links can vote once:")
@@ -91,7 +102,8 @@ async def _run_interactive_demo(directory: Path, server_count: int, close_s: flo
             click.echo(f"Simulated neighbors vote until close in {close_s:g} s. Ctrl-C stops.")
             await run_neighbors(cluster, _PERSONAL_LINK_COUNT)
             async with Monitor(cluster.manifest) as monitor:
-                _print_results(cluster.manifest, await monitor.wait_for_results(RESULT_TIMEOUT_S))
+                timeout_s = compute_result_timeout_s(cluster.manifest)
+                _print_results(cluster.manifest, await monitor.wait_for_results(timeout_s))
             click.echo("The status page shows the result and the record. Ctrl-C stops.")
             await cluster.watch_for_crashes()
 

@@ -6,7 +6,7 @@ import click
 
 from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, EXISTING_PATH
-from ruvera.election.manifest import load_manifest
+from ruvera.election.manifest import DEFAULT_GRACE_S, load_manifest
 from ruvera.election.roll import ROLL_FILE
 from ruvera.simulator import election_setup
 from ruvera.simulator.fleet import run_observer
@@ -66,13 +66,18 @@ def restore_roll(prepared_directory: Path, seed: int) -> None:
 @_prepared_option
 @click.option("--opens-at", "opens_at_s", type=int, required=True, help="Unix time of opening.")
 @click.option("--close-s", type=support.DURATION, required=True, help="Seconds until close.")
+@support.grace_option(default=DEFAULT_GRACE_S)
 @_output_option
 def stamp_manifest(
-    prepared_directory: Path, opens_at_s: int, close_s: float, output_directory: Path
+    prepared_directory: Path,
+    opens_at_s: int,
+    close_s: float,
+    grace_s: float,
+    output_directory: Path,
 ) -> None:
     """Write the election directory of one run, identical on every machine."""
     manifest = election_setup.stamp_election(
-        prepared_directory, output_directory, opens_at_s, opens_at_s + close_s
+        prepared_directory, output_directory, opens_at_s, opens_at_s + close_s, grace_s
     )
     click.echo(manifest.digest.hex())
 

@@ -6,6 +6,7 @@ import click
 
 from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.simulator.fleet import ShardOptions, run_shard
 from ruvera.simulator.simulation import Simulation, SimulationOptions
 from ruvera.simulator.tasks import run_interruptibly
@@ -21,6 +22,7 @@ from ruvera.simulator.workload import parse_shard, read_faults, read_trace
     type=support.DURATION,
     help="Seconds from the start to close.  [default: soon after the last arrival]",
 )
+@support.grace_option(show_default=f"{DEFAULT_GRACE_S} with --close-s, otherwise about 20")
 @click.option(
     "--roll-size",
     type=support.ROLL_SIZE,
@@ -48,6 +50,7 @@ def run_simulation(
     trace_path: Path,
     faults_path: Path | None,
     close_s: float | None,
+    grace_s: float | None,
     roll_size: int | None,
     output_directory: Path,
     election_directory: Path | None,
@@ -57,12 +60,14 @@ def run_simulation(
 ) -> None:
     """Replay a trace of voters, inject faults and check the promises.
 
-    The exit status is 1 if a promise was broken.
+    The exit status is 1 if a promise was broken, or if a connected honest voter who cast in time
+    is uncounted for any cause but too few voters, exposure or a lost majority.
     """
     if election_directory is not None:
-        if server_count or faults_path or close_s or roll_size:
+        if server_count or faults_path or close_s or grace_s or roll_size:
             raise click.UsageError(
-                "--servers, --faults, --close-s and --roll-size cannot be used with --election"
+                "--servers, --faults, --close-s, --grace-s and --roll-size "
+                "cannot be used with --election"
             )
         shard_options = ShardOptions(
             election_directory=election_directory,
@@ -74,7 +79,7 @@ def run_simulation(
         )
         summary = run_interruptibly(run_shard(shard_options, click.echo))
         support.print_figures(summary)
-        support.exit_on_violations(summary["violations"])
+        support.exit_on_failure(summary)
         return
     if shard is not None:
         raise click.UsageError("--shard needs --election, the directory of a running election")
@@ -86,6 +91,7 @@ def run_simulation(
         output_directory=output_directory,
         faults=read_faults(faults_path, server_count) if faults_path else (),
         close_s=close_s,
+        grace_s=grace_s,
         roll_size=roll_size,
         worker_count=worker_count,
         seed=seed,

@@ -1,13 +1,15 @@
 """Options and output that the simulation commands share."""
 
 import math
+from functools import partial
 from typing import Any
 
 import click
 
-from ruvera.election.manifest import MAX_OPTION_COUNT, MAX_ROLL_SIZE, MIN_OPTION_COUNT
+from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE, MIN_OPTION_COUNT
 from ruvera.simulator.checker import PROMISES, Violation
 from ruvera.simulator.summary import Summary
+from ruvera.simulator.uncounted import select_unpermitted_causes
 from ruvera.simulator.workload import MAX_DURATION_S
 
 MAX_LOCAL_SERVER_COUNT = 400
@@ -35,6 +37,12 @@ option_count_option = click.option(
     default=MIN_OPTION_COUNT,
     help="Number of options of the question.",
 )
+grace_option = partial(
+    click.option,
+    "--grace-s",
+    type=FiniteRange(0.1, MAX_GRACE_S),
+    help="Seconds after close in which servers still admit voters.",
+)
 seed_option = click.option(
     "--seed",
     type=click.IntRange(0, 2**32 - 1),
@@ -49,7 +57,8 @@ def print_figures(summary: Summary) -> None:
         "{receipt_count} receipts for {device_count} devices, {ballots_per_minute:.0f} a minute "
         "({sustained_ballots_per_minute:.0f} sustained)",
         "{honest_connected_without_receipt_count} connected honest devices have no receipt",
-        "Latency: p50 {latency_p50_s} s, p99 {latency_p99_s} s, max {latency_max_s} s",
+        "Latency: p50 {latency_p50_s} s, p99 {latency_p99_s} s, p99.9 {latency_p999_s} s, "
+        "max {latency_max_s} s, on {connection_mode} connections",
         "Device, per ballot: {device_cpu_ms_per_ballot:.1f} ms CPU, "
         "{frames_per_ballot:.1f} frames, {bytes_per_ballot:.0f} bytes",
         "Driver: lateness p99 {driver_lateness_p99_s} s, "
@@ -59,7 +68,7 @@ def print_figures(summary: Summary) -> None:
         templates.append(
             "Servers: {server_cpu_ms_per_ballot:.1f} ms CPU per ballot, busiest "
             "{busiest_server_cpu_share:.0%} of a core, {server_max_rss_mb} MB, "
-            "result {close_to_result_s} s after close"
+            "result {grace_to_result_s} s after the grace"
         )
     for template in templates:
         click.echo(template.format_map(summary))
@@ -70,7 +79,16 @@ def print_verdict(summary: Summary) -> None:
     for promise, description in PROMISES.items():
         verdict = "BROKEN" if promise in summary["broken_promises"] else "held"
         click.echo(f"{promise} {verdict}: {description}")
+    exit_on_failure(summary)
+
+
+def exit_on_failure(summary: Summary) -> None:
+    """Exit with status 1 after a violation, or if a voter is uncounted for no permitted cause."""
+    for cause, count in summary["uncounted_by_cause"].items():
+        click.echo(f"{count} voters cast in time and are not counted: {cause}", err=True)
     exit_on_violations(summary["violations"])
+    if select_unpermitted_causes(summary["uncounted_by_cause"]):
+        raise click.exceptions.Exit(1)
 
 
 def exit_on_violations(violations: list[Violation]) -> None:

@@ -25,6 +25,7 @@ _PROFILE_OPTIONS = [
     ("--returns", "return_share", _SHARE, "Share of vanished devices that return."),
     ("--return-delay-s", "max_return_delay_s", support.DURATION, "Longest delay of a return."),
     ("--malicious", "malicious_share", _SHARE, "Share of malicious devices."),
+    ("--slow-share", "slow_share", _SHARE, "Share of devices with round trips of 1 to 3 s."),
     ("--repeaters", "repeat_share", _SHARE, "Share of voters who cast again on other devices."),
     ("--repeats", "repeat_count", click.IntRange(0, 1000), "Extra devices of each such voter."),
 ]
@@ -58,6 +59,7 @@ _PROFILE_OPTIONS = [
     help="Sample voter indexes from a roll of this size.  [default: the number of voters]",
 )
 @support.option_count_option
+@click.option("--cold", "is_cold", is_flag=True, help="Devices connect only when they cast.")
 @click.option("--seed", default=0, help="The same seed and options give the same trace.")
 @click.option(
     "--output",

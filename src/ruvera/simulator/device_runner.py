@@ -19,7 +19,8 @@ from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.history import DeviceHistory
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
 from ruvera.simulator.report import DeviceRecord
-from ruvera.simulator.workload import TraceRow
+from ruvera.simulator.tasks import sleep_until
+from ruvera.simulator.workload import MIN_SLOW_RTT_MS, TraceRow
 
 _STEPS_BY_LAST_FRAME = {
     "hello": "connect",
@@ -33,16 +34,15 @@ _STEPS_BY_LAST_FRAME = {
 async def run_device(
     manifest: Manifest, election_key: Point, seed: int, row_index: int, row: TraceRow
 ) -> DeviceRecord:
-    """Cast the ballot of `row` now. The run starts at the manifest's opening time."""
+    """Start the device of `row` now, and cast at its `arrival_s` after the opening time."""
     start_s = manifest.opens_at_s
-    lateness_s = time.time() - start_s - row.arrival_s
     link = DeviceLink(row.rtt_ms / 1000, row.vanish_at)
     store = MemoryStateStore()
 
     def create_client() -> VoterClient:
         return VoterClient(
             manifest,
-            election_key,
+            election_key if row.reading_s is None else None,
             derive_credential(seed, row.voter_index),
             store,
             region=row.region % len(manifest.region_names),
@@ -52,8 +52,13 @@ async def run_device(
 
     client = create_client()
     result: CastResult | None = None
+    if row.reading_s is not None:
+        await client.open()
+    await sleep_until(start_s + row.arrival_s)
+    lateness_s = time.time() - start_s - row.arrival_s
     with suppress(DeviceVanishedError):
         result = await client.cast(row.choice)
+    await client.close()
     has_vanished, return_s = result is None, None
     if has_vanished and row.return_after_s is not None:
         await asyncio.sleep(row.return_after_s)
@@ -77,7 +82,10 @@ async def run_device(
     return DeviceRecord(
         history=history,
         ballot=ballot,
-        lateness_s=max(0.0, lateness_s),
+        is_cold=row.reading_s is None,
+        is_slow=row.rtt_ms >= MIN_SLOW_RTT_MS,
+        is_cast_in_time=start_s + row.arrival_s < manifest.closes_at_s,
+        lateness_s=lateness_s,
         step_durations_s=_compute_step_durations(history, link, start_s),
         connection_count=link.connection_count,
         frame_count=link.frame_count,

@@ -16,6 +16,7 @@ from ruvera.election.credentials import SECRET_SIZE, Credential
 from ruvera.election.files import stage_directory
 from ruvera.election.identity import generate_identity, save_identity
 from ruvera.election.manifest import (
+    DEFAULT_GRACE_S,
     MANIFEST_FILE,
     MajorityRule,
     Manifest,
@@ -94,11 +95,15 @@ def restore_roll(prepared_directory: Path, seed: int) -> None:
 
 
 def stamp_election(
-    prepared_directory: Path, election_directory: Path, opens_at_s: float, closes_at_s: float
+    prepared_directory: Path,
+    election_directory: Path,
+    opens_at_s: float,
+    closes_at_s: float,
+    grace_s: float = DEFAULT_GRACE_S,
 ) -> Manifest:
     """Write an election directory with these Unix times. Its roll is a symbolic link."""
     template = load_manifest(prepared_directory / _TEMPLATE_FILE)
-    times = {"opens_at_s": opens_at_s, "closes_at_s": closes_at_s}
+    times = {"opens_at_s": opens_at_s, "closes_at_s": closes_at_s, "grace_s": grace_s}
     manifest = Manifest(**{**msgspec.structs.asdict(template), **times})
     with stage_directory(election_directory) as directory:
         (directory / MANIFEST_FILE).write_bytes(encode_manifest(manifest))

@@ -25,12 +25,12 @@ from ruvera.simulator.fleet_report import (
     write_fleet_report,
 )
 from ruvera.simulator.monitor import Monitor, poll_random_servers, retry_request
-from ruvera.simulator.observation import RESULT_TIMEOUT_S, observe_election
+from ruvera.simulator.observation import compute_result_timeout_s, observe_election
 from ruvera.simulator.output import ProgressLog, create_output_directory
 from ruvera.simulator.report import DeviceRecord, build_device_report
 from ruvera.simulator.schedule import choose_worker_count, estimate_ballot_cpu_s
 from ruvera.simulator.summary import Summary, limit_violations, write_summary
-from ruvera.simulator.tasks import run_with_background
+from ruvera.simulator.tasks import run_with_background, sleep_until
 from ruvera.simulator.worker_pool import WorkerPool
 from ruvera.simulator.workload import Shard, TraceRow, read_trace
 
@@ -109,7 +109,7 @@ async def run_observer(
             except RuveraError as error:
                 log.print_event(str(error))
         observation = await observe_election(
-            monitor, close_s, asyncio.sleep(0), key_generation_s, output_directory
+            monitor, manifest, asyncio.sleep(0), key_generation_s, output_directory
         )
     servers = observation.report
     log.print_event(f"{servers.ballot_count} ballots are stored")
@@ -142,9 +142,13 @@ def _validate_rows(rows: dict[int, TraceRow], manifest: Manifest) -> None:
 async def _wait_for_result(manifest: Manifest, shard_count: int) -> None:
     """Wait until the stored ballots are final. The observer reports a missing result."""
     interval_s = max(1.0, shard_count / _SHARD_POLLS_PER_SECOND)
-    await asyncio.sleep(manifest.closes_at_s - time.time() + SystemRandom().uniform(0, interval_s))
+    await sleep_until(
+        manifest.closes_at_s + manifest.grace_s + SystemRandom().uniform(0, interval_s)
+    )
     with suppress(RuveraError):
-        await poll_random_servers(manifest, ApiClient.get_result, RESULT_TIMEOUT_S, interval_s)
+        await poll_random_servers(
+            manifest, ApiClient.get_result, compute_result_timeout_s(manifest), interval_s
+        )
 
 
 async def _look_up_ballots(

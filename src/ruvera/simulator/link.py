@@ -3,7 +3,6 @@
 import asyncio
 import time
 from contextlib import suppress
-from typing import TypeAlias
 
 import msgspec
 
@@ -12,15 +11,12 @@ from ruvera.election.manifest import ServerInfo
 
 # Hello, roster, deal, proposal, confirm, certificate, release and receipt.
 _PROTOCOL_FRAME_COUNT = 8
-_CONTROL_TAGS = frozenset({"waiting", "present", "retry_after", "arrival_token"})
+_CONTROL_TAGS = frozenset({"waiting", "present", "retry_after", "open", "welcome"})
 # Longer than any server timeout, so no server learns of a dropout from a closed socket.
 _SILENT_SOCKET_LIFETIME_S = 330
 
 # The event loop holds tasks only by weak references.
 _pending_tasks: set[asyncio.Task[None]] = set()
-
-# A linked list of sent frames. Each node is resolved when its frame is due, and None ends the list.
-_FrameNode: TypeAlias = "tuple[bytes, asyncio.Future[_FrameNode]] | None"
 
 
 class DeviceVanishedError(Exception):
@@ -93,16 +89,16 @@ class _DelayedConnection:
         self._connection = connection
         self._is_silent = False
         self._loop = asyncio.get_running_loop()
-        self._tail: asyncio.Future[_FrameNode] = self._loop.create_future()
-        task = self._loop.create_task(self._deliver_frames(self._tail))
+        # Each frame with the time at which it is due. None closes the connection.
+        self._sent_frames = asyncio.Queue[tuple[float, bytes] | None]()
+        task = self._loop.create_task(self._deliver_frames())
         _pending_tasks.add(task)
         task.add_done_callback(_pending_tasks.discard)
 
     async def send(self, frame: bytes) -> None:
         self._check_dropout()
         self._link.record_frame(frame)
-        future, self._tail = self._tail, self._loop.create_future()
-        self._loop.call_later(self._link.round_trip_s, _resolve_node, future, (frame, self._tail))
+        self._sent_frames.put_nowait((self._loop.time() + self._link.round_trip_s, frame))
 
     async def receive(self) -> bytes:
         self._check_dropout()
@@ -111,13 +107,14 @@ class _DelayedConnection:
         return frame
 
     async def close(self) -> None:
-        _resolve_node(self._tail, None)
+        self._sent_frames.put_nowait(None)
 
-    async def _deliver_frames(self, head: asyncio.Future[_FrameNode]) -> None:
-        """Send each frame of the list `head` when it is due, then close the connection."""
+    async def _deliver_frames(self) -> None:
+        """Send each frame when it is due, then close the connection."""
         try:
-            while node := await head:
-                frame, head = node
+            while item := await self._sent_frames.get():
+                due_s, frame = item
+                await asyncio.sleep(due_s - self._loop.time())
                 with suppress(OSError):  # `receive` reports a broken connection.
                     await self._connection.send(frame)
             if self._is_silent:
@@ -129,9 +126,3 @@ class _DelayedConnection:
         if self._link.consume_dropout():
             self._is_silent = True
             raise DeviceVanishedError
-
-
-def _resolve_node(future: asyncio.Future[_FrameNode], node: _FrameNode) -> None:
-    # The event loop's shutdown cancels the future that `_deliver_frames` awaits.
-    if not future.done():
-        future.set_result(node)

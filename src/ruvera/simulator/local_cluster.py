@@ -21,6 +21,7 @@ from ruvera.simulator.election_setup import (
 )
 from ruvera.simulator.monitor import Monitor
 from ruvera.simulator.processes import reserve_port
+from ruvera.simulator.schedule import SHORT_GRACE_S
 from ruvera.simulator.server_process import LOOPBACK_HOST, ServerProcess
 from ruvera.simulator.tasks import run_with_background
 from ruvera.simulator.workload import REGION_COUNT
@@ -95,10 +96,12 @@ class LocalCluster:
         """Return the test credential of `voter_index`."""
         return derive_credential(self._seed, voter_index)
 
-    async def start(self, opens_at_s: float, closes_at_s: float) -> None:
+    async def start(
+        self, opens_at_s: float, closes_at_s: float, grace_s: float = SHORT_GRACE_S
+    ) -> None:
         """Write `manifest` with these Unix times, then initialize and start every server."""
         self.manifest = stamp_election(
-            self._prepared_directory, self.election_directory, opens_at_s, closes_at_s
+            self._prepared_directory, self.election_directory, opens_at_s, closes_at_s, grace_s
         )
         for server in self.servers:
             initialize_data_directory(server.data_directory, self.manifest)

@@ -5,12 +5,13 @@ from collections.abc import Awaitable
 from dataclasses import dataclass
 from pathlib import Path
 
+from ruvera.election.manifest import Manifest
 from ruvera.simulator.history import ServerResult, StoredSubtotal, write_json, write_json_lines
 from ruvera.simulator.monitor import Monitor
 from ruvera.simulator.report import ServerReport
 from ruvera.simulator.tasks import run_with_background
 
-RESULT_TIMEOUT_S = 180
+_RESULT_TIMEOUT_S = 180
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,22 +22,28 @@ class Observation:
     subtotals: list[StoredSubtotal]
 
 
+def compute_result_timeout_s(manifest: Manifest) -> float:
+    """Return how long to wait for the result, if an outage has paused the whole grace."""
+    return manifest.grace_s + _RESULT_TIMEOUT_S
+
+
 async def observe_election(
     monitor: Monitor,
-    close_s: float,
+    manifest: Manifest,
     faults_ended: Awaitable[None],
     key_generation_s: float | None,
     output_directory: Path,
 ) -> Observation:
     """Probe the servers until all have a result, then write subtotals.jsonl and results.json.
 
-    The timeout for the result starts after both `close_s` and `faults_ended`.
+    The timeout for the result starts after both the grace and `faults_ended`.
     """
+    close_s = manifest.closes_at_s - manifest.opens_at_s
 
     async def wait_for_results() -> list[ServerResult]:
         await faults_ended
-        await asyncio.sleep(close_s - monitor.get_elapsed_s())
-        return await monitor.wait_for_results(RESULT_TIMEOUT_S)
+        await asyncio.sleep(close_s + manifest.grace_s - monitor.get_elapsed_s())
+        return await monitor.wait_for_results(compute_result_timeout_s(manifest))
 
     async def probe_from_opening() -> None:
         await asyncio.sleep(-monitor.get_elapsed_s())
@@ -57,5 +64,6 @@ async def observe_election(
         probe_count=len(monitor.probes),
         key_generation_s=key_generation_s,
         close_to_result_s=close_to_result_s,
+        grace_s=manifest.grace_s,
     )
     return Observation(report, subtotals)

@@ -48,8 +48,13 @@ class ProgressLog:
         previous_message, previous_s = "", 0.0
         while True:
             await asyncio.sleep(_PROGRESS_INTERVAL_S)
-            phase = "open" if time.time() < self.manifest.closes_at_s else "closed"
-            message = f"{describe_progress()}; voting is {phase}"
+            message = f"{describe_progress()}; voting is {self._describe_period()}"
             if message != previous_message or time.time() - previous_s >= _MAX_SILENCE_S:
                 self.print_event(message)
                 previous_message, previous_s = message, time.time()
+
+    def _describe_period(self) -> str:
+        after_close_s = time.time() - self.manifest.closes_at_s
+        if after_close_s < 0:
+            return "open"
+        return "in its grace" if after_close_s < self.manifest.grace_s else "closed"

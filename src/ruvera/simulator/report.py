@@ -20,11 +20,21 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
 
     history: DeviceHistory
     ballot: StoredBallot | None
+    is_cold: bool
+    is_slow: bool
+    is_cast_in_time: bool
     lateness_s: float
     step_durations_s: dict[str, float]
     connection_count: int
     frame_count: int
     byte_count: int
+
+
+class UncountedCast(msgspec.Struct, array_like=True):
+    """A connected honest device that cast before the closing time and has no receipt."""
+
+    finish_s: float
+    reason: str
 
 
 class WorkerUsage(msgspec.Struct, tag=True):
@@ -62,6 +72,7 @@ class ServerReport(msgspec.Struct, kw_only=True):
     probe_count: int
     key_generation_s: float | None
     close_to_result_s: float
+    grace_s: float = 0
 
 
 class DeviceReport(msgspec.Struct, kw_only=True):
@@ -81,15 +92,20 @@ class DeviceReport(msgspec.Struct, kw_only=True):
     first_cast_s: float | None
     last_receipt_s: float
     worker_usages: list[WorkerUsage]
+    slow_latency_histogram: dict[int, int] = msgspec.field(default_factory=dict)
+    uncounted_casts: list[UncountedCast] = msgspec.field(default_factory=list)
 
 
 def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsage]) -> DeviceReport:
     """Reduce `records` to the figures that the summary needs."""
     histories = [record.history for record in records]
-    connected = [item for item in histories if item.behavior == "honest" and not item.vanished]
+    connected_records = [
+        item for item in records if item.history.behavior == "honest" and not item.history.vanished
+    ]
+    connected = [record.history for record in connected_records]
     latencies_ms = defaultdict(list)
-    for history in connected:
-        latencies_ms[int(history.cast_s)].append(round(_compute_latency_s(history) * 1000))
+    for record in connected_records:
+        latencies_ms[int(record.history.cast_s)].append(_compute_latency_ms(record))
     step_histograms: dict[str, Counter[int]] = defaultdict(Counter)
     for record in records:
         for step, duration_s in record.step_durations_s.items():
@@ -100,6 +116,7 @@ def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsag
             "connections": sum(record.connection_count for record in records),
             "frames": sum(record.frame_count for record in records),
             "bytes": sum(record.byte_count for record in records),
+            "open_devices": sum(not record.is_cold for record in records),
             "connected_receipts": sum(history.cluster_id is not None for history in connected),
         },
         outcomes=dict(Counter(history.outcome for history in histories)),
@@ -115,6 +132,13 @@ def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsag
             (item.finish_s for item in connected if item.outcome == "receipt"), default=0.0
         ),
         worker_usages=usages,
+        slow_latency_histogram=dict(
+            Counter(_compute_latency_ms(item) for item in connected_records if item.is_slow)
+        ),
+        uncounted_casts=[
+            UncountedCast(item.history.finish_s, item.history.reason)
+            for item in filter(_is_uncounted, connected_records)
+        ],
     )
 
 
@@ -141,6 +165,8 @@ def merge_device_reports(reports: Sequence[DeviceReport]) -> DeviceReport:
         ),
         last_receipt_s=max(report.last_receipt_s for report in reports),
         worker_usages=[usage for report in reports for usage in report.worker_usages],
+        slow_latency_histogram=add_counts(report.slow_latency_histogram for report in reports),
+        uncounted_casts=[cast for report in reports for cast in report.uncounted_casts],
     )
 
 
@@ -152,7 +178,11 @@ def add_counts(mappings: Iterable[dict[KeyT, int]]) -> dict[KeyT, int]:
     return dict(total)
 
 
-def _compute_latency_s(history: DeviceHistory) -> float:
-    if history.outcome == "vote_again":
-        return PROMISED_ANSWER_TIME_S
-    return history.finish_s - history.cast_s
+def _is_uncounted(record: DeviceRecord) -> bool:
+    return record.is_cast_in_time and record.history.cluster_id is None
+
+
+def _compute_latency_ms(record: DeviceRecord) -> int:
+    if record.history.outcome == "vote_again" or _is_uncounted(record):
+        return 1000 * PROMISED_ANSWER_TIME_S
+    return round(1000 * (record.history.finish_s - record.history.cast_s))

@@ -3,10 +3,13 @@
 import math
 import os
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.simulator.workload import TraceRow
 
+SHORT_GRACE_S = 15
+_GRACE_ROUND_TRIP_COUNT = 8
 _CLOSE_MARGIN_S = 2.5
 # Connection set-up, the join and one spare.
 _JOIN_ROUND_TRIP_COUNT = 4
@@ -39,6 +42,31 @@ def estimate_ballot_cpu_s(slot_count: int, server_count: int) -> float:
 def choose_worker_count(rows: Iterable[TraceRow], ballot_cpu_s: float, core_count: int) -> int:
     """Return the number of workers that the busiest second needs, at most `core_count`."""
     return min(_count_required_workers(rows, ballot_cpu_s), core_count)
+
+
+def estimate_lead_s(rows: Iterable[TraceRow], worker_count: int, ballot_cpu_s: float) -> float:
+    """Return the time that the workers need for the ballots that are opened before voting."""
+    return sum(row.start_s < 0 for row in rows) * ballot_cpu_s / worker_count
+
+
+def compute_start_times_s(rows: Sequence[TraceRow], lead_s: float) -> list[float]:
+    """Return when to start each of `rows`, which are sorted, from `lead_s` before the opening on.
+
+    Rows that should have started earlier are spread over `lead_s`, so that they form no burst.
+    """
+    early_count = sum(row.start_s < 0 for row in rows)
+    return [
+        max(row.start_s, lead_s * (index / early_count - 1)) if row.start_s < 0 else row.start_s
+        for index, row in enumerate(rows)
+    ]
+
+
+def compute_default_grace_s(rows: Iterable[TraceRow]) -> float:
+    """Return a short grace in which the slowest device can repeat the last cluster."""
+    slowest_round_trip_s = max(row.rtt_ms for row in rows) / 1000
+    return min(
+        round(SHORT_GRACE_S + _GRACE_ROUND_TRIP_COUNT * slowest_round_trip_s), DEFAULT_GRACE_S
+    )
 
 
 def compute_default_close_s(

@@ -11,7 +11,7 @@ from random import Random
 
 from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
-from ruvera.election.manifest import MIN_OPTION_COUNT, Manifest
+from ruvera.election.manifest import DEFAULT_GRACE_S, MIN_OPTION_COUNT, Manifest
 from ruvera.election.parallel import get_core_count
 from ruvera.errors import InputError, RuveraError
 from ruvera.simulator.checker import Violation, check_history
@@ -25,7 +25,9 @@ from ruvera.simulator.report import build_device_report
 from ruvera.simulator.schedule import (
     choose_worker_count,
     compute_default_close_s,
+    compute_default_grace_s,
     estimate_ballot_cpu_s,
+    estimate_lead_s,
     estimate_startup_s,
 )
 from ruvera.simulator.summary import Summary, write_summary
@@ -45,6 +47,7 @@ class SimulationOptions:
     output_directory: Path
     faults: Sequence[Fault] = ()
     close_s: float | None = None
+    grace_s: float | None = None
     roll_size: int | None = None
     worker_count: int | None = None
     seed: int = 0
@@ -85,6 +88,10 @@ class Simulation:
         self._close_s = options.close_s or compute_default_close_s(
             rows, self._worker_count, ballot_cpu_s
         )
+        self._grace_s = options.grace_s or (
+            DEFAULT_GRACE_S if options.close_s else compute_default_grace_s(rows)
+        )
+        self._lead_s = estimate_lead_s(rows, self._worker_count, ballot_cpu_s)
         self._key_generation_s = 0.0
 
     async def run(self) -> SimulationResult:
@@ -114,15 +121,15 @@ class Simulation:
     async def _start_processes(self, cluster: LocalCluster) -> AsyncIterator[WorkerPool]:
         """Start servers and workers. If they miss the opening time, repeat with a later one."""
         server_count, worker_count = self._options.server_count, self._worker_count
-        startup_s = estimate_startup_s(server_count, worker_count, get_core_count())
+        startup_s = estimate_startup_s(server_count, worker_count, get_core_count()) + self._lead_s
         for _ in range(_MAX_STARTUP_ATTEMPTS):
             self._print_line(
                 f"Starting {server_count} servers. Voting opens in {startup_s:.0f} s "
-                f"and lasts {self._close_s:g} s."
+                f"and lasts {self._close_s:g} s, with a grace of {self._grace_s:g} s."
             )
             launch_s = time.time()
             opens_at_s = round(launch_s + startup_s, 3)
-            await cluster.start(opens_at_s, opens_at_s + self._close_s)
+            await cluster.start(opens_at_s, opens_at_s + self._close_s, self._grace_s)
             async with WorkerPool(
                 cluster.election_directory, self._options.rows, self._options.seed, worker_count
             ) as pool:
@@ -134,7 +141,7 @@ class Simulation:
                     yield pool
                     return
             self._print_line("Start-up took longer than planned.")
-            startup_s = 2 * (time.time() - launch_s)
+            startup_s = 2 * (time.time() - launch_s) + self._lead_s
             await cluster.discard_election()
         raise RuveraError(f"the servers missed the opening time {_MAX_STARTUP_ATTEMPTS} times")
 
@@ -154,7 +161,7 @@ class Simulation:
             with closing(injector):
                 observation = await observe_election(
                     monitor,
-                    self._close_s,
+                    cluster.manifest,
                     injector.inject_all(options.faults),
                     self._key_generation_s,
                     directory,

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from ruvera.simulator.checker import PROMISES, Violation
 from ruvera.simulator.history import write_json
 from ruvera.simulator.report import DeviceReport, InjectedFault, ResourceSample, ServerReport
+from ruvera.simulator.uncounted import count_causes
 
 SUMMARY_VERSION = 1
 _MAX_VIOLATIONS_PER_PROMISE = 20
@@ -26,7 +27,24 @@ class _CpuInterval(NamedTuple):
     is_leader: bool
 
 
-def compute_percentile_s(histogram_ms: Mapping[int, int], percent: int) -> float:
+class CpuShares(NamedTuple):
+    """Mean shares of one core."""
+
+    by_server: list[float]
+    leader: float
+
+
+def compute_cpu_shares(servers: ServerReport, start_s: float, end_s: float) -> CpuShares:
+    """Return the servers' CPU use from `start_s` to `end_s`."""
+    intervals = [
+        [item for item in _compute_intervals(samples) if start_s <= item.middle_s <= end_s]
+        for samples in servers.samples
+    ]
+    leader_intervals = [item for item in chain.from_iterable(intervals) if item.is_leader]
+    return CpuShares(list(map(_compute_cpu_share, intervals)), _compute_cpu_share(leader_intervals))
+
+
+def compute_percentile_s(histogram_ms: Mapping[int, int], percent: float) -> float:
     """Return the nearest-rank percentile in seconds, or 0 for an empty histogram."""
     return _compute_percentile(histogram_ms, percent) / 1000
 
@@ -55,6 +73,9 @@ def write_summary(
         "server_cpu_ms_per_ballot": None,
         "server_max_rss_mb": None,
         **(_summarize_servers(servers, devices, receipt_count) if servers else {}),
+        "uncounted_by_cause": count_causes(
+            devices.uncounted_casts, servers.samples if servers else ()
+        ),
         "faults": faults,
         "broken_promises": sorted({violation.promise for violation in violations}),
         "violations": limit_violations(violations),
@@ -70,13 +91,17 @@ def _summarize_devices(devices: DeviceReport, receipt_count: int) -> Summary:
     duration_s = devices.last_receipt_s - (devices.first_cast_s or 0)
     worker_cpu_s = sum(usage.cpu_s for usage in usages)
     device_count = sum(devices.outcomes.values())
+    modes_by_open_count = {device_count: "open", 0: "cold"}
     return {
+        "connection_mode": modes_by_open_count.get(totals.get("open_devices", 0), "mixed"),
         "receipt_count": receipt_count,
         "ballots_per_minute": _divide(60 * receipt_count, duration_s),
         "sustained_ballots_per_minute": _compute_sustained_rate(devices.receipt_counts),
         "latency_p50_s": compute_percentile_s(latencies, 50),
         "latency_p99_s": compute_percentile_s(latencies, 99),
+        "latency_p999_s": compute_percentile_s(latencies, 99.9),
         "latency_max_s": compute_percentile_s(latencies, 100),
+        "slow_device_latency_p99_s": compute_percentile_s(devices.slow_latency_histogram, 99),
         "device_cpu_ms_per_ballot": _divide(1000 * worker_cpu_s, receipt_count),
         "frames_per_ballot": _divide(totals["frames"], receipt_count),
         "bytes_per_ballot": _divide(totals["bytes"], receipt_count),
@@ -105,8 +130,7 @@ def _summarize_servers(servers: ServerReport, devices: DeviceReport, receipt_cou
     total_cpu_s = sum(interval.cpu_s for interval in chain.from_iterable(intervals))
     # The idle time before the first and after the last cast would understate the shares.
     start_s, end_s = devices.first_cast_s or 0, max(devices.latencies_ms, default=0) + 1
-    loaded = [[item for item in items if start_s <= item.middle_s <= end_s] for items in intervals]
-    shares = [_compute_cpu_share(items) for items in loaded]
+    shares, leader_share = compute_cpu_shares(servers, start_s, end_s)
     return {
         "server_cpu_ms_per_ballot": _divide(1000 * total_cpu_s, receipt_count),
         "server_max_rss_mb": max(
@@ -114,23 +138,22 @@ def _summarize_servers(servers: ServerReport, devices: DeviceReport, receipt_cou
         ),
         "server_mean_cpu_share": _divide(sum(shares), len(shares)),
         "busiest_server_cpu_share": max(shares),
-        "leader_cpu_share": _compute_cpu_share(
-            [item for item in chain.from_iterable(loaded) if item.is_leader]
-        ),
+        "leader_cpu_share": leader_share,
         "stored_ballot_count": servers.ballot_count,
         "mean_subtotal_size": _divide(servers.ballot_count, servers.subtotal_count),
         "key_generation_s": servers.key_generation_s and round(servers.key_generation_s, 2),
         "close_to_result_s": round(servers.close_to_result_s, 2),
+        "grace_to_result_s": round(servers.close_to_result_s - servers.grace_s, 2),
         "probe_count": servers.probe_count,
     }
 
 
-def _compute_percentile(histogram: Mapping[int, int], percent: int) -> int:
+def _compute_percentile(histogram: Mapping[int, int], percent: float) -> int:
     if not histogram:
         return 0
     values = sorted(histogram)
     ranks = list(accumulate(histogram[value] for value in values))
-    return values[bisect_left(ranks, math.ceil(ranks[-1] * percent / 100))]
+    return values[bisect_left(ranks, math.ceil(round(ranks[-1] * percent / 100, 6)))]
 
 
 def _compute_sustained_rate(receipt_counts: Mapping[int, int]) -> float:

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import time
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
@@ -35,3 +36,9 @@ def run_interruptibly(main: Coroutine[Any, Any, T]) -> T:
         return asyncio.run(run_main())
     except asyncio.CancelledError:
         raise KeyboardInterrupt from None
+
+
+async def sleep_until(wall_time_s: float) -> None:
+    """Return at the Unix time `wall_time_s`, and never before it."""
+    while (delay_s := wall_time_s - time.time()) > 0:
+        await asyncio.sleep(max(delay_s, 0.001))

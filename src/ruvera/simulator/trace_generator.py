@@ -10,7 +10,7 @@ import msgspec
 
 from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
-from ruvera.simulator.workload import MAX_DURATION_S, Behavior, TraceRow
+from ruvera.simulator.workload import MAX_DURATION_S, MIN_SLOW_RTT_MS, Behavior, TraceRow
 
 _WEIGHTED_REGIONS = (0, 0, 0, 0, 1, 1, 1, 2, 2, 3)
 _MEDIAN_RTT_MS = 70
@@ -20,6 +20,10 @@ _RTT_SIGMA = math.log(_P99_RTT_MS / _MEDIAN_RTT_MS) / NormalDist().inv_cdf(0.99)
 _BURST_SIGMA = 0.33
 _MALICIOUS_BEHAVIORS: tuple[Behavior, ...] = ("invalid_ballot", "bad_shares", "bad_partial_sum")
 _MEAN_REPEAT_INTERVAL_S = 0.5
+_MAX_SLOW_RTT_MS = 3000
+_MEDIAN_READING_S = 15
+# One member in 100 reads for over a minute.
+_READING_SIGMA = 0.6
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,6 +45,8 @@ class TrafficProfile:
     malicious_share: float = 0.0
     repeat_share: float = 0.0005
     repeat_count: int = 20
+    slow_share: float = 0.0
+    is_cold: bool = False
 
 
 def parse_rate_step(text: str) -> RateStep:
@@ -76,7 +82,8 @@ def generate_trace(
         if rng.random() < profile.repeat_share:
             rows.extend(_generate_repeats(row, end_s, profile, rng))
     rows.sort(key=lambda row: row.arrival_s)
-    return rows
+    # Drawn last, so that a seed gives the same devices with cold and with open connections.
+    return rows if profile.is_cold else [_add_reading_time(row, rng) for row in rows]
 
 
 def generate_row(
@@ -95,11 +102,22 @@ def generate_row(
         region=rng.choice(_WEIGHTED_REGIONS),
         # Unequal shares make a tally with swapped options differ from the expected one.
         choice=int(rng.random() ** 0.75 * profile.option_count),
-        rtt_ms=round(_MEDIAN_RTT_MS * math.exp(rng.gauss(0, _RTT_SIGMA))),
+        rtt_ms=_draw_rtt_ms(profile, rng),
         vanish_at=vanish_at,
         return_after_s=return_after_s,
         behavior=rng.choice(_MALICIOUS_BEHAVIORS) if is_malicious else "honest",
     )
+
+
+def _draw_rtt_ms(profile: TrafficProfile, rng: Random) -> int:
+    if profile.slow_share and rng.random() < profile.slow_share:
+        return rng.randint(MIN_SLOW_RTT_MS, _MAX_SLOW_RTT_MS)
+    return round(_MEDIAN_RTT_MS * math.exp(rng.gauss(0, _RTT_SIGMA)))
+
+
+def _add_reading_time(row: TraceRow, rng: Random) -> TraceRow:
+    reading_s = _MEDIAN_READING_S * rng.lognormvariate(0, _READING_SIGMA)
+    return msgspec.structs.replace(row, reading_s=round(reading_s, 2))
 
 
 def _generate_arrivals(steps: Sequence[RateStep], rng: Random) -> Iterator[float]:

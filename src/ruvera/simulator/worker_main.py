@@ -16,6 +16,8 @@ from ruvera.garbage_collection import reduce_collection_pauses
 from ruvera.simulator.device_runner import run_device
 from ruvera.simulator.processes import exit_with_parent
 from ruvera.simulator.report import WorkerUsage
+from ruvera.simulator.schedule import compute_start_times_s
+from ruvera.simulator.tasks import sleep_until
 from ruvera.simulator.worker_pool import WorkerJob, WorkerMessage, WorkerReady
 from ruvera.simulator.workload import TraceRow
 
@@ -38,11 +40,12 @@ async def _run_job(job: WorkerJob, commands: SimpleQueue[str], output: BinaryIO)
     usage = WorkerUsage(cpu_s=-time.process_time(), peak_cpu_share=0)
     usage_task = asyncio.create_task(_track_usage_and_flush(usage, output))
     async with asyncio.TaskGroup() as group:
-        for row_index, row in job.rows:
+        lead_s = max(0.0, manifest.opens_at_s - time.time())
+        start_times_s = compute_start_times_s([row for _, row in job.rows], lead_s)
+        for (row_index, row), start_s in zip(job.rows, start_times_s, strict=True):
             # Yielding even when late lets started devices proceed during a burst.
             await asyncio.sleep(0)
-            while (delay_s := manifest.opens_at_s + row.arrival_s - time.time()) > 0:
-                await asyncio.sleep(max(delay_s, 0.001))
+            await sleep_until(manifest.opens_at_s + start_s)
             group.create_task(run_row(row_index, row))
     usage_task.cancel()
     usage.cpu_s += time.process_time()

@@ -25,7 +25,7 @@ _KEY_RETRY_INTERVAL_S = 2
 
 
 class WorkerJob(msgspec.Struct):
-    """The input of one worker. `rows` are (row index, row) pairs in order of arrival."""
+    """The input of one worker. `rows` are (row index, row) pairs sorted by `start_s`."""
 
     election_directory: str
     seed: int
@@ -56,7 +56,7 @@ class WorkerPool:
         self.usages: list[WorkerUsage] = []
         self._outcomes = Counter[str]()
         self._row_count = len(rows)
-        ordered = sorted(rows.items(), key=lambda item: item[1].arrival_s)
+        ordered = sorted(rows.items(), key=lambda item: item[1].start_s)
         self._jobs = [
             WorkerJob(str(election_directory), seed, ordered[index::worker_count])
             for index in range(worker_count)

@@ -16,6 +16,7 @@ from ruvera.errors import InputError
 
 REGION_COUNT = 4
 MAX_DURATION_S = 7 * 24 * 3600
+MIN_SLOW_RTT_MS = 1000
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
 Behavior = Literal["honest", "invalid_ballot", "bad_shares", "bad_partial_sum"]
@@ -24,6 +25,7 @@ RowT = TypeVar("RowT", bound=msgspec.Struct)
 
 _KEYWORDS = {"behavior": get_args(Behavior), "action": get_args(Action)}
 _TEXT_COLUMNS = ("target", "host")
+_OPTIONAL_COLUMNS = ("reading_s",)
 
 
 class TraceRow(msgspec.Struct, frozen=True, gc=False, kw_only=True):
@@ -37,6 +39,12 @@ class TraceRow(msgspec.Struct, frozen=True, gc=False, kw_only=True):
     vanish_at: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
     return_after_s: Seconds | None = None
     behavior: Behavior = "honest"
+    reading_s: Seconds | None = None
+
+    @property
+    def start_s(self) -> float:
+        """When the device first connects. It is negative for a ballot opened before voting."""
+        return self.arrival_s - (self.reading_s or 0)
 
 
 class Fault(msgspec.Struct, frozen=True):
@@ -125,11 +133,12 @@ def read_rows(
 def _parse_rows(
     lines: Iterator[str], row_type: type[RowT], shard: Shard
 ) -> Iterator[tuple[int, RowT]]:
-    names = row_type.__struct_fields__
+    fields = row_type.__struct_fields__
+    names = [name for name in fields if name not in _OPTIONAL_COLUMNS]
     header = find_header(lines, names)
     if missing_names := [name for name in names if name not in header.columns]:
         raise InputError(f"line {header.line_number}: the header lacks {', '.join(missing_names)}")
-    column_indexes = {name: header.columns.index(name) for name in names}
+    column_indexes = {name: header.columns.index(name) for name in fields if name in header.columns}
     column_count, last_index = len(header.columns), max(column_indexes.values())
     reader = csv.reader(lines, delimiter=header.delimiter, skipinitialspace=True, strict=True)
     numbered_rows = enumerate(cells for cells in reader if any(map(str.strip, cells)))
