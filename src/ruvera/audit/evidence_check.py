@@ -6,12 +6,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ruvera.crypto.group import Point
+from ruvera.election.amendments import Amended, AmendmentLog
+from ruvera.election.electorate import Electorate
 from ruvera.election.entries import Subtotal
-from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
+from ruvera.election.manifest import decode_manifest, encode_manifest
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
-from ruvera.protocol.evidence import verify_evidence
+from ruvera.protocol.evidence import decode_draft, decode_evidence, verify_evidence
 
 _SUBTOTALS_PER_TASK = 16
 _decode_manifest_cached = lru_cache(maxsize=1)(decode_manifest)
@@ -27,22 +29,40 @@ class SubtotalEvidence(NamedTuple):
 
 
 def verify_all_evidence(
-    manifest: Manifest, roll_path: Path, items: Iterator[SubtotalEvidence], max_process_count: int
+    log: AmendmentLog, roll_path: Path, items: Iterator[SubtotalEvidence], max_process_count: int
 ) -> Iterator[int]:
-    """Verify `items` in worker processes, and yield the ballot count of each verified batch."""
-    batches = split_into_batches(items, _SUBTOTALS_PER_TASK)
-    verify_batch = partial(_verify_batch, encode_manifest(manifest), roll_path)
+    """Verify `items` in worker processes, and yield the ballot count of each verified batch.
+
+    When `items` yields a subtotal, `log` must hold exactly the amendments that precede it.
+    """
+    tasks = ((item, _select_amendments(log, item.evidence)) for item in items)
+    batches = split_into_batches(tasks, _SUBTOTALS_PER_TASK)
+    verify_batch = partial(_verify_batch, encode_manifest(log.manifest), roll_path)
     return map_in_processes(verify_batch, batches, max_process_count)
 
 
-def _verify_batch(manifest_data: bytes, roll_path: Path, batch: list[SubtotalEvidence]) -> int:
+def _select_amendments(log: AmendmentLog, evidence: bytes) -> list[Amended]:
+    """Return the amendments of the roster's voters, so that a task does not carry all of them."""
+    if not log.entries:
+        return []
+    try:
+        headers = decode_draft(decode_evidence(evidence).draft).headers
+    except VerificationError:
+        return []  # The worker reports it.
+    return [item for header in headers for item in log.get_history(header.voter_index)]
+
+
+def _verify_batch(
+    manifest_data: bytes, roll_path: Path, batch: list[tuple[SubtotalEvidence, list[Amended]]]
+) -> int:
     manifest, roll = _decode_manifest_cached(manifest_data), Roll.open(roll_path)
-    for ledger_index, election_key, subtotal, evidence in batch:
+    for (ledger_index, election_key, subtotal, evidence), amendments in batch:
+        electorate = Electorate(roll, AmendmentLog(manifest, amendments))
         try:
-            verify_evidence(manifest, Point.decode(election_key), subtotal, evidence, roll)
+            verify_evidence(manifest, Point.decode(election_key), subtotal, evidence, electorate)
         except VerificationError as error:
             raise VerificationError(
                 f"evidence of ledger entry {ledger_index} (cluster {subtotal.cluster_id.hex()}) "
                 f"is invalid: {error}"
             ) from error
-    return sum(len(item.subtotal.voter_indexes) for item in batch)
+    return sum(len(item.subtotal.voter_indexes) for item, _ in batch)

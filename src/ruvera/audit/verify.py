@@ -1,14 +1,17 @@
 """Offline verification of a whole election record."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from ruvera.audit.certificate import ResultCertificate, build_certificate
 from ruvera.audit.evidence_check import verify_all_evidence
 from ruvera.audit.ledger_replay import LedgerReplay
 from ruvera.audit.record_reader import RecordReader, open_record
 from ruvera.crypto.merkle import MerkleTree, verify_inclusion
 from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
+from ruvera.election.electorate import Electorate
 from ruvera.election.manifest import MANIFEST_FILE, Manifest
 from ruvera.election.receipt import Receipt, verify_receipt
 from ruvera.election.record import CHECKPOINT_FILE, RESULT_FILE
@@ -31,6 +34,18 @@ class VerificationReport:
     result: ElectionResult
     entry_count: int
     subtotal_count: int
+    certificate: ResultCertificate
+
+
+@dataclass(frozen=True, slots=True)
+class VerifiedRecord:
+    """An open record, with the final `state` and the Merkle `tree` of its ledger."""
+
+    report: VerificationReport
+    reader: RecordReader
+    electorate: Electorate
+    state: ElectionState
+    tree: MerkleTree
 
 
 def verify_record(
@@ -45,24 +60,37 @@ def verify_record(
     Calls `on_progress(verified_ballot_count, ballot_count)`. Raises a VerificationError that
     names the first faulty item found.
     """
+    with open_verified_record(path, on_progress, expected_manifest_digest) as record:
+        for receipt in receipts:
+            _verify_receipt_is_counted(record.report.manifest, record.tree, receipt)
+        return record.report
+
+
+@contextmanager
+def open_verified_record(
+    path: Path, on_progress: ProgressCallback | None, expected_manifest_digest: bytes | None
+) -> Iterator[VerifiedRecord]:
+    """Verify the record as `verify_record` does, and keep its files open for the context."""
     with open_record(path) as reader:
         manifest = reader.manifest
         ballot_count = manifest.roll_size if reader.result is None else reader.result.ballot_count
         _verify_manifest_and_checkpoint(reader, expected_manifest_digest)
         roll_path = reader.extract_roll()
-        replay = LedgerReplay(reader, _open_verified_roll(manifest, roll_path))
-        verified_ballot_count = 0
+        roll = _open_verified_roll(manifest, roll_path)
+        replay = LedgerReplay(reader, roll)
+        state, verified_ballot_count = replay.state, 0
+        process_count = ballot_count // _MIN_BALLOTS_PER_PROCESS
         for batch_ballot_count in verify_all_evidence(
-            manifest, roll_path, replay.replay_entries(), ballot_count // _MIN_BALLOTS_PER_PROCESS
+            state.amendments, roll_path, replay.replay_entries(), process_count
         ):
             verified_ballot_count += batch_ballot_count
             if on_progress is not None:
                 on_progress(verified_ballot_count, ballot_count)
-    state = replay.state
-    result = _verify_result(reader.result, state)
-    for receipt in receipts:
-        _verify_receipt_is_counted(manifest, replay.tree, receipt)
-    return VerificationReport(manifest, result, state.size, len(state.subtotal_indexes))
+        result = _verify_result(reader.result, state)
+        certificate = build_certificate(state, result, reader.checkpoint.root)
+        subtotal_count = len(state.subtotal_indexes)
+        report = VerificationReport(manifest, result, state.size, subtotal_count, certificate)
+        yield VerifiedRecord(report, reader, Electorate(roll, state.amendments), state, replay.tree)
 
 
 def verify_record_is_complete(path: Path) -> Manifest:
@@ -113,7 +141,7 @@ def _verify_result(result: ElectionResult | None, state: ElectionState) -> Elect
         raise VerificationError(f"no faulty item was found, but the ledger has no result: {cause}")
     if result is None:
         raise VerificationError(f"record is missing {RESULT_FILE}")
-    expected = build_result(state.manifest, state.counts)
+    expected = build_result(state.manifest, state.counts, state.amendments.member_count)
     if len(result.counts) == len(expected.counts):
         for index, option in enumerate(expected.options):
             if result.counts[index] != expected.counts[index]:

@@ -6,7 +6,8 @@ from pathlib import Path
 
 import click
 
-from ruvera.audit.verify import ProgressCallback, verify_record
+from ruvera.audit.certificate import describe_amendment, describe_conduct
+from ruvera.audit.verify import ProgressCallback, VerificationReport, verify_record
 from ruvera.cli.client_support import print_line
 from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
 from ruvera.election.receipt import load_receipt
@@ -16,9 +17,24 @@ _PROGRESS_INTERVAL_S = 2.0
 _FINGERPRINT_PATTERN = re.compile(r" *([0-9a-fA-F]{2} *){32}")
 
 
+def _parse_fingerprint(
+    _context: click.Context, _parameter: click.Parameter, text: str | None
+) -> bytes | None:
+    if text is not None and not _FINGERPRINT_PATTERN.fullmatch(text):
+        raise click.BadParameter("expected 64 hexadecimal digits")
+    return None if text is None else bytes.fromhex(text)
+
+
+fingerprint_option = click.option(
+    "--fingerprint",
+    callback=_parse_fingerprint,
+    help="The manifest fingerprint that the officer published.",
+)
+
+
 @click.command("verify")
 @click.argument("record_path", metavar="RECORD", type=EXISTING_PATH)
-@click.option("--fingerprint", help="The manifest fingerprint that the officer published.")
+@fingerprint_option
 @click.option(
     "--receipt",
     "receipt_paths",
@@ -27,36 +43,43 @@ _FINGERPRINT_PATTERN = re.compile(r" *([0-9a-fA-F]{2} *){32}")
     help="A receipt that the record must count. May be repeated.",
 )
 def verify_election(
-    record_path: Path, fingerprint: str | None, receipt_paths: tuple[Path, ...]
+    record_path: Path, fingerprint: bytes | None, receipt_paths: tuple[Path, ...]
 ) -> None:
     """Verify an election record offline.
 
     RECORD is a directory from `ruvera export`, or the ZIP archive from the status page.
     """
-    if fingerprint is not None and not _FINGERPRINT_PATTERN.fullmatch(fingerprint):
-        raise click.BadParameter("expected 64 hexadecimal digits", param_hint="--fingerprint")
     report = verify_record(
         record_path,
-        _create_progress_printer(),
-        expected_manifest_digest=bytes.fromhex(fingerprint) if fingerprint else None,
+        create_progress_printer(),
+        expected_manifest_digest=fingerprint,
         receipts=[load_receipt(path) for path in receipt_paths],
     )
+    print_report(report, is_expected=fingerprint is not None)
+    for amendment in report.certificate.amendments:
+        click.echo(f"Amendment {amendment.sequence}: {describe_amendment(amendment)}")
+    for path in receipt_paths:
+        print_line(f"Receipt {path} is counted.")
+
+
+def print_report(report: VerificationReport, *, is_expected: bool) -> None:
+    """Print the result and the conduct. `is_expected` says whether the manifest was pinned."""
     click.echo(
         f"The record is valid: {report.result.ballot_count:,} ballots in "
         f"{report.subtotal_count:,} subtotals, {report.entry_count:,} ledger entries."
     )
-    remark = "as expected" if fingerprint else "compare it with the published one"
-    click.echo(f"Manifest fingerprint: {report.result.manifest_digest} ({remark})")
-    for path in receipt_paths:
-        print_line(f"Receipt {path} is counted.")
-    click.echo()
+    remark = "as expected" if is_expected else "compare it with the published one"
+    click.echo(f"Manifest fingerprint: {report.result.manifest_digest} ({remark})\n")
     print_line(report.result.question)
     for option, count in zip(report.result.options, report.result.counts, strict=True):
         print_line(f"  {option}: {count:,}")
     print_line(report.result.outcome.summary)
+    click.echo()
+    for label, lines in describe_conduct(report.certificate).items():
+        print_line(f"{label}: {'; '.join(lines)}")
 
 
-def _create_progress_printer() -> ProgressCallback:
+def create_progress_printer() -> ProgressCallback:
     next_print_s = time.monotonic() + _PROGRESS_INTERVAL_S
 
     def print_progress(verified_ballot_count: int, ballot_count: int) -> None:

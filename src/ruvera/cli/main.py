@@ -11,6 +11,9 @@ from ruvera.errors import RuveraError
 
 # A command's module is imported only when the command runs, which keeps start-up short.
 COMMANDS = {
+    "amend": "ruvera.cli.amend:amend_group",
+    "certificate": "ruvera.cli.certificate:certify_result",
+    "helpdesk": "ruvera.cli.helpdesk:helpdesk_group",
     "cluster": "ruvera.cli.cluster:manage_cluster",
     "demo": "ruvera.cli.demo:run_demo",
     "fleet": "ruvera.cli.fleet:manage_fleet",

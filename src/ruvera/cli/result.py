@@ -41,7 +41,7 @@ def show_result(
     for option, count in zip(result.options, result.counts, strict=True):
         fraction = count / max(result.ballot_count, 1)
         print_line(f"  {option:{label_width}} {count:10,} {fraction:7.1%}")
-    print_line(f"Turnout: {result.ballot_count:,} of {manifest.roll_size:,}")
+    print_line(f"Turnout: {result.ballot_count:,} of {result.member_count:,}")
     print_line(result.outcome.summary)
 
 
@@ -52,9 +52,10 @@ async def _fetch_result(manifest: Manifest, server_index: int | None) -> Electio
         except ApiError as error:
             if error.status != HTTPStatus.CONFLICT:
                 raise
+            closes_at_s = (await api.get_status()).closes_at_s
             raise RuveraError(
                 "there is no result yet: it is decrypted after voting closes at "
-                f"{format_time(manifest.closes_at_s)}; `ruvera status` shows any blocker"
+                f"{format_time(closes_at_s)} and the grace ends; `ruvera status` shows any blocker"
             ) from error
 
 

@@ -1,0 +1,194 @@
+"""The officer's `amend` commands."""
+
+import time
+from datetime import datetime, timedelta
+from pathlib import Path
+
+import click
+
+from ruvera.admin.amending import Amender, check_new_member
+from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile
+from ruvera.admin.member import Member, is_email_address, normalize_text, validate_member
+from ruvera.admin.officer_key import get_default_key_path, load_officer_key
+from ruvera.audit.certificate import describe_amendment
+from ruvera.cli import officer_support
+from ruvera.cli.client_support import (
+    format_time,
+    get_election_directory,
+    manifest_option,
+    print_line,
+)
+from ruvera.cli.officer_query import fetch_amendment_log
+from ruvera.client.amendments import AmendmentRejectedError
+from ruvera.election.amendments import MAX_CLOSES_AT_S, Amended, AmendmentKind, AmendmentLog
+from ruvera.election.manifest import Manifest
+from ruvera.errors import InputError
+
+# A cluster that reserves the member ends within this time.
+MEMBER_TIMEOUT_S = 300.0
+
+
+@click.group("amend")
+def amend_group() -> None:
+    """Extend voting, or change a code or the electorate."""
+
+
+@amend_group.command("extend")
+@click.argument("time_text", metavar="TIME")
+@manifest_option
+@officer_support.officer_key_option
+@click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+def extend_voting(
+    time_text: str, manifest: Manifest, officer_key_path: Path | None, is_confirmed: bool
+) -> None:
+    """Close later, at a TIME such as 2030-03-02T12:00+01:00.
+
+    This is possible until the grace ends. In an outage, the command waits for the servers.
+    """
+    closes_at_s = _parse_closing_time(time_text)
+    amender = _create_amender(AmendmentLog(manifest), officer_key_path, closes_at_s - time.time())
+    if closes_at_s <= manifest.closes_at_s:
+        raise InputError(
+            f"TIME is not after the manifest's {format_time(manifest.closes_at_s)}, and the "
+            "closing time can never be brought forward"
+        )
+    if not is_confirmed:
+        click.confirm(
+            f"Close at {format_time(closes_at_s)}, which is "
+            f"{timedelta(seconds=round(closes_at_s - manifest.closes_at_s))} after the manifest's "
+            "time? This cannot be undone.",
+            abort=True,
+        )
+    amendment = amender.extend_voting(closes_at_s)
+    _print_commit(amendment, f"voting closes at {format_time(closes_at_s)}")
+
+
+def _define_member_command(kind: AmendmentKind, help_text: str, effect: str) -> None:
+    @amend_group.command(kind, help=f"{help_text}\n\nA ballot that is already counted stands.")
+    @click.argument("member_ids", metavar="MEMBER_ID...", nargs=-1, required=True)
+    @manifest_option
+    @officer_support.codes_option
+    @officer_support.officer_key_option
+    def amend_members(
+        member_ids: tuple[str, ...],
+        manifest: Manifest,
+        codes: CodesFile,
+        officer_key_path: Path | None,
+    ) -> None:
+        rows = codes.find_members(member_ids)
+        amender = _create_amender(fetch_amendment_log(manifest, codes), officer_key_path)
+        rejected_count = 0
+        for row in rows:
+            description = f"{row.member.member_id} {effect}"
+            try:
+                if kind is AmendmentKind.REISSUE:
+                    _print_grant(codes, *amender.reissue_code(codes, row), description)
+                else:
+                    _print_commit(amender.withdraw_code(kind, row), description)
+            except AmendmentRejectedError as error:
+                rejected_count += 1
+                print_line(f"{row.member.member_id} is unchanged: {error}.", err=True)
+        if rejected_count:
+            raise AmendmentRejectedError(
+                f"{rejected_count} of {len(rows)} amendments were rejected"
+            )
+
+
+_define_member_command(
+    AmendmentKind.REVOKE,
+    "Invalidate a code. The member stays in the electorate.",
+    "has no valid code, and no counted ballot",
+)
+_define_member_command(
+    AmendmentKind.REISSUE,
+    "Replace a code with a new one.",
+    "has a new code; the old one is invalid, and no ballot was counted under it",
+)
+_define_member_command(
+    AmendmentKind.REMOVE,
+    "Remove a member from the electorate.",
+    "is removed, and has no counted ballot",
+)
+
+
+@amend_group.command("add")
+@click.argument("member_id")
+@click.option("--name", default="", help="The member's name.")
+@click.option("--email", default="", help="The member's email address.")
+@click.option("--column", multiple=True, metavar="NAME=VALUE", help="A cell of another column.")
+@click.option("--allow-similar", is_flag=True, help="Add a member who resembles another one.")
+@manifest_option
+@officer_support.codes_option
+@officer_support.officer_key_option
+def add_member(
+    member_id: str,
+    name: str,
+    email: str,
+    column: tuple[str, ...],
+    allow_similar: bool,
+    manifest: Manifest,
+    codes: CodesFile,
+    officer_key_path: Path | None,
+) -> None:
+    """Add a member to the electorate, and issue a code."""
+    member = Member(*map(normalize_text, (member_id, name, email)))
+    other_columns = codes.columns[len(FIXED_COLUMNS) :]
+    values = officer_support.parse_assignments(column, other_columns)
+    other_cells = [normalize_text(values.get(item, "")) for item in other_columns]
+    validate_member(member, "".join(other_cells))
+    if member.email and not is_email_address(member.email):
+        raise InputError(f"--email {member.email!r} is not one email address")
+    log = fetch_amendment_log(manifest, codes)
+    amender = _create_amender(log, officer_key_path)
+    check_new_member(codes, log, member, allows_similar=allow_similar)
+    amendment, row = amender.add_member(codes, member, other_cells)
+    _print_grant(codes, amendment, row, f"{member.member_id} is a member")
+
+
+@amend_group.command("list")
+@manifest_option
+def list_amendments(manifest: Manifest) -> None:
+    """Print the amendments and their effect."""
+    log = fetch_amendment_log(manifest)
+    for amendment in log.entries:
+        _print_commit(amendment, describe_amendment(amendment))
+    click.echo(f"Closes: {format_time(log.closes_at_s)}")
+    quorum = manifest.rules.compute_quorum(log.member_count)
+    click.echo(f"Quorum: {quorum:,} ballots of {log.member_count:,} members")
+
+
+def _create_amender(
+    log: AmendmentLog, key_path: Path | None, timeout_s: float = MEMBER_TIMEOUT_S
+) -> Amender:
+    key_path = key_path or get_default_key_path(get_election_directory())
+    return Amender(
+        log,
+        load_officer_key(key_path, log.manifest),
+        timeout_s,
+        lambda cause: print_line(f"Still trying: {cause}", err=True),
+    )
+
+
+def _parse_closing_time(text: str) -> int:
+    try:
+        closes_at = datetime.fromisoformat(text)
+    except ValueError:
+        closes_at = None
+    if closes_at is None or closes_at.tzinfo is None:
+        raise InputError(
+            f"TIME is {text!r}, expected a date and time with a UTC offset, such as "
+            "2030-03-02T12:00+01:00"
+        )
+    if not time.time() < closes_at.timestamp() < MAX_CLOSES_AT_S:
+        raise InputError(f"TIME ({closes_at}) must be in the future, and before the year 3000")
+    return int(closes_at.timestamp())
+
+
+def _print_commit(amendment: Amended, description: str) -> None:
+    print_line(f"Amendment {amendment.sequence}: {description}.")
+
+
+def _print_grant(codes: CodesFile, amendment: Amended, row: CodeRow, description: str) -> None:
+    _print_commit(amendment, description)
+    officer_support.print_fields(codes.columns, row.cells)
+    click.echo(f"The code is saved in {codes.amendments_path}.")

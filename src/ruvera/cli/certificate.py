@@ -1,0 +1,62 @@
+"""`ruvera certificate`: certify the result of a verified record."""
+
+from contextlib import ExitStack
+from pathlib import Path
+
+import click
+
+from ruvera.audit import publication
+from ruvera.audit.verify import open_verified_record
+from ruvera.cli.audit import create_progress_printer, fingerprint_option, print_report
+from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_PATH
+from ruvera.cli.termination import interrupt_on_termination
+from ruvera.election.files import stage_directory
+from ruvera.election.manifest import load_manifest
+from ruvera.errors import InputError
+
+
+@click.command("certificate")
+@click.argument("record_path", metavar="RECORD", type=EXISTING_PATH)
+@click.option(
+    "--output",
+    "output_directory",
+    required=True,
+    type=DIRECTORY,
+    help="New directory for certificate.html and certificate.json.",
+)
+@click.option(
+    "--site",
+    "site_directory",
+    type=EXISTING_DIRECTORY,
+    help="Output of `ruvera page build`. It receives the result and the receipts, so that the "
+    "pages work without servers.",
+)
+@fingerprint_option
+def certify_result(
+    record_path: Path,
+    output_directory: Path,
+    site_directory: Path | None,
+    fingerprint: bytes | None,
+) -> None:
+    """Verify a record, and write the certificate of its result."""
+    interrupt_on_termination()
+    # Staging comes first, so that an unusable directory is reported before a long verification.
+    with ExitStack() as stack:
+        certificate_directory = stack.enter_context(stage_directory(output_directory))
+        if site_directory is not None:
+            site_fingerprint = load_manifest(site_directory).digest
+            if fingerprint not in (None, site_fingerprint):
+                raise InputError(f"{site_directory} has the fingerprint {site_fingerprint.hex()}")
+            fingerprint = site_fingerprint
+            final_path = site_directory / publication.FINAL_DIRECTORY
+            final_directory = stack.enter_context(stage_directory(final_path))
+        record = stack.enter_context(
+            open_verified_record(record_path, create_progress_printer(), fingerprint)
+        )
+        publication.write_certificate(record.report.certificate, certificate_directory)
+        if site_directory is not None:
+            publication.write_final_data(record, final_directory)
+    print_report(record.report, is_expected=fingerprint is not None)
+    click.echo(f"\nCertificate: {output_directory / publication.CERTIFICATE_PAGE_FILE}")
+    if site_directory is not None:
+        click.echo(f"Upload {final_path} to the page's host before the servers are stopped.")

@@ -1,0 +1,125 @@
+"""The officer's client against scripted servers that share one ledger."""
+
+from contextlib import nullcontext
+from pathlib import Path
+
+import pytest
+
+from ruvera.admin.amending import Amender
+from ruvera.admin.codes_file import CodesFile
+from ruvera.admin.member import Member
+from ruvera.client.amendments import AmendmentRejectedError
+from ruvera.client.api import ApiError
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
+from ruvera.election.credentials import parse_code
+from ruvera.errors import RuveraError
+from ruvera.server.officer_api_types import AmendmentPage
+from tests.support.amendments import append_amendment
+from tests.support.elections import OFFICER_KEY, create_test_election
+from tests.support.ledgers import LedgerBuilder
+
+NEW_MEMBER = Member("N1", "Ann", "")
+
+
+class ScriptedApi:
+    """Each submission first calls the next of `submission_hooks`, which may raise."""
+
+    def __init__(self):
+        self.ledger = LedgerBuilder(create_test_election(5, 12))
+        self.submission_hooks = []
+        self.uncommitted_amendments = []
+
+    async def fetch_json(self, path, body_type, amendment=None):
+        state = self.ledger.state
+        if amendment is None:
+            page = state.amendments.entries[int(path.partition("=")[2]) :]
+            proof = self.ledger.prove_entry(state.amendment_indexes[-1]) if page else None
+            return AmendmentPage(page + self.uncommitted_amendments, len(page), proof)
+        if self.submission_hooks:
+            self.submission_hooks.pop(0)(amendment)
+        if rejection := self.ledger.append_entry(amendment).rejection:
+            raise ApiError(409, rejection, rejection)
+        return {}
+
+    def create_amender(self, timeout_s=60):
+        return Amender(AmendmentLog(self.ledger.manifest), OFFICER_KEY, timeout_s, print)
+
+
+@pytest.fixture
+def api(monkeypatch):
+    api = ScriptedApi()
+    monkeypatch.setattr("ruvera.client.amendments.ApiClient", lambda *_: nullcontext(api))
+    monkeypatch.setattr("ruvera.client.amendments.RETRY_DELAY_S", 0)
+    return api
+
+
+@pytest.fixture
+def codes(run_command):
+    run_command("roll import members.csv --election election --codes codes.csv")
+    return CodesFile(Path("codes.csv"))
+
+
+def create_rejection_hook(code):
+    def raise_rejection(_amendment):
+        raise ApiError(409, code, code)
+
+    return raise_rejection
+
+
+def test_rejection_needs_more_than_f_servers(api, codes):
+    rows = codes.find_members(["A1", "A2"])
+    api.submission_hooks = [create_rejection_hook("voter_counted")]
+    assert api.create_amender().withdraw_code(AmendmentKind.REVOKE, rows[0]).sequence == 1
+    api.submission_hooks = [create_rejection_hook("voter_counted")] * 2
+    with pytest.raises(AmendmentRejectedError, match="it stands"):
+        api.create_amender().reissue_code(codes, rows[1])
+    assert codes.find_members(["A1", "A2"]) == rows
+
+
+def test_reissue_waits_for_a_reservation_and_follows_a_concurrent_amendment(api, codes):
+    api.submission_hooks = [
+        *[create_rejection_hook("voter_reserved")] * 6,
+        lambda _: append_amendment(api.ledger, "extend", closes_at_s=5_000_000_000),
+    ]
+    amendment, row = api.create_amender().reissue_code(codes, *codes.find_members(["A1"]))
+    assert api.ledger.state.amendments.entries[1:] == [amendment]
+    assert parse_code(row.code).derive_signing_key().public_key == amendment.public_key
+    assert codes.find_members(["A1"]) == [row]
+
+
+def test_commit_without_a_proof_is_not_believed(api, codes):
+    def list_without_commit(amendment):
+        api.uncommitted_amendments = [amendment]
+        raise TimeoutError
+
+    api.submission_hooks = [list_without_commit]
+    with pytest.raises(RuveraError, match="is not confirmed"):
+        api.create_amender(timeout_s=0.2).add_member(codes, NEW_MEMBER, [])
+    assert not codes.amendments_path.exists()
+
+
+def test_repetition_after_a_lost_response_adds_the_member_once(api, codes):
+    def commit_without_response(amendment):
+        api.ledger.append_entry(amendment)
+        raise TimeoutError
+
+    api.submission_hooks = [commit_without_response]
+    with pytest.raises(RuveraError, match="repeating the command is safe"):
+        api.create_amender(timeout_s=0).add_member(codes, NEW_MEMBER, [])
+    amendment, row = api.create_amender().add_member(codes, NEW_MEMBER, [])
+    assert api.ledger.state.amendments.entries == [amendment]
+    assert parse_code(row.code).derive_signing_key().public_key == amendment.public_key
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ("revoke A1 --codes codes.csv", "not the codes file that the import of this election"),
+        ("extend 2100-01-01T12:00", "with a UTC offset"),
+        ("extend 2001-01-01T12:00Z", "must be in the future"),
+        ("extend 2100-01-01T12:00Z", "other-officer-key.json is missing"),
+    ],
+)
+def test_invalid_command_is_refused_before_any_request(run_command, api, codes, arguments, message):
+    api.ledger.election.write(Path("other"))
+    assert message in run_command(f"amend {arguments} --election other", 1).stderr

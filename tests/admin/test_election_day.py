@@ -1,0 +1,135 @@
+"""The officer's guide from start to end, on server processes and with the real client."""
+
+import asyncio
+import csv
+import json
+import shutil
+import time
+from contextlib import ExitStack
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+
+from ruvera.cli.api_query import query_api
+from ruvera.client.state_store import open_file_store
+from ruvera.client.voter import VoterClient
+from ruvera.election.credentials import parse_code
+from ruvera.protocol.outcome import Outcome
+from ruvera.simulator.processes import reserve_port
+from tests.compatibility.servers import format_server_options, start_servers
+from tests.end_to_end.commands import wait_until
+
+HOST = "127.0.0.1"
+MEMBER_COUNT = 100
+OPTIONS = "--election election --codes codes.csv"
+
+
+def format_time_from_now(offset_s):
+    return datetime.fromtimestamp(int(time.time() + offset_s), UTC).isoformat()
+
+
+def read_column(file_name, column):
+    with Path(file_name).open(encoding="utf-8-sig", newline="") as stream:
+        return {row["member_id"]: row[column] for row in csv.DictReader(stream)}
+
+
+def cast_ballots(manifest, votes, state_directory):
+    async def cast_ballot(code, choice):
+        credential = parse_code(code)
+        with open_file_store(Path(state_directory), manifest, credential.voter_index) as store:
+            return (await VoterClient(manifest, None, credential, store).cast(choice)).outcome
+
+    async def cast_all():
+        return await asyncio.gather(*(cast_ballot(*vote) for vote in votes))
+
+    return set(asyncio.run(cast_all()))
+
+
+@pytest.fixture
+def manifest(run_command):
+    """Run five servers. The election is in its grace, unless it is extended."""
+    rows = (f"M{index},Person {index},p{index}@example.org\n" for index in range(MEMBER_COUNT))
+    Path("members.csv").write_text("member_id,name,email\n" + "".join(rows))
+    run_command(f"roll import members.csv {OPTIONS} --page-url https://vote.example.org/")
+    Path("public").mkdir()
+    names, inventory = [f"s{index}" for index in range(5)], ""
+    with ExitStack() as stack:
+        for name in names:
+            ports = [stack.enter_context(reserve_port(HOST)).getsockname()[1] for _ in range(2)]
+            inventory += f'[[servers]]\nname = "{name}"\nregion = "one"\nhost = "{HOST}"\n'
+            inventory += f"port = {ports[0]}\npeer_port = {ports[1]}\n"
+            run_command(f"keys generate --name {name} --host {HOST} --keys test-keys/{name}")
+            shutil.copy(f"test-keys/{name}/public-keys.json", f"public/{name}.json")
+        Path("inventory.toml").write_text(inventory)
+        Path("election.toml").write_text(
+            'question = "Merge?"\noptions = ["Yes", "No"]\nmotion_option = "Yes"\n'
+            f"opens_at = {format_time_from_now(-60)}\ncloses_at = {format_time_from_now(3)}\n"
+            'majority = "4/5"\nquorum_percent = 80\ngrace_s = 20\n'
+        )
+        run_command(
+            "manifest create election.toml --inventory inventory.toml --public-keys public "
+            "--election election"
+        )
+        for name in names:
+            run_command(f"init {format_server_options(name)}")
+        yield stack.enter_context(start_servers(Path.cwd()))
+
+
+def test_amended_election_is_counted_verified_and_certified(run_command, manifest):
+    def get_status():
+        return query_api(manifest, None, lambda api: api.get_status())
+
+    old_codes = read_column("codes.csv", "code")
+    wait_until(lambda: get_status().period == "grace")
+    run_command(f"amend extend {format_time_from_now(10)} --election election", stdin="y\n")
+    result = run_command(f"amend extend {format_time_from_now(5)} --election election --yes", 1)
+    assert "can never be brought forward" in result.stderr
+    run_command(f"amend revoke M0 M1 {OPTIONS}")
+    run_command(f"amend reissue M1 M2 {OPTIONS}")
+    run_command(f"amend remove M3 M4 M5 M6 M7 M8 {OPTIONS}")
+    run_command(f"amend add N1 --name 'Åsa Ny' --email asa@example.org {OPTIONS}")
+    assert "already a member" in run_command(f"amend add N1 {OPTIONS}", 1).stderr
+    assert "resembles the member 'M9'" in run_command(f"amend add m-009 {OPTIONS}", 1).stderr
+    new_codes = read_column("codes-amendments.csv", "link")
+    assert new_codes["M2"] in run_command("roll lookup M2 --codes codes.csv").stdout
+
+    withdrawn_votes = [(old_codes[f"M{index}"], 0) for index in range(4)]
+    assert cast_ballots(manifest, withdrawn_votes, "old-devices") == {Outcome.REJECTED}
+    votes = [(old_codes[f"M{index}"], 0) for index in range(10, 83)]
+    votes += [(link, 1) for link in new_codes.values()]
+    assert cast_ballots(manifest, votes, "devices") == {Outcome.RECEIPT}
+
+    for kind in ("revoke", "reissue", "remove"):
+        error = run_command(f"amend {kind} M2 {OPTIONS}", 1).stderr
+        assert "already counted, and it stands" in error
+    output = run_command(f"helpdesk lookup ny asa {OPTIONS}").stdout
+    assert output.splitlines()[:4] == [
+        "member_id: N1",
+        "name: Åsa Ny",
+        "email: asa@example.org",
+        "voted: yes, the ballot is counted",
+    ]
+    assert "no (code: revoked)" in run_command(f"helpdesk lookup p0@example.org {OPTIONS}").stdout
+    run_command(f"helpdesk non-voters --output reminder.csv {OPTIONS}")
+    assert set(read_column("reminder.csv", "email")) == {f"M{i}" for i in (9, *range(83, 100))}
+    assert old_codes["M9"] not in Path("reminder.csv").read_text()
+    for link in new_codes.values():
+        run_command(f"receipt --election election --code {link}")
+
+    wait_until(lambda: get_status().phase == "decrypted", timeout_s=120)
+    run_command("export --election election --output record")
+    output = run_command("verify record").stdout
+    for text in (
+        'The motion passed: "Yes" has 73 of 76 votes (4/5 majority required).',
+        "Electorate: 95 members (100 before amendments)",
+        "Quorum: 76 ballots",
+        "extended: 1; code revoked: 2; code reissued: 2; member added: 1; member removed: 6",
+        "Grace: ended",
+    ):
+        assert text in output
+    assert "Turnout: 76 of 95" in run_command("result --election election").stdout
+    run_command("certificate record --output certificate")
+    certificate = json.loads(Path("certificate/certificate.json").read_text())
+    assert certificate["member_list_digest"] in run_command("roll check members.csv").stdout
+    assert certificate["grace_ended_at_s"] >= certificate["closes_at_s"] + manifest.grace_s

@@ -1,0 +1,112 @@
+import json
+from base64 import b64decode
+from random import Random
+
+import msgspec
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from ruvera.audit.certificate import CertifiedOutage, CertifiedRecovery
+from ruvera.audit.publication import write_certificate
+from ruvera.audit.verify import verify_record
+from ruvera.cli.main import main
+from ruvera.election.amendments import Amended
+from ruvera.election.checkpoint import ProvenEntry
+from ruvera.election.credentials import generate_credential
+from ruvera.election.electorate import Electorate, verify_member_keys
+from ruvera.election.receipt import RECEIPT_VERSION, Receipt, verify_receipt
+from ruvera.errors import VerificationError
+from tests.support.amendments import append_amendment
+from tests.support.elections import create_test_election
+from tests.support.ledgers import LedgerBuilder
+from tests.support.records import RecordWriter, commit_subtotal, create_evidence
+
+ELECTION = create_test_election(5, 12)
+
+
+def write_amended_record(path, *, uses_old_code=False):
+    """Reissue the code of voter 0, add voter 12, remove voter 11, and count 0 to 9 and 12."""
+    ledger = LedgerBuilder(ELECTION)
+    ledger.open_election()
+    credentials = list(ELECTION.credentials[1:10])
+    for kind, index in (("reissue", 0), ("add", 12)):
+        credentials.append(generate_credential(index, Random(index)))
+        public_key = credentials[-1].derive_signing_key().public_key
+        append_amendment(ledger, kind, voter_index=index, public_key=public_key)
+    append_amendment(ledger, "remove", voter_index=11)
+    electorate = Electorate(ELECTION.roll, ledger.state.amendments)
+    if uses_old_code:
+        credentials, electorate = ELECTION.credentials[:10], ELECTION.electorate
+    votes = [(credential, 1) for credential in credentials]
+    subtotal, evidence = create_evidence(
+        ELECTION.manifest, electorate, ledger.state.election_key, votes, ledger.rng
+    )
+    commit_subtotal(ledger, subtotal)
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {subtotal.cluster_id: evidence}).write_directory(path)
+
+
+def run_certificate_command(directory, site_election=ELECTION):
+    site_election.write(directory / "site")
+    arguments = f"certificate {directory}/record --output {directory}/out --site {directory}/site"
+    return CliRunner().invoke(main, arguments.split(), catch_exceptions=False)
+
+
+def test_ballot_under_a_replaced_code_gets_no_certificate(tmp_path):
+    write_amended_record(tmp_path / "record", uses_old_code=True)
+    with pytest.raises(VerificationError, match=r"evidence of ledger entry .* voter 0\b"):
+        verify_record(tmp_path / "record")
+    assert run_certificate_command(tmp_path).exit_code == 1
+    assert not (tmp_path / "out").exists() and not (tmp_path / "site/final").exists()
+
+
+def test_site_of_another_election_is_refused(tmp_path):
+    write_amended_record(tmp_path / "record")
+    result = run_certificate_command(tmp_path, create_test_election(5, 12, seed=1))
+    assert result.exit_code == 1 and "has the fingerprint" in result.stderr
+
+
+def test_static_files_prove_each_key_and_receipt(tmp_path, monkeypatch):
+    def read_document(name):
+        return json.loads((tmp_path / f"site/final/{name}.json").read_text())
+
+    monkeypatch.setattr("ruvera.audit.publication.VOTERS_PER_FILE", 4)
+    write_amended_record(tmp_path / "record")
+    assert run_certificate_command(tmp_path).exit_code == 0
+    assert read_document("result")["counts"] == [0, 11]
+    manifest, counted_voters = ELECTION.manifest, []
+    for number in range(4):
+        document = read_document(f"voters/{number}")
+        voters = dict(enumerate(document["voters"], 4 * number))
+        keys = {index: b64decode(item["public_key"]) for index, item in voters.items()}
+        assert keys.pop(11, b"") == b""
+        grants = msgspec.convert(document["grants"], list[Amended])
+        verify_member_keys(manifest, keys, b64decode(document["proof"]), grants)
+        for voter_index, item in voters.items():
+            if index := item["ledger_index"]:
+                entry = read_document(f"entries/{index // 64}")[str(index)]
+                entry |= {"index": index, "checkpoint": read_document("checkpoint")}
+                proven_entry = msgspec.convert(entry, ProvenEntry)
+                verify_receipt(
+                    manifest, Receipt(RECEIPT_VERSION, manifest.digest, voter_index, proven_entry)
+                )
+                counted_voters.append(voter_index)
+    assert counted_voters == [*range(10), 12]
+
+
+def test_page_states_the_incidents_and_keeps_text_as_text(record_path):
+    certificate = verify_record(record_path).certificate
+    certificate = replace(
+        certificate,
+        result=replace(certificate.result, question="<script>$counts", options=("<b>", "B", "C")),
+        outages=[CertifiedOutage(60, 150)],
+        recoveries=[CertifiedRecovery(7, ["north-1", "east-1"])],
+    )
+    write_certificate(certificate, record_path)
+    page = (record_path / "certificate.html").read_text()
+    assert "&lt;script&gt;$counts" in page and "<b>" not in page
+    assert "00:01:00 UTC to 1970-01-01 00:02:30 UTC (0:01:30)" in page
+    assert "ledger entry 7, with the consent of north-1, east-1" in page
+    assert certificate.ledger_root in page and certificate.roll_root in page
