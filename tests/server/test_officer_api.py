@@ -1,0 +1,33 @@
+import msgspec
+from msgspec.structs import replace
+
+from ruvera.client.amendments import AmendmentSubmission, fetch_voted_flags
+from ruvera.client.api import ApiClient
+from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from tests.server.support import TIMEOUT_S, VOTER_COUNT
+from tests.support.elections import OFFICER_KEY
+
+
+async def test_only_an_acceptable_amendment_reaches_the_ledger(deployment, monkeypatch):
+    async def post_body(data):
+        async with deployment.session.post(
+            deployment.build_url("/v1/amendments"), data=data
+        ) as response:
+            return response.status, (await response.json())["error"]
+
+    await deployment.open_election()
+    manifest = deployment.manifest
+    amendment = sign_amendment(
+        manifest, OFFICER_KEY, 1, AmendmentKind.ADD, voter_index=VOTER_COUNT, public_key=bytes(32)
+    )
+    submission = AmendmentSubmission(AmendmentLog(manifest), lambda _: amendment)
+    assert await submission.wait_for_commit(TIMEOUT_S, print) == amendment
+    assert await post_body(msgspec.json.encode(amendment)) == (409, "wrong_sequence")
+    forgery = replace(amendment, sequence=2, voter_index=VOTER_COUNT + 1)
+    assert await post_body(msgspec.json.encode(forgery)) == (403, "invalid_amendment")
+    for data in (b"", b"{}", b'["\xff"]', b"[" * 1000, b" " * 2000):
+        assert await post_body(data) == (400, "bad_request")
+    for module in ("server.officer_api", "client.amendments"):
+        monkeypatch.setattr(f"ruvera.{module}.VOTERS_PER_PAGE", 8)
+    async with ApiClient(manifest) as api:
+        assert await fetch_voted_flags(api, VOTER_COUNT + 1) == bytes(VOTER_COUNT + 1)

@@ -1,0 +1,60 @@
+"""Amendments that race with joins, with the grace and with an outage."""
+
+from random import Random
+
+import pytest
+
+from ruvera.election.amendments import AmendmentKind, sign_amendment
+from ruvera.election.credentials import generate_credential
+from ruvera.election.entries import encode_entry
+from ruvera.protocol.outcome import Outcome
+from tests.simulation.election import SimulatedElection
+from tests.support.elections import OFFICER_KEY
+
+NEW_PUBLIC_KEY = generate_credential(0, Random(0)).derive_signing_key().public_key
+
+
+def submit_amendment(election, kind, **fields):
+    sequence = election.get_state().amendments.next_sequence
+    amendment = sign_amendment(election.manifest, OFFICER_KEY, sequence, kind, **fields)
+    election.world.list_programs()[0].context.replica.submit(encode_entry(amendment))
+
+
+@pytest.mark.parametrize("kind", [AmendmentKind.REVOKE, AmendmentKind.REISSUE])
+def test_either_the_amendment_or_the_ballot_under_the_old_code_takes_effect(kind):
+    public_key = NEW_PUBLIC_KEY if kind is AmendmentKind.REISSUE else b""
+    outcomes = set()
+    with SimulatedElection(seed=1, server_count=5) as election:
+        election.wait_until_open()
+        for step in range(30):
+            devices = election.add_devices(32, rtt_ms=20)
+            election.world.run_for(0.002 * step**2)
+            voter_index = devices[0].row.voter_index
+            submit_amendment(election, kind, voter_index=voter_index, public_key=public_key)
+            election.wait_for_devices(devices)
+            election.world.run_for(1)
+            state = election.get_state()
+            is_amended = bool(state.amendments.get_history(voter_index))
+            assert (state.get_receipt_index(voter_index) is None) == is_amended
+            assert devices[0].result.outcome is (
+                Outcome.REJECTED if is_amended else Outcome.RECEIPT
+            )
+            assert all(device.has_receipt for device in devices[1:])
+            outcomes.add(is_amended)
+    assert outcomes == {True, False}
+
+
+def test_extension_in_the_grace_reopens_voting():
+    with SimulatedElection(seed=1, server_count=5, grace_s=30) as election:
+        election.wait_until_open()
+        election.schedule_close()
+        election.wait_until(lambda: election.get_state().grace_started_index, 20, "grace")
+        closes_at_s = int(election.manifest.closes_at_s) + 200
+        submit_amendment(election, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
+        election.world.run_for(60)
+        devices = election.add_devices(25)
+        election.wait_for_devices(devices)
+        election.wait_until(lambda: election.get_state().counts, 300, "result")
+        state = election.get_state()
+        assert (state.ballot_count, state.grace_ballot_count) == (25, 0)
+        assert state.grace_ended_at_s >= closes_at_s + 30
