@@ -39,6 +39,14 @@ def sign_as_servers(
     )
 
 
+def add_signature(
+    election: TestElection, entry: entries.SignedEntry, server_index: int
+) -> entries.SignedEntry:
+    """Return `entry` signed by `server_index`."""
+    digest = entries.compute_entry_digest(election.manifest.digest, entry)
+    return replace(entry, signature=election.identities[server_index].signing_key.sign(digest))
+
+
 def add_statements(
     election: TestElection, entry: entries.JointEntry, server_indexes: Iterable[int] | None = None
 ) -> entries.JointEntry:
@@ -92,7 +100,9 @@ class LedgerBuilder:
         self.tree = MerkleTree()
 
     def append_entry(self, entry: Entry) -> Verdict:
-        """Append `entry`. An abort without a proof and statements is signed by f + 1 servers."""
+        """Append `entry`, after signing a reassignment or an abort that lacks its signatures."""
+        if isinstance(entry, entries.ClusterReassigned) and not entry.signature:
+            entry = add_signature(self.election, entry, self.state.leader)
         if isinstance(entry, entries.ClusterAborted) and not (
             entry.dissolve_proof or entry.statements
         ):

@@ -85,11 +85,12 @@ class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
 
 
 class ClusterReassigned(Record, frozen=True, tag="cluster_reassigned"):
-    """Names the successor of the coordinator of `epoch - 1`."""
+    """Names the successor of the coordinator of `epoch - 1`. The leader signs it."""
 
     cluster_id: Bytes32
     coordinator: Index
     epoch: Index
+    signature: bytes = b""
 
 
 class Subtotal(Record, frozen=True):
@@ -121,6 +122,16 @@ class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
     completion_digest: Bytes32 | None = None
 
 
+class AbortRequested(Record, frozen=True, tag="abort_requested"):
+    """The coordinator's or the leader's request to abort a cluster without a dissolve proof."""
+
+    cluster_id: Bytes32
+    requester: Index
+    absent_voters: VoterIndexes = ()
+    reported_voters: VoterIndexes = ()
+    signature: bytes = b""
+
+
 class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
     """Frees a cluster's voters.
 
@@ -141,7 +152,7 @@ class DowntimeReported(Record, frozen=True, tag="downtime_reported"):
     sequence: Index
     started_at_ms: UnixMs
     ended_at_ms: UnixMs
-    signature: Signature
+    signature: bytes = b""
 
 
 class GraceStarted(Record, frozen=True, tag="grace_started"):
@@ -202,11 +213,14 @@ Entry = (
     Version1Entry
     | Recovered
     | Amended
+    | AbortRequested
     | DowntimeReported
     | GraceStarted
     | GraceEnded
     | ClosePrepared
 )
+# The entries that carry one server's signature on `compute_entry_digest`.
+SignedEntry = ClusterReassigned | AbortRequested | DowntimeReported
 # The entries that carry several servers' signatures on `compute_statement_digest`.
 JointEntry = (
     ElectionOpened | ClusterAborted | GraceStarted | GraceEnded | ClosePrepared | ElectionClosed
@@ -254,6 +268,7 @@ _VERSION_1_FIELD_COUNTS: dict[type[Entry], int] = {
     TermStarted: 2,
     Rejoined: 2,
     ElectionOpened: 1,
+    ClusterReassigned: 3,
     SubtotalCommitted: 4,
     ClusterAborted: 4,
     ElectionClosed: 1,
@@ -338,10 +353,10 @@ def compute_recovery_digest(manifest_digest: bytes, term: int, index: int) -> by
     return hash_fields("recovery", manifest_digest, term, index)
 
 
-def compute_downtime_digest(manifest_digest: bytes, entry: DowntimeReported) -> bytes:
-    """Return the message that the server of `entry` signs."""
-    fields = (entry.server, entry.sequence, entry.started_at_ms, entry.ended_at_ms)
-    return hash_fields("downtime", manifest_digest, *fields)
+def compute_entry_digest(manifest_digest: bytes, entry: SignedEntry) -> bytes:
+    """Return the message that `entry.signature` signs: all the other fields."""
+    unsigned_entry = msgspec.structs.replace(entry, signature=b"")
+    return hash_fields("entry", manifest_digest, encode(unsigned_entry))
 
 
 def compute_statement_digest(manifest_digest: bytes, entry: JointEntry) -> bytes:

@@ -1,6 +1,7 @@
 """The election state after a prefix of the ledger, and the effect of each accepted entry."""
 
 from array import array
+from collections import Counter
 from collections.abc import Iterable
 from copy import copy
 from enum import Enum
@@ -13,6 +14,7 @@ from ruvera.crypto.threshold import Dealing, JointKey, combine_dealings, combine
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.election.entries import (
     ENTRY_VERSION,
+    AbortRequested,
     ClosePrepared,
     ClusterAborted,
     ClusterOpened,
@@ -29,6 +31,7 @@ from ruvera.election.entries import (
     KeyShareConfirmed,
     Recovered,
     SubtotalCommitted,
+    TermStarted,
     Verdict,
 )
 from ruvera.election.limits import compute_closing_quorum
@@ -38,6 +41,10 @@ from ruvera.ledger.outages import Outage, OutageLog, compute_grace_end_s
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 
 MAX_INCIDENT_COUNT = 255
+# A malicious server can open and abort clusters of voters who never joined. The budgets keep it
+# from exposing so many that no set is balanced any more. Devices keep their own counts.
+MIN_EXPOSURE_BUDGET = 250
+VOTERS_PER_BUDGETED_EXPOSURE = 25
 
 _MUTABLE_TYPES = (
     dict,
@@ -91,6 +98,7 @@ class ElectionState:
         self.min_entry_version = min(manifest.version, ENTRY_VERSION)
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
+        self.leader = 0
         self.recoveries: list[Recovery] = []
 
         self.dealings: dict[int, Dealing] = {}
@@ -100,6 +108,7 @@ class ElectionState:
         self.opened_index: int | None = None
 
         self.open_clusters: dict[bytes, OpenCluster] = {}
+        self.abort_requests: dict[bytes, AbortRequested] = {}
         self.subtotal_indexes = array("I")
         self.ballot_count = 0
         self.turnout = TurnoutHistogram(manifest)
@@ -110,6 +119,8 @@ class ElectionState:
         self._receipt_indexes = array("i", [-1]) * manifest.roll_size
         self._ever_reserved = bytearray(manifest.roll_size)
         self._exposure_counts = bytearray(manifest.roll_size)
+        # By the first coordinator if it requested the abort, and None for all other aborts.
+        self._exposure_totals: Counter[int | None] = Counter()
         self._absence_counts = bytearray(manifest.roll_size)
         self._report_counts = bytearray(manifest.roll_size)
 
@@ -255,6 +266,10 @@ class ElectionState:
                 self.phase = Phase.OPEN
                 self.election_key = Point.decode(entry.election_key)
                 self.opened_index = self.size
+            case AbortRequested():
+                self.abort_requests[entry.cluster_id] = entry
+            case TermStarted():
+                self.leader = entry.leader
             case Recovered():
                 signers = sorted(item.server_index for item in entry.statements)
                 self.recoveries.append(Recovery(self.size, tuple(signers)))
@@ -313,7 +328,7 @@ class ElectionState:
             self._receipt_indexes[voter] = self.size
         if subtotal.cluster_id in self._grace_clusters:
             self.grace_ballot_count += len(subtotal.voter_indexes)
-        reserved_voters = self._end_cluster(subtotal.cluster_id, exposes_voters=False)
+        reserved_voters = self._end_cluster(subtotal.cluster_id)
         _increment_counts(self._absence_counts, reserved_voters.difference(subtotal.voter_indexes))
         self.subtotal_indexes.append(self.size)
         self.ballot_count += len(subtotal.voter_indexes)
@@ -321,24 +336,39 @@ class ElectionState:
         self.encrypted_total.add_subtotal(subtotal.ciphertexts)
 
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
-        voters = self._end_cluster(entry.cluster_id, exposes_voters=not verdict.is_dissolved)
+        if not verdict.is_dissolved:
+            self._expose_voters(entry.cluster_id)
+        voters = self._end_cluster(entry.cluster_id)
         _increment_counts(self._absence_counts, voters.intersection(entry.absent_voters))
         _increment_counts(self._report_counts, voters.intersection(entry.reported_voters))
 
-    def _end_cluster(self, cluster_id: bytes, *, exposes_voters: bool) -> set[int]:
+    def _expose_voters(self, cluster_id: bytes) -> None:
+        """Raise the exposure counts of an aborted cluster, unless its budget is exhausted."""
+        manifest, cluster = self.manifest, self.open_clusters[cluster_id]
+        if manifest.fault_limit > 0 and self.min_entry_version > 1:
+            request = self.abort_requests.get(cluster_id)
+            is_own = request and cluster.epoch == 0 and request.requester == cluster.coordinator
+            account = cluster.coordinator if is_own else None
+            divisor = VOTERS_PER_BUDGETED_EXPOSURE * (manifest.fault_limit + 1)
+            budget = MIN_EXPOSURE_BUDGET + manifest.roll_size // divisor
+            if self._exposure_totals[account] >= budget:
+                return
+            self._exposure_totals[account] += len(cluster.reserved_voters)
+        _increment_counts(self._exposure_counts, cluster.reserved_voters)
+
+    def _end_cluster(self, cluster_id: bytes) -> set[int]:
         """Remove an open cluster and its reservations, and return the voters that it reserved."""
         voters = self.open_clusters.pop(cluster_id).reserved_voters
         self._cluster_end_indexes[cluster_id] = self.size
+        self.abort_requests.pop(cluster_id, None)
         self._grace_clusters.discard(cluster_id)
         for voter in voters:
             del self._reserving_clusters[voter]
-        if exposes_voters:
-            _increment_counts(self._exposure_counts, voters)
         return set(voters)
 
     def _close_election(self) -> None:
         for cluster_id in list(self.open_clusters):
-            self._end_cluster(cluster_id, exposes_voters=True)
+            self._end_cluster(cluster_id)
         self.phase = Phase.CLOSED
         self.closed_index = self.size
 

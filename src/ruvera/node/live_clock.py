@@ -1,10 +1,11 @@
 """The clock of every cluster deadline."""
 
+from ruvera.node import timing
 from ruvera.node.context import NodeContext
 
 # A longer gap between readings means that the process was paused or starved of CPU. Replies are
 # then still queued in its sockets, so the gap must not count against their senders.
-MAX_STEP_S = 0.5
+MAX_STEP_S = timing.PEER_TIMEOUT_S / 2
 
 
 class LiveClock:

@@ -1,9 +1,23 @@
-"""Retransmission of a ledger entry that its sender polls for."""
+"""Signing and retransmission of the ledger entries that a server submits."""
 
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from ruvera.election.entries import SignedEntry, compute_entry_digest
+from ruvera.node import timing
 from ruvera.node.context import NodeContext
 
-INITIAL_RETRY_TIMEOUT_S = 1.0
-MAX_RETRY_TIMEOUT_S = 4.0
+INITIAL_RETRY_TIMEOUT_S = timing.PEER_TIMEOUT_S
+MAX_RETRY_TIMEOUT_S = 4 * timing.PEER_TIMEOUT_S
+
+SignedEntryT = TypeVar("SignedEntryT", bound=SignedEntry)
+
+
+def sign_entry(context: NodeContext, entry: SignedEntryT) -> SignedEntryT:
+    """Return `entry` with this server's signature."""
+    digest = compute_entry_digest(context.manifest.digest, entry)
+    return replace(entry, signature=context.identity.signing_key.sign(digest))
 
 
 class RetryingSubmitter:

@@ -1,9 +1,8 @@
 """The rules of the grace and of the two closing phases."""
 
 from ruvera.election import entries
-from ruvera.election.checkpoint import verify_server_signature
 from ruvera.election.entries import Rejection, Verdict, convert_to_ms
-from ruvera.ledger.rules.statements import judge_statements
+from ruvera.ledger.rules.statements import judge_statements, verify_signed_entry
 from ruvera.ledger.state import ElectionState
 
 
@@ -14,8 +13,7 @@ def judge_downtime_reported(state: ElectionState, entry: entries.DowntimeReporte
         return Verdict(Rejection.DUPLICATE)
     if entry.started_at_ms >= entry.ended_at_ms:
         return Verdict(Rejection.WRONG_TIME)
-    digest = entries.compute_downtime_digest(state.manifest.digest, entry)
-    verify_server_signature(state.manifest, entry.server, digest, entry.signature)
+    verify_signed_entry(state, entry, entry.server)
     return Verdict()
 
 

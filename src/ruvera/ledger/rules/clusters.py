@@ -11,7 +11,7 @@ from ruvera.election.exposure import is_balanced
 from ruvera.election.limits import MIN_SET_SIZE, compute_attester_count
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules.indexes import verify_indexes
-from ruvera.ledger.rules.statements import judge_statements
+from ruvera.ledger.rules.statements import judge_statements, verify_signed_entry
 from ruvera.ledger.state import ElectionState
 
 
@@ -37,7 +37,10 @@ def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassig
     if cluster is None and state.grace_ended_index is not None:
         return Verdict(Rejection.WRONG_PHASE)
     current_epoch = 0 if cluster is None else cluster.epoch
-    return Verdict() if entry.epoch == current_epoch + 1 else Verdict(Rejection.WRONG_EPOCH)
+    if entry.epoch != current_epoch + 1:
+        return Verdict(Rejection.WRONG_EPOCH)
+    verify_signed_entry(state, entry, state.leader)
+    return Verdict()
 
 
 def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommitted) -> Verdict:
@@ -49,6 +52,18 @@ def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommit
     if not attesters.issubset(entry.holders):
         return Verdict(Rejection.VERIFICATION_FAILED)
     verify_attested_subtotal(state, entry, compute_attester_count(state.manifest))
+    return Verdict()
+
+
+def judge_abort_requested(state: ElectionState, entry: entries.AbortRequested) -> Verdict:
+    cluster = state.open_clusters.get(entry.cluster_id)
+    if cluster is None:
+        return Verdict(Rejection.CLUSTER_NOT_OPEN)
+    if entry.cluster_id in state.abort_requests:
+        return Verdict(Rejection.DUPLICATE)
+    if entry.requester not in (cluster.coordinator, state.leader):
+        return Verdict(Rejection.VERIFICATION_FAILED)
+    verify_signed_entry(state, entry, entry.requester)
     return Verdict()
 
 

@@ -1,25 +1,23 @@
 """Reports each period in which this server saw no live ledger."""
 
-from msgspec.structs import replace
-
 from ruvera.election.entries import (
     DowntimeReported,
     Entry,
     Verdict,
-    compute_downtime_digest,
     convert_to_ms,
     encode_entry,
 )
 from ruvera.ledger.outages import Outage
 from ruvera.ledger.state import Phase
+from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.lifecycle.majority_time import POLL_INTERVAL_S, MajorityTime
-from ruvera.node.submission import RetryingSubmitter
+from ruvera.node.lifecycle.majority_time import MajorityTime
+from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.runtime import Put, Table, call_periodically
 
-TICK_INTERVAL_S = POLL_INTERVAL_S / 4
+TICK_INTERVAL_S = timing.PEER_TIMEOUT_S / 4
 # A change of leader is shorter, and costs no reports.
-MIN_DOWNTIME_S = 2 * POLL_INTERVAL_S
+MIN_DOWNTIME_S = 2 * timing.PEER_TIMEOUT_S
 # The value is a big-endian Unix time in seconds. The suffix is its format version.
 STORAGE_KEY = b"live_time/1"
 
@@ -81,9 +79,7 @@ class DowntimeReporter:
         context, server = self._context, self._context.runtime.server_index
         sequence = context.state.outage_log.get_report_count(server)
         started_at_ms, ended_at_ms = map(convert_to_ms, downtime)
-        report = DowntimeReported(server, sequence, started_at_ms, ended_at_ms, b"")
-        digest = compute_downtime_digest(context.manifest.digest, report)
-        return replace(report, signature=context.identity.signing_key.sign(digest))
+        return sign_entry(context, DowntimeReported(server, sequence, started_at_ms, ended_at_ms))
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if (

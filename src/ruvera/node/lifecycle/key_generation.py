@@ -27,6 +27,7 @@ from ruvera.election.entries import (
 from ruvera.election.limits import compute_opening_quorum
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.state import Phase
+from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.statements import Proposal, StatementExchange
@@ -34,17 +35,17 @@ from ruvera.node.submission import RetryingSubmitter
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_S = 0.05
+POLL_INTERVAL_S = timing.TICK_INTERVAL_S / 2
 # Servers take turns by index. A dealing has 65 bytes for each server and goes to each server, so
 # turns keep the leader's traffic at this rate, and most surplus dealings are never sent.
 DEALING_BYTES_PER_S = 50_000_000
 DEALING_BYTES_PER_SERVER = 65
 # Only a majority must deal. The other servers wait this much longer, and replace missing dealers.
-RESERVE_DEALER_DELAY_S = 0.5
+RESERVE_DEALER_DELAY_S = timing.PEER_TIMEOUT_S / 2
 # A confirmation costs every server 1.5 ms at 200 servers; one batch of all would delay heartbeats.
 CONFIRMATION_INTERVAL_S = 0.01
 # Time for the servers beyond the opening quorum to verify their shares and complain.
-COMPLAINT_WINDOW_S = 2.0
+COMPLAINT_WINDOW_S = 2 * timing.PEER_TIMEOUT_S
 # Until this long before the opening time, the opening waits for every server to verify its share.
 OPENING_LEAD_S = 60.0
 

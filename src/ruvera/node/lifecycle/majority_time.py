@@ -4,13 +4,14 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
+from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.runtime import call_periodically
 from ruvera.serialization import Record
 
-POLL_INTERVAL_S = 1.0
+POLL_INTERVAL_S = timing.PEER_TIMEOUT_S
 # A later reply has waited in a queue, and bounds the sender's clock too loosely.
-MAX_ROUND_TRIP_S = 2 * POLL_INTERVAL_S
+MAX_ROUND_TRIP_S = 2 * timing.PEER_TIMEOUT_S
 
 
 class TimeRequest(Record, frozen=True, tag="time_request"):

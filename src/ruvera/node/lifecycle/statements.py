@@ -10,16 +10,17 @@ from msgspec.structs import replace
 from ruvera.election.checkpoint import ServerSignature, verify_server_signature
 from ruvera.election.entries import JointEntry, compute_statement_digest, encode_entry
 from ruvera.ledger.rules.statements import is_statement_quorum
+from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.submission import INITIAL_RETRY_TIMEOUT_S, RetryingSubmitter
+from ruvera.node.submission import RetryingSubmitter
 from ruvera.runtime import call_periodically
 from ruvera.serialization import Bytes32, Record, Signature
 
-RESEND_INTERVAL_S = INITIAL_RETRY_TIMEOUT_S
+RESEND_INTERVAL_S = timing.PEER_TIMEOUT_S
 TICK_INTERVAL_S = RESEND_INTERVAL_S / 4
 # A statement expires unless repeated, so clocks that were wrong at different times do not add up.
 STATEMENT_TIMEOUT_S = 5 * RESEND_INTERVAL_S
-MAX_REQUEST_INTERVAL_S = 12 * STATEMENT_TIMEOUT_S
+MAX_REQUEST_INTERVAL_S = timing.ROUND_TIMEOUT_S
 MAX_PROPOSAL_COUNT = 256
 
 
