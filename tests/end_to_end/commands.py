@@ -41,11 +41,13 @@ def run_ruvera(directory: Path, arguments: str, expected_exit_code: int = 0) -> 
 
 
 def list_process_ids(working_directory: Path) -> list[int]:
-    """Return the live processes whose working directory is `working_directory`. Linux only."""
+    """Return the live processes that run in `working_directory` or name it. Linux only."""
     process_ids = []
     for path in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            if (path / "cwd").readlink() == working_directory:
+            # Only root can read the working directory of a server, which is not dumpable.
+            is_named = bytes(working_directory) + b"/" in (path / "cmdline").read_bytes()
+            if is_named or (path / "cwd").readlink() == working_directory:
                 process_ids.append(int(path.name))
     return process_ids
 

@@ -13,6 +13,7 @@ import msgspec
 from ruvera.simulator.faults import FaultInjector
 from ruvera.simulator.history import DeviceHistory
 from ruvera.simulator.local_cluster import LocalCluster
+from ruvera.simulator.schedule import compute_default_grace_s
 from ruvera.simulator.simulation import Simulation, SimulationOptions
 from ruvera.simulator.summary import Summary
 from ruvera.simulator.workload import Fault, TraceRow
@@ -109,6 +110,7 @@ def run_scenario(
         output_directory=output_directory,
         faults=scenario.faults,
         close_s=scenario.close_s,
+        grace_s=compute_default_grace_s(scenario.rows),
     )
     simulation = Simulation(options, print_line)
     if scenario.coordinator_step is not None:

@@ -101,7 +101,7 @@ class Simulation:
         # The system's temporary directory may be in memory, where fsync costs nothing.
         with tempfile.TemporaryDirectory(prefix="cluster-", dir=output_directory) as directory:
             cluster = self.cluster_class(
-                Path(directory),
+                Path(directory).resolve(),
                 options.server_count,
                 self._roll_size,
                 self._option_count,
