@@ -62,7 +62,7 @@ def test_dropped_replaced_duplicated_or_overlapping_member(record_path, tail):
     assert "ledger entry 16" in message and "voter_indexes" in message
 
 
-@pytest.mark.parametrize("index", range(23))
+@pytest.mark.parametrize("index", range(26))
 @pytest.mark.parametrize(
     ("copy_count", "expected_fault"), [(0, "is missing"), (2, "is duplicated")]
 )
@@ -106,7 +106,7 @@ def test_rejected_subtotal_recorded_as_accepted(record_path):
     assert "ledger entry 12" in message and "cluster_not_open" in message
 
 
-@pytest.mark.parametrize(("index", "field_name"), [(4, "proof"), (20, "share"), (21, "share")])
+@pytest.mark.parametrize(("index", "field_name"), [(4, "proof"), (23, "share"), (24, "share")])
 def test_changed_key_or_decryption_proof(record_path, index, field_name):
     with edit_lines(record_path / "ledger.jsonl") as lines:
         lines[index]["entry"][field_name] = lines[index + 1]["entry"][field_name]
