@@ -30,13 +30,15 @@ class DeviceSocket:
         self.host = host
         self.runtime = host.runtime
         self.hello: frames.Hello | None = None
+        self.is_silent = False  # whether the device has lost its network
         self._on_frame = on_frame
         self._received: asyncio.Queue[bytes | None] = asyncio.Queue()
         endpoint = _ServerEndpoint(self.send_to_device, self.close_server_side)
         self._session = host.program.gateway.open_session(endpoint)
 
     async def send(self, frame: bytes) -> None:
-        self.host.world.schedule(0, self.deliver_to_server, frame)
+        if not self.is_silent:
+            self.host.world.schedule(0, self.deliver_to_server, frame)
 
     async def receive(self) -> bytes:
         frame = await self._received.get()
@@ -45,7 +47,8 @@ class DeviceSocket:
         return frame
 
     async def close(self) -> None:
-        self.runtime.schedule(0, self._session.handle_disconnect)
+        if not self.is_silent:
+            self.runtime.schedule(0, self._session.handle_disconnect)
 
     def send_to_device(self, data: bytes) -> None:
         """Queue the encoded frame `data` for the client."""

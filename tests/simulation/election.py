@@ -1,8 +1,9 @@
 """A whole election on the simulated world, with the production servers and voter client."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Iterable
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import cache
 from random import Random
@@ -18,7 +19,7 @@ from ruvera.ledger.state import ElectionState
 from ruvera.node.node import TallyNode
 from ruvera.protocol.device import Device
 from ruvera.protocol.frames import Hello, decode_device_frame
-from ruvera.protocol.outcome import CastResult
+from ruvera.protocol.outcome import CastResult, Outcome
 from ruvera.runtime import Runtime, Storage
 from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
@@ -29,6 +30,7 @@ from tests.simulation.ledger_monitor import LedgerMonitor
 from tests.simulation.privacy_monitor import PrivacyMonitor
 from tests.simulation.violations import ViolationError
 from tests.simulation.world import START_WALL_TIME_S, World
+from tests.support.closing import MemoryClosingStore
 from tests.support.elections import TestElection, create_test_election
 
 ROLL_SIZE = 1024
@@ -43,6 +45,10 @@ class SimulatedDevice:
     """One device and what its voter saw. `finish_s` is None while the cast is in progress."""
 
     row: TraceRow
+    vote_again_after_s: float | None = None
+    clock_offset_s: float = 0.0
+    # Fixed when the device starts, so that `schedule_close` does not step a running cast's clock.
+    wall_time_origin_s: float | None = None
     store: MemoryStateStore = field(default_factory=MemoryStateStore)
     result: CastResult | None = None
     commitment_digests: tuple[bytes, ...] = ()
@@ -83,11 +89,16 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.ledger = LedgerMonitor(self.world, self.manifest)
         self.privacy = PrivacyMonitor(self.manifest)
         self.frame_observers = [self.ledger.check_frame, self.privacy.check_frame]
+        # A key directory survives the loss of its data directory.
+        self.closing_stores = [MemoryClosingStore() for _ in range(server_count)]
         self.devices: list[SimulatedDevice] = []
         self.sockets: list[DeviceSocket] = []
         self.fault_names: list[str] = []
+        self.lost_voter_counts: Counter[str] = Counter()
+        self.unreachable_servers: set[int] = set()  # for devices only
         self.close_s: float = VOTING_PERIOD_S
         self._loop = VirtualEventLoop(self.world)
+        self._tasks: dict[SimulatedDevice, asyncio.Task[None]] = {}
         self._election_key: Point | None = None
         self._unused_voters = iter(range(ROLL_SIZE))
         self._powered_off_servers: set[int] = set()
@@ -115,7 +126,11 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     def list_exposed_voters(self) -> list[int]:
         """Return the voters whom the ledger or any of their own joins marks as exposed."""
         state = self.get_state()
-        headers = (h for h in self.privacy.joins if h.is_exposed or state.is_exposed(h.voter_index))
+        headers = (
+            h
+            for h in self.privacy.joins
+            if h.exposure_count or state.get_exposure_count(h.voter_index)
+        )
         return sorted({header.voter_index for header in headers})
 
     def fetch_election_key(self) -> Point | None:
@@ -131,21 +146,37 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         """Return the Hello of a new cast that no client drives."""
         credential = self.configuration.credentials[voter_index]
         device = Device(self.manifest, self.fetch_election_key(), credential, None, self.rng)
+        device.wall_clock = lambda: self.manifest.opens_at_s
         device.cast(0)
         return decode_device_frame(device.build_hello(response_time_ms))
 
-    def add_devices(self, count: int, spread_s: float = 0, **columns: Any) -> list[SimulatedDevice]:
-        """Let `count` devices cast within `spread_s`. `columns` override their `TraceRow`."""
+    def add_devices(
+        self,
+        count: int,
+        spread_s: float = 0,
+        *,
+        reading_s: float | None = None,
+        vote_again_after_s: float | None = None,
+        clock_offset_s: float = 0.0,
+        **columns: Any,
+    ) -> list[SimulatedDevice]:
+        """Let `count` devices start within `spread_s`. `columns` override their `TraceRow`.
+
+        With `reading_s`, a device connects, gets the election key from its gateway, and casts that
+        much later. Without, it has the key and casts on a cold connection. With
+        `vote_again_after_s`, its voter obeys each "vote again" after that delay.
+        """
         devices = []
         for _ in range(count):
             defaults = {
-                "arrival_s": self.world.now_s + self.rng.uniform(0, spread_s),
+                "arrival_s": self.world.now_s + self.rng.uniform(0, spread_s) + (reading_s or 0),
                 "voter_index": next(self._unused_voters),
                 "region": self.rng.randrange(len(self.manifest.region_names)),
                 "choice": self.rng.randrange(len(self.manifest.options)),
                 "rtt_ms": min(600.0, 70 * self.rng.lognormvariate(0, 0.8)),
             }
-            devices.append(SimulatedDevice(TraceRow(**(defaults | columns))))
+            row = TraceRow(**(defaults | columns), reading_s=reading_s)
+            devices.append(SimulatedDevice(row, vote_again_after_s, clock_offset_s))
             self._start_cast(devices[-1])
         self.devices += devices
         return devices
@@ -155,6 +186,19 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         for device in devices:
             device.result, device.finish_s, device.return_s = None, None, self.world.now_s
             self._start_cast(device)
+
+    def silence_devices(self, devices: Iterable[SimulatedDevice]) -> None:
+        """Let the unfinished ones of `devices` vanish now, with their sockets open."""
+        devices = [device for device in devices if device.finish_s is None]
+        voters = {device.row.voter_index for device in devices}
+        for socket in self.sockets:
+            socket.is_silent |= (
+                bool(socket.hello) and socket.hello.join.header.voter_index in voters
+            )
+        for device in devices:
+            device.has_vanished, device.result, device.return_s = True, None, None
+            device.finish_s = self.world.now_s
+            self._tasks[device].cancel()
 
     def crash_server(self, index: int, is_power_loss: bool = False) -> None:
         """Crash a server. After a power loss, devices get neither a reset nor a refusal."""
@@ -202,7 +246,14 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
 
     def _boot_node(self, runtime: Runtime, storage: Storage) -> TallyNode:
         identity = self.configuration.identities[runtime.server_index]
-        node = TallyNode(runtime, storage, self.manifest, self.configuration.roll, identity)
+        node = TallyNode(
+            runtime,
+            storage,
+            self.manifest,
+            self.configuration.roll,
+            identity,
+            self.closing_stores[runtime.server_index],
+        )
         self._powered_off_servers.discard(runtime.server_index)
         self.ledger.attach_node(node)
         node.start()
@@ -214,19 +265,24 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
 
     async def _connect_server(self, server: ServerInfo) -> DeviceSocket:
         host = self.world.hosts[self.manifest.servers.index(server)]
-        while host.index in self._powered_off_servers or (host.runtime and not host.is_running):
+        while host.index in self._powered_off_servers | self.unreachable_servers or (
+            host.runtime and not host.is_running
+        ):
             await asyncio.sleep(CONNECT_RETRY_INTERVAL_S)
         self.sockets.append(DeviceSocket(host, self._observe_frame))
         return self.sockets[-1]
 
     def _start_cast(self, device: SimulatedDevice) -> None:
         task = self._loop.create_task(self._run_device(device, Random(self.rng.getrandbits(64))))
+        self._tasks[device] = task
         task.add_done_callback(lambda task: task.cancelled() or task.result())
 
     async def _run_device(self, device: SimulatedDevice, rng: Random) -> None:
-        row = device.row
-        await asyncio.sleep(row.arrival_s - self.world.now_s)
-        while (election_key := self.fetch_election_key()) is None:
+        row, world = device.row, self.world
+        await asyncio.sleep(row.arrival_s - (row.reading_s or 0) - world.now_s)
+        if device.wall_time_origin_s is None:
+            device.wall_time_origin_s = world.wall_time_origin_s + device.clock_offset_s
+        while row.reading_s is None and self.fetch_election_key() is None:
             await asyncio.sleep(CONNECT_RETRY_INTERVAL_S)
         vanish_at = None if device.has_vanished else row.vanish_at
         link = DeviceLink(row.rtt_ms / 1000, vanish_at, self._connect_server)
@@ -234,22 +290,39 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         async def cast_ballot(choice: int | None) -> None:
             client = VoterClient(
                 self.manifest,
-                election_key,
+                self.fetch_election_key() if row.reading_s is None else None,
                 self.configuration.credentials[row.voter_index],
                 device.store,
                 region=row.region,
                 connector=link.connect,
                 device_class=DEVICE_CLASSES[row.behavior],
                 rng=rng,
+                wall_clock=lambda: device.wall_time_origin_s + world.now_s,
             )
-            with suppress(DeviceVanishedError):
+            try:
+                if row.reading_s and device.return_s is None:
+                    await client.open()
+                    await asyncio.sleep(row.arrival_s - world.now_s)
                 device.result = await client.cast(choice)
-            device.has_vanished |= device.result is None
-            device.commitment_digests = client.device.commitment_digests
+            except DeviceVanishedError:
+                device.has_vanished = True
+            finally:
+                device.commitment_digests = client.device.commitment_digests
+
+        async def return_after(delay_s: float, choice: int | None) -> None:
+            await asyncio.sleep(delay_s)
+            device.result, device.return_s = None, world.now_s
+            await cast_ballot(choice)
 
         await cast_ballot(row.choice)
         if device.result is None and row.return_after_s is not None:
-            await asyncio.sleep(row.return_after_s)
-            device.return_s = self.world.now_s
-            await cast_ballot(None)
-        device.finish_s = self.world.now_s
+            await return_after(
+                row.return_after_s, None if device.commitment_digests else row.choice
+            )
+        while self._should_vote_again(device):
+            await return_after(device.vote_again_after_s, row.choice)
+        device.finish_s = world.now_s
+
+    def _should_vote_again(self, device: SimulatedDevice) -> bool:
+        is_told = device.result is not None and device.result.outcome is Outcome.VOTE_AGAIN
+        return is_told and device.vote_again_after_s is not None and not self.ledger.is_closed

@@ -1,9 +1,11 @@
 """The checks at the end of every simulated election."""
 
-from ruvera.election.entries import SubtotalCommitted
+from collections import Counter
+
+from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted
 from ruvera.node.evidence.store import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
-from ruvera.simulator.checker import check_history
+from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE, check_history
 from ruvera.simulator.device_runner import extract_ballot
 from ruvera.simulator.history import DeviceHistory, ServerResult, StoredSubtotal
 from tests.simulation.election import SimulatedDevice, SimulatedElection
@@ -14,6 +16,7 @@ RESULT_TIMEOUT_S = 60
 EVIDENCE_REPAIR_TIMEOUT_S = 120
 # The largest error of a clock that counts as correct.
 MAX_CLOCK_ERROR_S = 2.0
+MAX_CLOCK_RATE = 1.02
 
 
 def wait_for_receipts(
@@ -25,6 +28,40 @@ def wait_for_receipts(
         if device.row.behavior == "honest" and device.result and not device.has_receipt:
             voter, reason = device.row.voter_index, device.result.reason
             raise ViolationError("liveness", f"voter {voter} got {reason}; expected a receipt")
+
+
+def count_lost_voters(election: SimulatedElection) -> Counter[str]:
+    """Count by cause the honest, connected voters who cast in time and are not in the result.
+
+    The only permitted causes are that fewer than ten were left, or fewer than ten unexposed ones.
+    """
+    state = election.get_state()
+    lost_voters = {
+        device.row.voter_index
+        for device in election.devices
+        if device.row.behavior == "honest"
+        and not device.has_vanished
+        and device.row.arrival_s < election.close_s - MAX_CLOCK_ERROR_S
+        and state.get_receipt_index(device.row.voter_index) is None
+    }
+    unexposed_voters = sorted(lost_voters.difference(election.list_exposed_voters()))
+    if len(unexposed_voters) >= PROMISED_MIN_SET_SIZE:
+        raise ViolationError("liveness", f"timely voters {unexposed_voters} are not counted")
+    cause = "too_few_voters" if len(lost_voters) < PROMISED_MIN_SET_SIZE else "exposure"
+    return +Counter({cause: len(lost_voters)})
+
+
+def check_grace(election: SimulatedElection) -> float:
+    """Check that the grace was not cut short and that no cluster opened later. Return its end."""
+    entries = [item[:2] for item in election.ledger.entries if item[2].is_accepted]
+    end_index = next(i for i, (_, entry) in enumerate(entries) if isinstance(entry, GraceEnded))
+    if any(isinstance(entry, ClusterOpened) for _, entry in entries[end_index:]):
+        raise ViolationError("grace", "a cluster was opened after GraceEnded")
+    end_s = entries[end_index][0]
+    min_duration_s = election.manifest.grace_s / MAX_CLOCK_RATE - MAX_CLOCK_ERROR_S
+    if end_s - election.close_s < min_duration_s:
+        raise ViolationError("grace", f"it ended after {end_s - election.close_s:.1f} s")
+    return end_s
 
 
 def finish_election(election: SimulatedElection) -> None:
@@ -49,6 +86,7 @@ def finish_election(election: SimulatedElection) -> None:
     )
     if violations:
         raise ViolationError(violations[0].promise, violations[0].description)
+    check_grace(election)
     for entry in election.ledger.subtotals:
         check_evidence(election, entry)
     election.privacy.check_disks(disk for host in world.hosts for disk in host.list_disks())
