@@ -116,6 +116,11 @@ class Replica:
         return self._context.server_index in self._context.lagging_servers
 
     @property
+    def lagging_servers(self) -> tuple[int, ...]:
+        """The live servers whose acknowledgements arrive late, as the leader reports them."""
+        return self._context.lagging_servers
+
+    @property
     def is_leader(self) -> bool:
         """Whether this server leads the current term."""
         return self._leader is not None
