@@ -1,6 +1,5 @@
 """Options and output that several commands share."""
 
-from datetime import UTC, datetime
 from pathlib import Path
 
 import click
@@ -8,6 +7,7 @@ import click
 from ruvera.client.text import remove_control_characters
 from ruvera.election.files import encode_json_document
 from ruvera.election.manifest import Manifest, load_manifest
+from ruvera.time_format import format_time as format_time
 
 _ELECTION_DIRECTORY_KEY = "ruvera.election_directory"
 
@@ -57,8 +57,3 @@ def print_line(text: str, *, err: bool = False) -> None:
 def print_json(document: object) -> None:
     """Print `document` as indented JSON."""
     click.echo(encode_json_document(document), nl=False)
-
-
-def format_time(time_s: float) -> str:
-    """Return the Unix time `time_s` as a UTC date and time."""
-    return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
