@@ -31,6 +31,13 @@ export function defineRecord<Shape extends Record<string, z.ZodMiniType>>(shape:
   });
 }
 
+/** Defines a decoder of a record's first fields, which ignores those that follow. */
+export function defineRecordPrefix<Shape extends Record<string, z.ZodMiniType>>(shape: Shape) {
+  const takePrefix = (value: unknown) =>
+    (Array.isArray(value) ? value.slice(0, Object.keys(shape).length) : value) as [unknown];
+  return z.pipe(z.transform(takePrefix), defineRecord(shape));
+}
+
 function parseUntrusted<T>(
   schema: z.ZodMiniType<T>,
   readValue: () => unknown,

@@ -274,7 +274,7 @@ class Device:
 
         Either clock may be wrong, so the device's and the gateway's must both say "late".
         """
-        period = verify_period(self._manifest, welcome.grace_entry)
+        period = verify_period(self._manifest, welcome.grace_entry, self._closes_at_s)
         began_at_s = self._get_begin_time_s()
         is_late = (
             self._state.attempt_count == 0
@@ -399,11 +399,11 @@ class Device:
 
     def _handle_refusal(self, frame: frames.Refused) -> Step:
         attempt = self._state.attempt
-        if self.can_build_hello and attempt is not None and attempt.seat is not None:
+        if attempt is not None and attempt.seat is not None:
             # Only an exclusion can show that a dealt ballot will not be counted.
             raise VerificationError(f"unproven refusal after the deal: {frame.reason.value}")
         if frame.reason is RefusalReason.CLOSED:
-            if verify_period(self._manifest, frame.entry) is not Period.CLOSED:
+            if verify_period(self._manifest, frame.entry, self._closes_at_s) is not Period.CLOSED:
                 raise VerificationError("unproven refusal: no ledger entry ends the grace")
         elif not self._confirm_refusal(frame.reason):
             return Step(retry_after_s=0.0)

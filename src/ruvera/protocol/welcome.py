@@ -34,13 +34,13 @@ def verify_welcome(manifest: Manifest, voter_index: int, welcome: Welcome) -> fl
     return verify_extension(manifest, welcome.extension)
 
 
-def verify_period(manifest: Manifest, proven: ProvenEntry | None) -> Period | None:
-    """Return the period that the ledger entry `proven` begins, or None without an entry."""
+def verify_period(manifest: Manifest, proven: ProvenEntry | None, closes_at_s: float) -> Period | None:
+    """Return the period that the entry `proven` begins, unless `closes_at_s` supersedes it."""
     if proven is None:
         return None
     match verify_proven_entry(manifest, proven):
-        case GraceStarted():
-            return Period.GRACE
+        case GraceStarted(closes_at_ms=closes_at_ms):
+            return Period.GRACE if closes_at_ms >= int(1000 * closes_at_s) else None
         case GraceEnded() | ElectionClosed():
             return Period.CLOSED
     raise VerificationError(f"ledger entry {proven.index} neither starts nor ends the grace")

@@ -1,77 +1,62 @@
 /** The WebSocket between a device and its gateway. */
 
+import { base64 } from "@scure/base";
 import type { Server } from "../election/manifest.ts";
-import { sleep } from "./timers.ts";
 
 const MAX_QUEUED_FRAMES = 64;
 // TCP, TLS 1.3 and the WebSocket upgrade take one round trip each.
 const CONNECT_ROUND_TRIP_COUNT = 3;
-const READ_GRACE_MS = 50;
-
-export class ConnectionError extends Error {}
-export class FrameTimeoutError extends ConnectionError {}
 
 export class Connection {
-  readonly #frames: Uint8Array[] = [];
-  #activity = new AbortController();
+  readonly frames: Uint8Array[] = [];
+  /** Called when a frame is queued, and when the connection closes. */
+  onActivity?: () => void;
 
   private constructor(
     private readonly socket: WebSocket,
     readonly roundTripMs: number,
   ) {
     socket.onmessage = ({ data }) => {
-      if (data instanceof ArrayBuffer && this.#frames.length < MAX_QUEUED_FRAMES) {
-        this.#frames.push(new Uint8Array(data));
+      if (data instanceof ArrayBuffer && this.frames.length < MAX_QUEUED_FRAMES) {
+        this.frames.push(new Uint8Array(data));
       } else {
         socket.close();
       }
-      this.#activity.abort();
+      this.onActivity?.();
     };
-    socket.onclose = () => {
-      this.#activity.abort();
-    };
+    socket.onclose = () => this.onActivity?.();
   }
 
-  /** Opens a connection that closes when `signal` aborts. */
-  static open(this: void, server: Server, signal: AbortSignal): Promise<Connection> {
+  /** Opens a connection that closes when `signal` aborts. `firstFrame` travels in the URL. */
+  static open(
+    server: Server,
+    signal: AbortSignal,
+    firstFrame: Uint8Array | null,
+  ): Promise<Connection> {
     return new Promise((resolve, reject) => {
       const startMs = performance.now();
-      const socket = new WebSocket(`${server.url.replace(/^http/, "ws")}/v1/vote`);
+      const query = firstFrame ? `?frame=${encodeURIComponent(base64.encode(firstFrame))}` : "";
+      const socket = new WebSocket(`${server.url.replace(/^http/, "ws")}/v1/vote${query}`);
       socket.binaryType = "arraybuffer";
       socket.onopen = () => {
         resolve(new Connection(socket, (performance.now() - startMs) / CONNECT_ROUND_TRIP_COUNT));
       };
       signal.onabort = socket.onclose = () => {
         socket.close();
-        reject(new ConnectionError(`cannot connect to server ${server.name}`));
+        reject(new Error(`cannot connect to server ${server.name}`));
       };
     });
   }
 
-  send(frame: Uint8Array): void {
-    if (this.#isOpen()) this.socket.send(frame.slice());
+  get isOpen(): boolean {
+    return this.socket.readyState === WebSocket.OPEN;
   }
 
-  /** Returns the next frame. Throws ConnectionError after `timeoutMs` or once `signal` aborts. */
-  async receive(timeoutMs: number, signal: AbortSignal): Promise<Uint8Array> {
-    // When a suspended page resumes, the timer is due while the frame waits in the socket.
-    // Expiring in two phases lets the event loop read it first.
-    for (const delayMs of [timeoutMs, READ_GRACE_MS]) {
-      if (this.#frames.length > 0 || !this.#isOpen()) break;
-      this.#activity = new AbortController();
-      await sleep(delayMs, AbortSignal.any([signal, this.#activity.signal]));
-    }
-    const frame = this.#frames.shift();
-    if (frame) return frame;
-    if (this.#isOpen()) throw new FrameTimeoutError(`no frame arrived within ${timeoutMs} ms`);
-    throw new ConnectionError("the connection was closed");
+  send(frame: Uint8Array): void {
+    if (this.isOpen) this.socket.send(frame.slice());
   }
 
   close(): void {
     this.socket.close();
-  }
-
-  #isOpen(): boolean {
-    return this.socket.readyState === WebSocket.OPEN;
   }
 }

@@ -9,12 +9,10 @@ const HEDGE_DELAY_FACTOR = 2.5;
 const MAX_HEDGE_DELAY_MS = 5000;
 const MAX_HEDGED_REQUESTS = 8;
 const IMMEDIATE_RETRY_COUNT = 3;
-const INITIAL_BACKOFF_MS = 250;
-const MAX_BACKOFF_MS = 3000;
-const MAX_RETRY_AFTER_BACKOFF_MS = 10_000;
-// A browser cannot tell an overloaded server's reset from a server that is down. It therefore
-// tries a second region at once, and treats further failures in a row as overload.
-const CONNECT_BACKOFF_MS = [0, 250, 1000, 4000, 10_000];
+const INITIAL_BACKOFF_MS = 500;
+// `MAX_BACKOFF_S` of `ruvera.protocol.frames`, from which the last lobby derives its quiet period.
+export const MAX_BACKOFF_MS = 5000;
+const RETRY_AFTER_JITTER = 0.2;
 
 /** Every server that was tried failed to answer. */
 export class UnreachableError extends Error {}
@@ -46,19 +44,19 @@ export class ServerRotation {
   /**
    * Returns the first result of `request`, starting at the server that answered last.
    *
-   * The next request starts after a hedge delay or, if one fails, after the delay that
-   * `recordFailure` returns. A hedge does not cancel a slow request, since the slow link may be the
+   * The next request starts after a hedge delay or, if one fails, after the next delay of
+   * `backoff`. A hedge does not cancel a slow request, since the slow link may be the
    * client's own. The signal of every request but the returned one is aborted. Throws
    * UnreachableError once `signal` aborts.
    */
   async runHedged<T>(
     request: (server: Server, signal: AbortSignal) => Promise<T>,
     signal: AbortSignal,
-    recordFailure?: () => number,
+    backoff = new Backoff(),
+    hedgeDelayMs = HEDGE_DELAY_MS,
   ): Promise<T> {
     const controllers = new Set<AbortController>();
     const requests: Promise<{ value: T; index: number; controller: AbortController }>[] = [];
-    const backoff = new Backoff();
     let retryDelay = Promise.resolve();
     const finished = new AbortController();
     const abortRequests = () => {
@@ -68,7 +66,7 @@ export class ServerRotation {
     try {
       const stopSignal = AbortSignal.any([signal, finished.signal]);
       while (requests.length < MAX_HEDGED_REQUESTS && !stopSignal.aborted) {
-        const delayMs = HEDGE_DELAY_MS * HEDGE_DELAY_FACTOR ** requests.length;
+        const delayMs = hedgeDelayMs * HEDGE_DELAY_FACTOR ** requests.length;
         const index = this.#index++;
         const controller = new AbortController();
         controllers.add(controller);
@@ -80,7 +78,7 @@ export class ServerRotation {
         const hedgeDelay = sleep(Math.min(delayMs, MAX_HEDGE_DELAY_MS), stopSignal);
         const failure = pending.catch(() => {
           if (stopSignal.aborted) return;
-          retryDelay = sleep(recordFailure?.() ?? backoff.recordFailure(0), stopSignal);
+          retryDelay = sleep(backoff.recordFailure(0), stopSignal);
         });
         if (requests.length === MAX_HEDGED_REQUESTS) break;
         await Promise.race([failure, hedgeDelay]);
@@ -104,40 +102,19 @@ export class ServerRotation {
   }
 }
 
-/** Jittered exponential delays between the connections of one cast. */
+/** Jittered exponential delays between a device's connections, up to MAX_BACKOFF_MS. */
 export class Backoff {
   #failureCount = 0;
-  #retryAfterCount = 0;
-  #connectFailureCount = 0;
 
   reset(): void {
-    this.#failureCount = this.#retryAfterCount = 0;
-  }
-
-  recordConnection(): void {
-    this.#connectFailureCount = 0;
-  }
-
-  /**
-   * Returns the delay before the next connection, after one failed to open.
-   *
-   * A long delay never extends past the closing time, which is `untilCloseMs` from now: after an
-   * outage, the last lobby waits only for the ordinary backoff.
-   */
-  recordConnectFailure(untilCloseMs: number): number {
-    const index = Math.min(this.#connectFailureCount++, CONNECT_BACKOFF_MS.length - 1);
-    const maxDelayMs = Math.max(MAX_BACKOFF_MS, untilCloseMs / 2);
-    return Math.min(getItem(CONNECT_BACKOFF_MS, index), maxDelayMs) * (1 + Math.random());
+    this.#failureCount = 0;
   }
 
   /** Returns the delay before the next connection, at least the server's `retryAfterMs`. */
   recordFailure(retryAfterMs: number): number {
     const exponent = this.#failureCount++ - IMMEDIATE_RETRY_COUNT;
-    let delayMs = exponent < 0 ? 0 : Math.min(INITIAL_BACKOFF_MS * 2 ** exponent, MAX_BACKOFF_MS);
-    if (retryAfterMs > 0) {
-      const doubledMs = retryAfterMs * 2 ** this.#retryAfterCount++;
-      delayMs = Math.max(delayMs, retryAfterMs, Math.min(doubledMs, MAX_RETRY_AFTER_BACKOFF_MS));
-    }
-    return delayMs * (1 + Math.random());
+    const limitMs = exponent < 0 ? 0 : Math.min(INITIAL_BACKOFF_MS * 2 ** exponent, MAX_BACKOFF_MS);
+    const jitter = Math.random();
+    return Math.max((limitMs * (1 + jitter)) / 2, retryAfterMs * (1 + RETRY_AFTER_JITTER * jitter));
   }
 }

@@ -1,19 +1,25 @@
-/** Runs one Device over the network until its cast has a result, as `ruvera.client.voter` does. */
+/** Runs one Device from before the cast to its result, as `ruvera.client.voter` does. */
 
+import type { Credential } from "../election/credentials.ts";
 import { VerificationError } from "../errors.ts";
-import type { CastResult, Device, Stage, Step } from "../protocol/device.ts";
-import { DEFAULT_NEXT_FRAME_MS, encodeDeviceFrame } from "../protocol/frames.ts";
-import { Connection, ConnectionError, FrameTimeoutError } from "./connection.ts";
-import { Backoff, UnreachableError } from "./failover.ts";
+import {
+  CAST_TIMEOUT_MS,
+  type CastResult,
+  Device,
+  type Stage,
+  type Step,
+} from "../protocol/device.ts";
+import { DEFAULT_NEXT_FRAME_MS, encodeDeviceFrame, type WaitReason } from "../protocol/frames.ts";
+import type { BallotStatus } from "../protocol/welcome.ts";
+import type { Connection } from "./connection.ts";
+import { GatewayLink } from "./gateway-link.ts";
 import type { Lookup } from "./lookup.ts";
 import type { StateStore } from "./state-store.ts";
 import { sleep } from "./timers.ts";
 
-export const CAST_TIMEOUT_MS = 285_000;
 const FINAL_LOOKUP_TIMEOUT_MS = 8000;
-const CONNECT_TIMEOUT_MS = 20_000;
-const FRAME_SLACK_MS = 750;
-const MAX_FRAME_SLACK_MS = 12_000;
+// An abandoned ballot releases its connection after this time. A later cast opens a new one.
+const IDLE_TIMEOUT_MS = 1_800_000;
 const DEFAULT_DEAL_TIME_MS = 300;
 // A large deal takes about this many times as long as a join. See journal/browser-computation.md.
 const DEAL_TO_JOIN_TIME_RATIO = 4;
@@ -21,109 +27,227 @@ const DEAL_TO_JOIN_TIME_RATIO = 4;
 export interface CastProgress {
   stage: Stage;
   isConnected: boolean;
+  waitReason: Exclude<WaitReason, "idle"> | null;
+}
+
+/** Aborting `signal` makes the cast throw the signal's reason. */
+export interface CastOptions {
+  signal: AbortSignal;
+  onProgress: (progress: CastProgress) => void;
 }
 
 export class VoterClient {
-  readonly #backoff = new Backoff();
-  #frameSlackMs = FRAME_SLACK_MS;
+  readonly device: Device;
+  #store: Pick<StateStore, "save"> | null = null;
+  #run: { link: GatewayLink; result: Promise<CastResult | null> } | null = null;
+  #lastOperation: Promise<unknown> = Promise.resolve();
   #dealTimeMs = DEFAULT_DEAL_TIME_MS;
-  #castStartMs = 0;
+  #castController = new AbortController();
+  #onStatus: ((status: BallotStatus) => void) | undefined;
+  #onQueued: (() => void) | undefined;
+  #onProgress: CastOptions["onProgress"] | undefined;
 
-  /** Aborting `cancelSignal` makes a running cast throw the signal's reason. */
   constructor(
-    readonly device: Device,
-    private readonly store: Pick<StateStore, "save">,
-    private readonly lookup: Lookup,
-    private readonly cancelSignal: AbortSignal,
-    private readonly onProgress: (progress: CastProgress) => void,
-  ) {}
-
-  /** Votes for the option index `choice`. The ballot is saved only if the result has a receipt. */
-  async cast(choice: number): Promise<CastResult> {
-    const startMs = performance.now();
-    const { result } = await this.persistStep(await this.device.cast(choice));
-    this.#dealTimeMs = DEAL_TO_JOIN_TIME_RATIO * (performance.now() - startMs);
-    return result ?? this.resume();
+    private readonly lookup: Pick<Lookup, "manifest" | "rotation" | "fetchReceipt">,
+    credential: Credential,
+  ) {
+    this.device = new Device(lookup.manifest, credential);
   }
 
-  /** Continues the stored cast, and returns its result within five minutes. */
-  async resume(): Promise<CastResult> {
-    this.#castStartMs = performance.now();
-    const deadline = new AbortController();
-    const timer = setTimeout(() => {
-      deadline.abort();
-    }, CAST_TIMEOUT_MS);
-    const signal = AbortSignal.any([this.cancelSignal, deadline.signal]);
-    try {
-      while (!signal.aborted) {
-        const { result, retryAfterMs = 0 } = await this.#runConnection(signal);
-        if (result) return result;
-        this.#reportProgress(false);
-        this.lookup.rotation.skipServer();
-        await sleep(this.#backoff.recordFailure(retryAfterMs), signal);
+  /** Adopts `storedState` and saves to `store` from now on. Call it after each claim of a store. */
+  load(store: Pick<StateStore, "save">, storedState: Uint8Array | null): Promise<void> {
+    return this.#serialize(async () => {
+      this.#store = store;
+      await this.persistStep(await this.device.load(storedState));
+    });
+  }
+
+  /**
+   * Connects, prepares the ballot, and returns the first status. This waits through an outage, and
+   * stores nothing. `onStatus` receives each later status.
+   */
+  open(onStatus?: (status: BallotStatus) => void, onQueued?: () => void): Promise<BallotStatus> {
+    return new Promise((resolve, reject) => {
+      this.#onQueued = onQueued;
+      this.#onStatus = (status) => {
+        this.#onStatus = onStatus;
+        resolve(status);
+      };
+      if (!this.#run) this.device.open();
+      this.#startRun().then(() => {
+        reject(new Error("the client stopped before a server answered"));
+      }, reject);
+      if (this.device.status) this.#onStatus(this.device.status);
+    });
+  }
+
+  /** Votes for the option index `choice`. The ballot is saved only if the result has a receipt. */
+  cast(choice: number, options: CastOptions): Promise<CastResult> {
+    return this.#runCast(options, async () => {
+      const startMs = performance.now() - this.device.preparationTimeMs;
+      const step = await this.persistStep(await this.device.cast(choice));
+      if (this.device.stage === "joined") {
+        this.#dealTimeMs = DEAL_TO_JOIN_TIME_RATIO * (performance.now() - startMs);
       }
-    } finally {
-      clearTimeout(timer);
-    }
-    this.cancelSignal.throwIfAborted();
-    // A page that was suspended past its deadline has not yet asked whether its ballot counted.
-    const { voterIndex } = this.device.credential;
-    const receipt = await this.lookup
-      .fetchReceipt(voterIndex, FINAL_LOOKUP_TIMEOUT_MS)
-      .catch(() => null);
-    const step = receipt ? await this.device.handleReceipt(receipt) : this.device.giveUp();
-    return (await this.persistStep(step)).result;
+      return step;
+    });
+  }
+
+  /** Continues the stored cast, and returns its result within five minutes of its start. */
+  resume(options: CastOptions): Promise<CastResult> {
+    return this.#runCast(options, () => Promise.resolve(this.device.resume()));
+  }
+
+  /** Releases the connection. A running cast throws an AbortError, and can be resumed. */
+  close(): void {
+    this.#castController.abort();
+    this.#stopRun();
   }
 
   /** Durably stores the state of `step`, and returns `step`. */
   async persistStep<T extends Step>(step: T): Promise<T> {
-    if (step.state) await this.store.save(step.state);
+    if (!this.#store) throw new Error("the device state has not been loaded");
+    if (step.state) await this.#store.save(step.state);
     return step;
   }
 
-  async #runConnection(signal: AbortSignal): Promise<Step> {
-    this.#reportProgress(false);
-    let connection: Connection | undefined;
-    try {
-      const connectSignal = AbortSignal.any([signal, AbortSignal.timeout(CONNECT_TIMEOUT_MS)]);
-      connection = await this.lookup.rotation.runHedged(Connection.open, connectSignal, () =>
-        this.#backoff.recordConnectFailure(1000 * this.lookup.manifest.closesAtS - Date.now()),
-      );
-      this.#backoff.recordConnection();
-      return await this.#exchangeFrames(connection, signal);
-    } catch (error) {
-      const serverFaults = [UnreachableError, ConnectionError, VerificationError];
-      if (!serverFaults.some((fault) => error instanceof fault)) throw error;
-      if (error instanceof FrameTimeoutError) {
-        // On a link with low bandwidth, a fixed slack would interrupt the same frame forever.
-        this.#frameSlackMs = Math.min(2 * this.#frameSlackMs, MAX_FRAME_SLACK_MS);
-      }
-      console.info("Failing over to another server:", error);
-      return {};
-    } finally {
-      connection?.close();
-    }
-  }
-
-  async #exchangeFrames(connection: Connection, signal: AbortSignal): Promise<Step> {
+  async #runCast(options: CastOptions, start: () => Promise<Step>): Promise<CastResult> {
     const { device } = this;
-    const responseTimeMs = Math.round(connection.roundTripMs + this.#dealTimeMs);
-    const earlierWaitMs = Math.round(performance.now() - this.#castStartMs);
-    let step: Step = { frame: device.buildHello(responseTimeMs, earlierWaitMs) };
-    while (!step.result && step.retryAfterMs === undefined && !signal.aborted) {
-      this.#reportProgress(true);
-      if (step.frame) connection.send(encodeDeviceFrame(step.frame));
-      const slackMs = this.#frameSlackMs + 2 * connection.roundTripMs;
-      const timeoutMs = (step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS) + slackMs;
-      const frame = await connection.receive(timeoutMs, signal);
-      const previousStage = device.stage;
-      step = await this.persistStep(await device.handleFrame(frame));
-      if (device.stage !== previousStage) this.#backoff.reset();
+    this.#castController = new AbortController();
+    const cancelSignal = AbortSignal.any([options.signal, this.#castController.signal]);
+    if (!this.#run) device.open();
+    try {
+      let result = (await this.#serialize(start)).result ?? null;
+      this.#onProgress = options.onProgress;
+      this.#run?.link.interrupt();
+      const timeoutMs = CAST_TIMEOUT_MS - device.getCastDurationMs();
+      const deadline = sleep(timeoutMs, cancelSignal).then(() => "deadline" as const);
+      while (!result && !device.hasCastExpired) {
+        const event = await Promise.race([this.#startRun(), deadline]);
+        if (event === "deadline") break;
+        result = event;
+      }
+      // A frame that is being processed may still yield the result.
+      const lastRun = this.#run;
+      this.#stopRun();
+      result ??= (await lastRun?.result) ?? null;
+      if (result) return result;
+      cancelSignal.throwIfAborted();
+      return await this.#finishAtDeadline();
+    } finally {
+      this.#onProgress = undefined;
+      this.close();
     }
-    return step;
   }
 
-  #reportProgress(isConnected: boolean): void {
-    this.onProgress({ stage: this.device.stage, isConnected });
+  async #finishAtDeadline(): Promise<CastResult> {
+    const { device } = this;
+    // A page that was suspended past its deadline has not yet asked whether its ballot counted.
+    const receipt = await this.lookup
+      .fetchReceipt(device.credential.voterIndex, FINAL_LOOKUP_TIMEOUT_MS)
+      .catch(() => null);
+    const step = receipt ? await device.handleReceipt(receipt) : device.giveUp();
+    return (await this.persistStep(step)).result;
+  }
+
+  /** Returns the result of a cast, or null if the connection ends without one. */
+  #startRun(): Promise<CastResult | null> {
+    if (!this.#run) {
+      const { device } = this;
+      const link = new GatewayLink(this.lookup.rotation, () =>
+        device.canBuildHello ? null : encodeDeviceFrame(device.buildOpen()),
+      );
+      this.#run = { link, result: this.#runDevice(link) };
+      void this.#prepareBallot(link);
+    }
+    return this.#run.result;
+  }
+
+  #stopRun(): void {
+    this.#run?.link.close();
+    this.#run = null;
+  }
+
+  async #runDevice(link: GatewayLink): Promise<CastResult | null> {
+    const { device } = this;
+    const idleDeadlineMs = Date.now() + IDLE_TIMEOUT_MS;
+    let helloConnection: Connection | null = null;
+    let answeringConnection: Connection | null = null;
+    try {
+      while (!link.isClosed && (device.isActive || Date.now() < idleDeadlineMs)) {
+        const { connection } = link;
+        if (!connection) this.#reportProgress(false);
+        if (connection && connection !== helloConnection) {
+          // This waits until a new join is durable.
+          const isSent = await this.#serialize(() => Promise.resolve(this.#sendHello(connection)));
+          if (isSent) helloConnection = connection;
+          if (connection !== answeringConnection) link.expectFrame(DEFAULT_NEXT_FRAME_MS);
+          else if (isSent) link.expectFrame(0);
+        }
+        const frame = await link.receive();
+        if (!frame) continue;
+        answeringConnection = connection;
+        const result = await this.#serialize(() => this.#handleFrame(link, frame));
+        if (result) return result;
+      }
+      return null;
+    } finally {
+      if (this.#run?.link === link) this.#stopRun();
+    }
+  }
+
+  #sendHello(connection: Connection): boolean {
+    if (!this.device.canBuildHello) return false;
+    const responseTimeMs = Math.round(connection.roundTripMs + this.#dealTimeMs);
+    connection.send(encodeDeviceFrame(this.device.buildHello(responseTimeMs)));
+    this.#reportProgress(true);
+    return true;
+  }
+
+  async #handleFrame(link: GatewayLink, frame: Uint8Array): Promise<CastResult | null> {
+    const { device } = this;
+    const { stage, status } = device;
+    let step: Step;
+    try {
+      step = await this.persistStep(await device.handleFrame(frame));
+    } catch (error) {
+      if (!(error instanceof VerificationError)) throw error;
+      console.info("Failing over to another server:", error);
+      step = { retryAfterMs: 0 };
+    }
+    if (device.status && device.status !== status) {
+      if (!device.isActive && !step.result) this.#onStatus?.(device.status);
+      void this.#prepareBallot(link);
+    }
+    if (step.result || step.isFinalStatus) {
+      link.close();
+    } else if (step.retryAfterMs !== undefined) {
+      link.disconnect(step.retryAfterMs);
+    } else {
+      if (device.stage !== stage) link.backoff.reset();
+      if (step.frame) link.connection?.send(encodeDeviceFrame(step.frame));
+      link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS);
+      if (step.waitReason === "queued" && !device.isActive) this.#onQueued?.();
+      this.#reportProgress(true, step.waitReason);
+    }
+    return step.result ?? null;
+  }
+
+  /** Precomputes in short slices, between which frames and a cast are processed. */
+  async #prepareBallot(link: GatewayLink): Promise<void> {
+    do await sleep(0);
+    while (!link.isClosed && (await this.#serialize(() => this.device.prepareNextPart())));
+  }
+
+  /** Runs `operation` after all earlier ones, since calls to the device must not overlap. */
+  #serialize<T>(operation: () => Promise<T>): Promise<T> {
+    const result = this.#lastOperation.then(operation);
+    this.#lastOperation = result.catch(() => undefined);
+    return result;
+  }
+
+  #reportProgress(isConnected: boolean, reason: WaitReason = "idle"): void {
+    const waitReason = reason === "idle" ? null : reason;
+    this.#onProgress?.({ stage: this.device.stage, isConnected, waitReason });
   }
 }

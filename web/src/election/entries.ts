@@ -2,53 +2,41 @@
 
 import * as z from "zod/mini";
 import { VerificationError } from "../errors.ts";
-import { Bytes, Bytes32, decodeMessage, defineRecord, Index } from "../serialization.ts";
+import { Bytes, Bytes32, decodeMessage, defineRecordPrefix, Index } from "../serialization.ts";
 import { DissolveProof } from "./cluster.ts";
 
-const ENTRY_VERSION = 1;
+const ENTRY_VERSIONS = [1, 2];
 
-const Subtotal = defineRecord({
+const Subtotal = defineRecordPrefix({
   clusterId: Bytes32,
   voterIndexes: z.array(Index),
   commitmentDigests: Bytes,
-  ciphertexts: z.unknown(),
-  draftDigest: z.unknown(),
 });
 
 const Entry = z.union([
-  defineRecord({ tag: z.literal("election_opened"), electionKey: Bytes }),
-  defineRecord({
-    tag: z.literal("subtotal_committed"),
-    subtotal: Subtotal,
-    holders: z.unknown(),
-    attestations: z.unknown(),
-    wallTimeS: z.unknown(),
-  }),
-  defineRecord({
+  defineRecordPrefix({ tag: z.literal("election_opened"), electionKey: Bytes }),
+  defineRecordPrefix({ tag: z.literal("subtotal_committed"), subtotal: Subtotal }),
+  defineRecordPrefix({
     tag: z.literal("cluster_aborted"),
     clusterId: Bytes32,
     dissolveProof: z.nullable(DissolveProof),
-    absentVoters: z.unknown(),
-    reportedVoters: z.unknown(),
   }),
-  defineRecord({ tag: z.literal("election_closed"), statements: z.unknown() }),
+  defineRecordPrefix({ tag: z.literal("grace_started"), closesAtMs: z.int() }),
+  defineRecordPrefix({ tag: z.literal("grace_ended") }),
+  defineRecordPrefix({ tag: z.literal("election_closed") }),
 ]);
 export type Entry = z.output<typeof Entry>;
 
 export function decodeEntry(payload: Uint8Array): Entry {
-  if (payload[0] !== ENTRY_VERSION) {
+  if (!ENTRY_VERSIONS.includes(payload[0] ?? 0)) {
     throw new VerificationError(
-      `unsupported ledger entry version ${String(payload[0])}; expected ${ENTRY_VERSION}`,
+      `unsupported ledger entry version ${String(payload[0])}; expected ${ENTRY_VERSIONS.join(" or ")}`,
     );
   }
   return decodeMessage(Entry, payload.subarray(1), "ledger entry");
 }
 
-const Verdict = defineRecord({
-  rejection: z.nullable(z.string()),
-  unreservedVoters: z.unknown(),
-  isDissolved: z.unknown(),
-});
+const Verdict = defineRecordPrefix({ rejection: z.nullable(z.string()) });
 
 export function decodeVerdict(data: Uint8Array): z.output<typeof Verdict> {
   return decodeMessage(Verdict, data, "verdict");

@@ -1,14 +1,32 @@
-/** Set sizes, as in `ruvera.election.limits`. */
+/** Set sizes and exposure limits, as in `ruvera.election.limits` and `ruvera.election.exposure`. */
+
+import type { Manifest } from "./manifest.ts";
 
 export const MIN_SET_SIZE = 10;
 export const MAX_CLUSTER_SIZE = 50;
+export const MAX_AUTOMATIC_SUM_COUNT = 2;
+const MIN_ACCOMPLICE_COUNT = 4;
+const UNEXPOSED_PER_SECOND_SUM = 2;
+const UNEXPOSED_PER_LATER_SUM = 20;
 
 /** Returns the number of partial sums that a subtotal of `memberCount` members needs. */
-export function computeThreshold(memberCount: number): number {
-  return Math.ceil((2 * memberCount) / 3);
+export function computeThreshold(manifest: Pick<Manifest, "version">, memberCount: number): number {
+  if (manifest.version === 1) return Math.ceil((2 * memberCount) / 3);
+  return Math.ceil((memberCount + MIN_ACCOMPLICE_COUNT) / 2);
 }
 
 /** Returns how many Dissolve signatures prove that a cluster's sum cannot be assembled. */
-export function computeDissolveQuorum(memberCount: number): number {
-  return memberCount - computeThreshold(memberCount) + 4;
+export function computeDissolveQuorum(memberCount: number, threshold: number): number {
+  return memberCount - threshold + MIN_ACCOMPLICE_COUNT;
+}
+
+/** Returns how many unexposed members a set needs whose members have `exposureCounts`. */
+export function computeRequiredUnexposed(exposureCounts: readonly number[]): number {
+  const weightSum = exposureCounts
+    .filter((count) => count > 0)
+    .reduce(
+      (sum, count) => sum + (count > 1 ? UNEXPOSED_PER_LATER_SUM : UNEXPOSED_PER_SECOND_SUM),
+      0,
+    );
+  return Math.max(MIN_SET_SIZE, weightSum);
 }

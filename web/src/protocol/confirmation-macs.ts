@@ -12,8 +12,8 @@ const MAC_SIZE = 16;
 export function computeMacs(seat: Seat, positions: readonly number[]): Uint8Array {
   const digest = computeSetDigest(seat.cluster.clusterId, positions);
   return concatBytes(
-    ...seat.pairSecrets.map((secret, index) =>
-      computeMac(secret, digest, seat.position, index + 1),
+    ...seat.pairKeys.map(({ macKey }, index) =>
+      computeMac(macKey, digest, seat.position, index + 1),
     ),
   );
 }
@@ -26,17 +26,17 @@ export function authenticateSigners(
   const digest = computeSetDigest(seat.cluster.clusterId, positions);
   const senders = signatures.map((signature) => signature.position);
   return senders.filter((sender, index) => {
-    const secret = seat.pairSecrets[sender - 1];
+    const macKey = seat.pairKeys[sender - 1]?.macKey;
     const mac = macs.subarray(index * MAC_SIZE, (index + 1) * MAC_SIZE);
-    return secret && equalBytes(mac, computeMac(secret, digest, sender, seat.position));
+    return macKey && equalBytes(mac, computeMac(macKey, digest, sender, seat.position));
   });
 }
 
 function computeMac(
-  pairSecret: Uint8Array,
+  macKey: Uint8Array,
   setDigest: Uint8Array,
   sender: number,
   receiver: number,
 ): Uint8Array {
-  return hashFields("confirm-mac", pairSecret, setDigest, sender, receiver).subarray(0, MAC_SIZE);
+  return hashFields("confirm-mac", macKey, setDigest, sender, receiver).subarray(0, MAC_SIZE);
 }

@@ -1,10 +1,5 @@
 import { zipArrays } from "../arrays.ts";
-import {
-  commitOpenings,
-  generateOpening,
-  type Opening,
-  precomputeGenerators,
-} from "../crypto/elgamal.ts";
+import { commitOpenings, generateOpening, type Opening } from "../crypto/elgamal.ts";
 import { encodePoint, type Point } from "../crypto/group.ts";
 import { computeThreshold, MAX_CLUSTER_SIZE } from "../election/limits.ts";
 import type { Manifest } from "../election/manifest.ts";
@@ -22,13 +17,11 @@ export class ElectionContext {
   constructor(
     readonly manifest: Manifest,
     readonly electionKey: Point,
-  ) {
-    precomputeGenerators(electionKey);
-  }
+  ) {}
 
   /** Precomputes one slot's coefficients. Returns false if the largest roster needs no more. */
   precomputeCoefficients(): boolean {
-    const count = computeThreshold(MAX_CLUSTER_SIZE) - 1;
+    const count = computeThreshold(this.manifest, MAX_CLUSTER_SIZE) - 1;
     if (this.#unusedCoefficients.length >= count * this.manifest.slotCount) return false;
     this.#unusedCoefficients.push(...this.#generateCoefficients(count));
     return true;

@@ -1,96 +1,204 @@
 /** What a device stores between frames, in the format of `ruvera.protocol.device_state`. */
 
 import * as z from "zod/mini";
-import { equalBytes } from "../bytes.ts";
-import { MemberSignature } from "../election/cluster.ts";
+import { concatBytes, EMPTY_BYTES, equalBytes, randomBytes } from "../bytes.ts";
+import { decryptOnce, encryptOnce } from "../crypto/channel.ts";
+import { hashFields } from "../crypto/hashing.ts";
+import { RosterKeys } from "../election/cluster.ts";
+import type { Credential } from "../election/credentials.ts";
+import { computeThreshold } from "../election/limits.ts";
 import { Receipt } from "../election/receipt.ts";
 import {
   Bytes,
   Bytes32,
   decodeMessage,
   defineRecord,
+  defineRecordPrefix,
   encodeMessage,
   Index,
 } from "../serialization.ts";
-import { ArrivalToken, Deal, Join, Positions } from "./frames.ts";
+import { Deal, Join, Positions } from "./frames.ts";
+import { derivePairKeys, PairKeys } from "./pair-keys.ts";
 import { Cluster } from "./roster.ts";
 
-const DEVICE_STATE_VERSION = 1;
-
-/** A set that a threshold of members confirmed. `signatures` is written empty and never read. */
-const CertifiedSet = defineRecord({
-  tag: z.literal("certificate"),
-  clusterId: Bytes32,
-  positions: Positions,
-  signatures: z.array(MemberSignature),
-});
+const DEVICE_STATE_VERSION = 2;
+const SALT_SIZE = 16;
 
 /** The device's part in the one cluster that it dealt in with its current join. */
 const Seat = defineRecord({
   cluster: Cluster,
   position: Index,
-  pairSecrets: z.array(Bytes32),
+  pairKeys: z.array(PairKeys),
   deal: Deal,
   confirmedPositions: z.nullable(Positions),
   partialSum: Bytes,
-  certifiedSet: z.nullable(CertifiedSet),
+  certifiedPositions: z.nullable(Positions),
   hasReleased: z.boolean(),
   hasDissolved: z.boolean(),
 });
 export type Seat = z.output<typeof Seat>;
 
-/** One join and its secrets. They lack the sealed share, so they do not reveal the choice. */
+/** One join. Until the deal, `encryptedSecrets` holds its X25519 seed and its remainders. */
 const Attempt = defineRecord({
   join: Join,
   signingSeed: Bytes32,
-  exchangeSeed: Bytes,
-  remainders: Bytes,
+  encryptedSecrets: Bytes,
   seat: z.nullable(Seat),
 });
 export type Attempt = z.output<typeof Attempt>;
 
-/** Unlike the Python state it has no `choice`: a browser cannot erase what it wrote to disk. */
-const DeviceState = z.object({
-  version: Index,
+const commonFields = {
   manifest_digest: Bytes32,
   voter_index: Index,
   attempt_count: Index,
-  is_exposed: z.boolean(),
   cast_digests: z.array(Bytes32),
-  attempt: z.nullable(Attempt),
   receipt: z.nullable(Receipt),
-  arrival_token: z.nullish(ArrivalToken),
+};
+
+/** Unlike the Python state it has no choice: a browser cannot erase what it wrote to disk. */
+const DeviceState = z.object({
+  version: z.literal(DEVICE_STATE_VERSION),
+  ...commonFields,
+  exposure_count: Index,
+  began_at_s: z.nullable(z.number()),
+  cast_at_s: z.nullable(z.number()),
+  attempt: z.nullable(Attempt),
 });
 export type DeviceState = z.output<typeof DeviceState>;
+
+const Version1Seat = defineRecord({
+  cluster: defineRecord({ clusterId: Bytes32, keys: RosterKeys, flags: z.array(z.boolean()) }),
+  position: Index,
+  pairSecrets: z.array(Bytes32),
+  deal: Deal,
+  confirmedPositions: z.nullable(Positions),
+  partialSum: Bytes,
+  certificate: z.nullable(
+    defineRecordPrefix({ tag: z.string(), clusterId: Bytes32, positions: Positions }),
+  ),
+  hasReleased: z.boolean(),
+  hasDissolved: z.boolean(),
+});
+
+const Version1State = z.object({
+  version: z.literal(1),
+  ...commonFields,
+  is_exposed: z.boolean(),
+  attempt: z.nullable(
+    defineRecord({
+      join: Join,
+      signingSeed: Bytes32,
+      exchangeSeed: Bytes,
+      remainders: Bytes,
+      seat: z.nullable(Version1Seat),
+    }),
+  ),
+});
+
+const StoredState = z.union([DeviceState, Version1State]);
+
+/** Returns a random salt and the ciphertext of `plaintext` under the voting code. */
+export async function encryptSecrets(
+  { stateSecret }: Credential,
+  plaintext: Uint8Array,
+): Promise<Uint8Array> {
+  const salt = randomBytes(SALT_SIZE);
+  return concatBytes(
+    salt,
+    await encryptOnce(hashFields("state-key", stateSecret, salt), plaintext),
+  );
+}
+
+export function decryptSecrets({ stateSecret }: Credential, data: Uint8Array): Promise<Uint8Array> {
+  const key = hashFields("state-key", stateSecret, data.subarray(0, SALT_SIZE));
+  return decryptOnce(key, data.subarray(SALT_SIZE));
+}
 
 export function encodeDeviceState(state: DeviceState): Uint8Array {
   return encodeMessage(DeviceState, state);
 }
 
-/** Decodes `data`, or returns the initial state if it is null. */
-export function loadDeviceState(
-  data: Uint8Array | null,
+export function createDeviceState(manifestDigest: Uint8Array, voterIndex: number): DeviceState {
+  return {
+    version: DEVICE_STATE_VERSION,
+    manifest_digest: manifestDigest,
+    voter_index: voterIndex,
+    attempt_count: 0,
+    exposure_count: 0,
+    began_at_s: null,
+    cast_at_s: null,
+    cast_digests: [],
+    attempt: null,
+    receipt: null,
+  };
+}
+
+/** Decodes `data` of any supported version. */
+export async function loadDeviceState(
+  data: Uint8Array,
   manifestDigest: Uint8Array,
-  voterIndex: number,
-): DeviceState {
-  if (!data) {
-    return {
-      version: DEVICE_STATE_VERSION,
-      manifest_digest: manifestDigest,
-      voter_index: voterIndex,
-      attempt_count: 0,
-      is_exposed: false,
-      cast_digests: [],
-      attempt: null,
-      receipt: null,
-    };
-  }
-  const state = decodeMessage(DeviceState, data, "device state");
-  if (state.version !== DEVICE_STATE_VERSION) {
-    throw new Error(`device state has version ${state.version}, expected ${DEVICE_STATE_VERSION}`);
-  }
-  if (!equalBytes(state.manifest_digest, manifestDigest) || state.voter_index !== voterIndex) {
+  credential: Credential,
+): Promise<DeviceState> {
+  const stored = decodeMessage(StoredState, data, "device state");
+  if (
+    !equalBytes(stored.manifest_digest, manifestDigest) ||
+    stored.voter_index !== credential.voterIndex
+  ) {
     throw new Error("device state belongs to another election or voter");
   }
-  return state;
+  if (stored.version === DEVICE_STATE_VERSION) return stored;
+  const { attempt } = stored;
+  if (!attempt || attempt.seat) return migrateVersion1(stored);
+  const secrets = concatBytes(attempt.exchangeSeed, attempt.remainders);
+  return migrateVersion1(stored, await encryptSecrets(credential, secrets));
+}
+
+/** Erases an undealt attempt and ends the cast. A dealt one stays, since it may be counted. */
+export function eraseCast(state: DeviceState): void {
+  state.cast_at_s = null;
+  state.cast_digests = [];
+  if (!state.attempt?.seat) state.attempt = null;
+}
+
+/** Returns the part of the state `data` that still protects a ballot, or null if none does. */
+export function minimizeDeviceState(data: Uint8Array): Uint8Array | null {
+  const stored = decodeMessage(StoredState, data, "device state");
+  const state = stored.version === DEVICE_STATE_VERSION ? stored : migrateVersion1(stored);
+  eraseCast(state);
+  if (state.receipt || (!state.attempt && state.exposure_count === 0)) return null;
+  return encodeDeviceState(state);
+}
+
+function migrateVersion1(
+  { is_exposed, attempt, ...fields }: z.output<typeof Version1State>,
+  encryptedSecrets: Uint8Array = EMPTY_BYTES,
+): DeviceState {
+  return {
+    ...fields,
+    version: DEVICE_STATE_VERSION,
+    exposure_count: Number(is_exposed),
+    began_at_s: null,
+    cast_at_s: attempt && fields.cast_digests.length > 0 ? 0 : null,
+    attempt: attempt && {
+      join: attempt.join,
+      signingSeed: attempt.signingSeed,
+      encryptedSecrets,
+      seat: attempt.seat && migrateSeat(attempt.seat),
+    },
+  };
+}
+
+function migrateSeat({
+  cluster: { clusterId, keys, flags },
+  pairSecrets,
+  certificate,
+  ...fields
+}: z.output<typeof Version1Seat>): Seat {
+  const threshold = computeThreshold({ version: 1 }, flags.length);
+  return {
+    ...fields,
+    cluster: { clusterId, keys, exposureCounts: flags.map(Number), threshold },
+    pairKeys: derivePairKeys(pairSecrets, clusterId, fields.position),
+    certifiedPositions: certificate?.positions ?? null,
+  };
 }

@@ -1,35 +1,57 @@
 /** The state machine of a voter's device: a port of `ruvera.protocol.device`. */
 
 import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
+import { getWindowTable } from "../crypto/fixed-base.ts";
+import { BASE, type Point, VALUE_GENERATOR } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
 import { verifyProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
-import { type Receipt, type ReceiptDetails, verifyVoterReceipt } from "../election/receipt.ts";
+import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
+import type { Manifest } from "../election/manifest.ts";
+import {
+  type Receipt,
+  type ReceiptDetails,
+  verifyElectionKey,
+  verifyVoterReceipt,
+} from "../election/receipt.ts";
 import { VerificationError } from "../errors.ts";
-import type { ElectionContext } from "./context.ts";
+import { ElectionContext } from "./context.ts";
 import {
   type Attempt,
+  createDeviceState,
+  decryptSecrets,
   type DeviceState,
   encodeDeviceState,
+  eraseCast,
   loadDeviceState,
   type Seat,
 } from "./device-state.ts";
 import { computeCommitmentDigest } from "./digests.ts";
+import { isExposedBy } from "./exclusion.ts";
 import {
   type ClusterRequest,
   decodeServerFrame,
   type DeviceFrame,
   type Excluded,
+  type Period,
   PROTOCOL_VERSION,
   type RefusalReason,
+  type Refused,
   type Roster,
+  type WaitReason,
+  type Welcome,
 } from "./frames.ts";
-import { createAttempt } from "./join.ts";
+import { createAttempt, type PreparedJoin, prepareJoin } from "./join.ts";
 import { createSeat, Member } from "./member.ts";
-import { deriveCluster, isDissolved, verifyCertificate } from "./roster.ts";
+import { deriveCluster } from "./roster.ts";
+import { type BallotStatus, verifyPeriod, verifyWelcome } from "./welcome.ts";
+
+export const CAST_TIMEOUT_MS = 285_000;
+// An overloaded gateway's heartbeats are late, and a failover would only add to the load.
+const QUEUED_SLACK_MS = 5000;
 
 export type Stage = "idle" | "joined" | "dealt" | "confirmed" | "released" | "saved";
-export type FailureReason = RefusalReason | "no_receipt";
+export type FailureReason = RefusalReason | "no_receipt" | "exposed";
 export type CastResult =
   | { reason: "saved" | "already_voted"; receipt: Receipt; details: ReceiptDetails }
   | { reason: FailureReason };
@@ -38,7 +60,8 @@ export type CastResult =
  * The driver's next actions, in order: persist `state`, send `frame`, report `result`.
  *
  * With `retryAfterMs` the driver disconnects and tries another server after that delay. It also
- * fails over if no frame arrives within `nextFrameMs` plus the round trip.
+ * fails over if no frame arrives within `nextFrameMs` plus the round trip. `isFinalStatus` ends a
+ * connection without a cast.
  */
 export interface Step {
   state?: Uint8Array;
@@ -46,6 +69,8 @@ export interface Step {
   result?: CastResult;
   retryAfterMs?: number;
   nextFrameMs?: number;
+  waitReason?: WaitReason;
+  isFinalStatus?: boolean;
 }
 
 interface FinalStep extends Step {
@@ -57,17 +82,26 @@ interface FinalStep extends Step {
  * throw VerificationError, after which the driver connects to another server.
  */
 export class Device {
-  readonly #state: DeviceState;
+  /** What the gateways have said since `open`. */
+  status: BallotStatus | null = null;
+  /** Whether `cast` or `resume` was called since `open`. Only then does a frame change the state. */
+  isActive = false;
+  readonly #refusalCounts = new Map<RefusalReason, number>();
+  readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
+  #state: DeviceState;
+  #closesAtS: number;
   #choice: number | null = null;
+  #preparedJoin: PreparedJoin | null = null;
   #responseTimeMs = 0;
-  #hasClockRefusal = false;
+  #dealtAtMs = 0;
 
   constructor(
-    private readonly election: ElectionContext,
+    private readonly manifest: Manifest,
     readonly credential: Credential,
-    storedState: Uint8Array | null,
+    private election: ElectionContext | null = null,
   ) {
-    this.#state = loadDeviceState(storedState, election.manifest.digest, credential.voterIndex);
+    this.#state = createDeviceState(manifest.digest, credential.voterIndex);
+    this.#closesAtS = manifest.closesAtS;
   }
 
   get stage(): Stage {
@@ -80,7 +114,21 @@ export class Device {
 
   /** Whether a cast has started and has no result yet. */
   get isCasting(): boolean {
-    return this.#state.attempt !== null && this.#state.cast_digests.length > 0;
+    return this.#state.cast_at_s !== null;
+  }
+
+  get hasCastExpired(): boolean {
+    return this.getCastDurationMs() === CAST_TIMEOUT_MS;
+  }
+
+  /** Whether a cast has a join to send. Until then, a connection begins with `buildOpen`. */
+  get canBuildHello(): boolean {
+    return this.isActive && this.#state.attempt !== null && this.election !== null;
+  }
+
+  /** How long the part of the next join took that is already computed. */
+  get preparationTimeMs(): number {
+    return this.#preparedJoin?.durationMs ?? 0;
   }
 
   /** The digest of each ballot commitment of the current cast. */
@@ -92,33 +140,98 @@ export class Device {
     return this.#state.receipt;
   }
 
+  /** Returns the time since the cast, across reloads, from 0 to CAST_TIMEOUT_MS. */
+  getCastDurationMs(): number {
+    const castAtS = this.#state.cast_at_s;
+    if (castAtS === null) return 0;
+    return Math.min(Math.max(Math.round(Date.now() - 1000 * castAtS), 0), CAST_TIMEOUT_MS);
+  }
+
+  /** Replaces the state, which another tab may have changed, and records when the voter began. */
+  async load(storedState: Uint8Array | null): Promise<Step> {
+    const { manifest, credential } = this;
+    const beganAtS = this.#getBeginTimeS();
+    this.#state = storedState
+      ? await loadDeviceState(storedState, manifest.digest, credential)
+      : createDeviceState(manifest.digest, credential.voterIndex);
+    this.#state.began_at_s = Math.min(beganAtS, this.#getBeginTimeS());
+    this.#choice = null;
+    return { state: encodeDeviceState(this.#state) };
+  }
+
+  /** Forgets what earlier gateways said. A stored cast is suspended until `resume`. */
+  open(): void {
+    this.status = null;
+    this.isActive = false;
+    this.#refusalCounts.clear();
+  }
+
+  /** Does one short part of the work that needs no choice. Returns false if none is left. */
+  async prepareNextPart(): Promise<boolean> {
+    const generator = this.#pendingGenerators.shift();
+    if (generator) {
+      getWindowTable(generator);
+    } else if (this.election && !this.#preparedJoin && !this.#state.attempt) {
+      this.#preparedJoin = await prepareJoin(this.election, this.credential.voterIndex);
+    } else {
+      return this.election?.precomputeCoefficients() ?? false;
+    }
+    return true;
+  }
+
   /** Starts a cast. An attempt that has dealt is resolved first, since it may still be counted. */
   async cast(choice: number): Promise<Step> {
-    const { slotCount } = this.election.manifest;
+    const { slotCount } = this.manifest;
     if (!Number.isInteger(choice) || choice < 0 || choice > slotCount) {
       throw new RangeError(`choice is ${choice}, expected 0 to ${slotCount}`);
     }
     const state = this.#state;
-    state.cast_digests = [];
+    eraseCast(state);
     if (state.receipt) return this.handleReceipt(state.receipt);
+    if (!this.election && this.status?.refusal) return this.#finishCast(this.status.refusal);
     this.#choice = choice;
-    if (!state.attempt?.seat) await this.#startAttempt(choice);
+    this.isActive = true;
+    state.cast_at_s = Date.now() / 1000;
+    // Only a Welcome can show whether a voter who began after the closing time is too late.
+    if (this.#getBeginTimeS() < this.#closesAtS || this.status?.refusal === null) {
+      await this.#startAttempt();
+    }
     return { state: encodeDeviceState(state) };
   }
 
-  /** Returns the first frame of a connection. */
-  buildHello(responseTimeMs: number, earlierWaitMs = 0): DeviceFrame {
+  /** Continues the stored cast. One that has no join yet has lost its choice. */
+  resume(): Step {
+    this.isActive = true;
+    return this.#state.attempt ? {} : this.giveUp();
+  }
+
+  /** Returns the first frame of a connection without a Hello. It has nothing of the choice. */
+  buildOpen(): DeviceFrame {
+    const { voterIndex } = this.credential;
+    return {
+      tag: "open",
+      version: PROTOCOL_VERSION,
+      manifestDigest: this.manifest.digest,
+      voterIndex,
+    };
+  }
+
+  /** Returns the frame that starts the attempt on a connection. */
+  buildHello(responseTimeMs: number): DeviceFrame {
     this.#responseTimeMs = responseTimeMs;
-    const { join, seat } = this.#getAttempt();
+    const { attempt } = this.#state;
+    if (!attempt) throw new Error("the device has no cast in progress");
+    const earlierWaitMs = this.getCastDurationMs();
+    const seatedMs = Math.min(earlierWaitMs, Math.max(Date.now() - this.#dealtAtMs, 0));
     return {
       tag: "hello",
       version: PROTOCOL_VERSION,
-      manifestDigest: this.election.manifest.digest,
-      join,
-      clusterId: seat?.cluster.clusterId ?? null,
+      manifestDigest: this.manifest.digest,
+      join: attempt.join,
+      clusterId: attempt.seat?.cluster.clusterId ?? null,
       responseTimeMs,
-      arrivalToken: this.#state.arrival_token ?? null,
       earlierWaitMs,
+      seatedMs: attempt.seat ? seatedMs : 0,
     };
   }
 
@@ -126,37 +239,39 @@ export class Device {
   async handleFrame(data: Uint8Array): Promise<Step> {
     const frame = decodeServerFrame(data);
     switch (frame.tag) {
-      case "roster":
-        return this.#handleRoster(frame);
+      case "welcome":
+        return this.#handleWelcome(frame);
       case "counted":
-        return this.handleReceipt(frame.receipt);
+        return this.#acceptReceipt(frame.receipt, null);
       case "waiting":
         return {
           frame: frame.isReplyRequired ? { tag: "present" } : null,
-          nextFrameMs: frame.nextFrameMs,
+          nextFrameMs: frame.nextFrameMs + (frame.reason === "queued" ? QUEUED_SLACK_MS : 0),
+          waitReason: frame.reason,
         };
-      case "arrival_token":
-        this.#state.arrival_token = frame;
-        return { state: encodeDeviceState(this.#state) };
       case "retry_after":
         return { retryAfterMs: frame.delayMs };
       case "refused":
-        return this.#handleRefusal(frame.reason);
-      default:
-        return this.#handleRequest(frame);
+        return this.#handleRefusal(frame);
     }
+    const { attempt } = this.#state;
+    if (!this.isActive || !attempt || !this.election) {
+      throw new VerificationError("the server sent a cluster's frame before the device's join");
+    }
+    if (frame.tag === "roster") return this.#handleRoster(this.election, attempt, frame);
+    return this.#handleRequest(this.election, attempt, frame);
   }
 
   /** Verifies and stores `receipt`, and erases the choice and every secret of the attempt. */
   async handleReceipt(receipt: Receipt): Promise<FinalStep> {
     const state = this.#state;
-    const details = await verifyVoterReceipt(this.election.manifest, receipt, state.voter_index);
-    state.cast_digests = state.cast_digests.filter((digest) =>
-      equalBytes(digest, details.commitmentDigest),
-    );
+    const details = await verifyVoterReceipt(this.manifest, receipt, state.voter_index);
+    const isFromThisCast = this.#isFromThisCast(details.commitmentDigest);
+    state.cast_digests = isFromThisCast ? [details.commitmentDigest] : [];
     state.receipt = receipt;
-    state.attempt = this.#choice = null;
-    const reason = state.cast_digests.length > 0 ? "saved" : "already_voted";
+    state.attempt = state.cast_at_s = this.#choice = null;
+    this.isActive = false;
+    const reason = isFromThisCast ? "saved" : "already_voted";
     return { state: encodeDeviceState(state), result: { reason, receipt, details } };
   }
 
@@ -165,88 +280,164 @@ export class Device {
     return this.#finishCast("no_receipt");
   }
 
-  #getAttempt(): Attempt {
-    if (!this.#state.attempt) throw new Error("the device has no cast in progress");
-    return this.#state.attempt;
+  #getBeginTimeS(): number {
+    return (this.#state.began_at_s ??= Date.now() / 1000);
   }
 
-  async #startAttempt(choice: number): Promise<void> {
+  #isFromThisCast(commitmentDigest: Uint8Array): boolean {
+    return this.#state.cast_digests.some((digest) => equalBytes(digest, commitmentDigest));
+  }
+
+  #setStatus(period: Period | null, fields?: Partial<BallotStatus>): void {
+    this.status = { period, closesAtS: this.#closesAtS, receipt: null, refusal: null, ...fields };
+  }
+
+  async #handleWelcome(welcome: Welcome): Promise<Step> {
+    const { manifest, credential } = this;
+    const { period, voterKey, receipt, openingEntry, nextFrameMs } = welcome;
+    const closesAtS = await verifyWelcome(manifest, credential.voterIndex, welcome);
+    this.#closesAtS = Math.max(this.#closesAtS, closesAtS);
+    const isOwnKey = voterKey !== null && equalBytes(voterKey, credential.signingKey.publicKey);
+    if (receipt && isOwnKey) return this.#acceptReceipt(receipt, period);
+    if (!this.election && openingEntry) {
+      this.election = new ElectionContext(
+        manifest,
+        await verifyElectionKey(manifest, openingEntry),
+      );
+      this.#pendingGenerators.push(this.election.electionKey);
+    }
+    let refusal: RefusalReason | null = null;
+    // A join may already hold a seat, so only the answer to its Hello can end it.
+    if (!this.#state.attempt) {
+      if (await this.#isClosed(welcome)) return this.#refuse("closed", period);
+      if (!isOwnKey || period === "before_opening") {
+        refusal = isOwnKey ? "not_open" : "wrong_code";
+        if (!this.#confirmRefusal(refusal)) return { retryAfterMs: 0 };
+        if (this.isActive || !isOwnKey) return this.#refuse(refusal, period);
+      }
+    }
+    if (!this.election && !refusal) return { retryAfterMs: 0 };
+    this.#setStatus(period, { refusal });
+    if (!this.isActive || this.#state.attempt) return { nextFrameMs };
+    await this.#startAttempt();
+    return { state: encodeDeviceState(this.#state), nextFrameMs };
+  }
+
+  /**
+   * Returns whether the grace has provably ended, or has begun before this voter did.
+   * Either clock may be wrong, so the device's and the gateway's must both say "late".
+   */
+  async #isClosed({ graceEntry, timeUntilCloseMs }: Welcome): Promise<boolean> {
+    const period = await verifyPeriod(this.manifest, graceEntry, this.#closesAtS);
+    const beganAtS = this.#getBeginTimeS();
+    const isLate =
+      this.#state.attempt_count === 0 &&
+      beganAtS >= this.#closesAtS &&
+      Date.now() - 1000 * beganAtS < -timeUntilCloseMs;
+    return period === "closed" || (period === "grace" && isLate);
+  }
+
+  /** Creates the next join, if the election key and the choice are known. */
+  async #startAttempt(): Promise<void> {
+    const { election, credential } = this;
     const state = this.#state;
-    state.attempt = await createAttempt(this.election, this.credential, state, choice);
+    if (!election || this.#choice === null) return;
+    const prepared = this.#preparedJoin ?? (await prepareJoin(election, credential.voterIndex));
+    this.#preparedJoin = null;
+    state.attempt = await createAttempt(election, credential, state, prepared, this.#choice);
     state.attempt_count += 1;
     state.cast_digests.push(computeCommitmentDigest(state.attempt.join.ballot));
   }
 
-  async #handleRoster(roster: Roster): Promise<Step> {
-    const attempt = this.#getAttempt();
-    const cluster = deriveCluster(this.election.manifest, roster);
+  async #handleRoster(election: ElectionContext, attempt: Attempt, roster: Roster): Promise<Step> {
+    const cluster = deriveCluster(this.manifest, roster);
     if (attempt.seat) {
       if (!equalBytes(attempt.seat.cluster.clusterId, cluster.clusterId)) {
         throw new VerificationError("the server sent a second roster for one join");
       }
       return { frame: attempt.seat.deal };
     }
-    attempt.seat = await createSeat(this.election, attempt, roster, cluster);
-    attempt.remainders = attempt.exchangeSeed = EMPTY_BYTES;
+    const secrets = await decryptSecrets(this.credential, attempt.encryptedSecrets);
+    attempt.seat = await createSeat(election, attempt, secrets, roster, cluster);
+    attempt.encryptedSecrets = EMPTY_BYTES;
+    this.#dealtAtMs = Date.now();
     return { state: encodeDeviceState(this.#state), frame: attempt.seat.deal };
   }
 
-  async #handleRequest(request: ClusterRequest): Promise<Step> {
-    const { seat, signingSeed } = this.#getAttempt();
+  async #handleRequest(
+    election: ElectionContext,
+    attempt: Attempt,
+    request: ClusterRequest,
+  ): Promise<Step> {
+    const { seat, signingSeed } = attempt;
     if (!seat || !equalBytes(request.clusterId, seat.cluster.clusterId)) {
       throw new VerificationError("the frame is for a cluster that this device has not dealt in");
     }
-    if (request.tag === "excluded") return this.#handleExclusion(seat, request);
-    const member = new Member(this.election, seat, await importKeyPair("Ed25519", signingSeed));
+    if (request.tag === "excluded") return this.#handleExclusion(attempt, seat, request);
+    const member = new Member(election, seat, await importKeyPair("Ed25519", signingSeed));
     const frame = await answerRequest(member, request);
     return { state: encodeDeviceState(this.#state), frame };
   }
 
-  async #handleExclusion(seat: Seat, frame: Excluded): Promise<Step> {
+  async #handleExclusion({ join }: Attempt, seat: Seat, frame: Excluded): Promise<Step> {
     const state = this.#state;
-    const { cluster } = seat;
-    const entry = await verifyProvenEntry(this.election.manifest, frame.entry);
-    let isExposed = true;
-    if (entry.tag === "cluster_aborted" && equalBytes(entry.clusterId, cluster.clusterId)) {
-      isExposed = !(await isDissolved(cluster, entry.dissolveProof));
-    } else if (
-      entry.tag === "subtotal_committed" &&
-      equalBytes(entry.subtotal.clusterId, cluster.clusterId) &&
-      !entry.subtotal.voterIndexes.includes(state.voter_index)
-    ) {
-      if (frame.certificate) await verifyCertificate(cluster, frame.certificate);
-      const certifiedSet = seat.certifiedSet ?? frame.certificate;
-      isExposed = !certifiedSet || certifiedSet.positions.includes(seat.position);
-    } else if (entry.tag !== "election_closed") {
-      throw new VerificationError("the ledger entry does not exclude this voter");
-    }
-    state.is_exposed ||= isExposed;
+    const entry = await verifyProvenEntry(this.manifest, frame.entry);
+    const isExposed = await isExposedBy(state.voter_index, seat, entry, frame.certificate);
+    state.exposure_count += Number(isExposed);
     state.attempt = null;
     if (entry.tag === "election_closed") return this.#finishCast("closed");
     if (this.#choice === null) return this.#finishCast("no_receipt");
-    await this.#startAttempt(this.#choice);
+    // A cast that was made after this join has not used its own sum yet.
+    const hasUsedCast = isExposed && this.#isFromThisCast(computeCommitmentDigest(join.ballot));
+    if (hasUsedCast && state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT) {
+      return this.#finishCast("exposed");
+    }
+    await this.#startAttempt();
     return { state: encodeDeviceState(state), frame: this.buildHello(this.#responseTimeMs) };
   }
 
-  #handleRefusal(reason: RefusalReason): Step {
-    if (this.#getAttempt().seat) {
-      // Only a ledger entry can show that a dealt ballot will not be counted.
+  async #handleRefusal({ reason, entry }: Refused): Promise<Step> {
+    if (this.#state.attempt?.seat) {
+      // Only an exclusion can show that a dealt ballot will not be counted.
       throw new VerificationError(`unproven refusal after the deal: ${reason}`);
     }
-    if ((reason === "not_open" || reason === "closed") && !this.#hasClockRefusal) {
-      // One server's clock may be wrong, so a second server has to repeat the refusal.
-      this.#hasClockRefusal = true;
-      return { retryAfterMs: 0 };
+    if (reason !== "closed") {
+      if (!this.#confirmRefusal(reason)) return { retryAfterMs: 0 };
+    } else if ((await verifyPeriod(this.manifest, entry, this.#closesAtS)) !== "closed") {
+      throw new VerificationError("unproven refusal: no ledger entry ends the grace");
     }
-    return this.#finishCast(reason);
+    return this.#refuse(reason, null);
+  }
+
+  /** Counts one server's unproven refusal, and returns whether to accept it. */
+  #confirmRefusal(reason: RefusalReason): boolean {
+    const count = (this.#refusalCounts.get(reason) ?? 0) + 1;
+    this.#refusalCounts.set(reason, count);
+    return (
+      count > Math.max(1, this.manifest.faultLimit) ||
+      // This one only tells the voter to vote again.
+      (reason === "too_few_voters" && this.canBuildHello) ||
+      (reason === "not_open" && Date.now() < 1000 * this.manifest.opensAtS)
+    );
+  }
+
+  #refuse(refusal: RefusalReason, period: Period | null): Step {
+    this.#setStatus(period, { refusal });
+    return this.isActive ? this.#finishCast(refusal) : { isFinalStatus: true };
+  }
+
+  async #acceptReceipt(receipt: Receipt, period: Period | null): Promise<Step> {
+    if (this.isActive) return this.handleReceipt(receipt);
+    await verifyVoterReceipt(this.manifest, receipt, this.credential.voterIndex);
+    this.#setStatus(period, { receipt });
+    return { isFinalStatus: true };
   }
 
   #finishCast(reason: FailureReason): FinalStep {
-    const state = this.#state;
     this.#choice = null;
-    state.cast_digests = [];
-    if (!state.attempt?.seat) state.attempt = null;
-    return { state: encodeDeviceState(state), result: { reason } };
+    this.isActive = false;
+    eraseCast(this.#state);
+    return { state: encodeDeviceState(this.#state), result: { reason } };
   }
 }
 

@@ -22,7 +22,7 @@ export function computeJoinId(
     header.attempt,
     header.signingKey,
     header.exchangeKey,
-    Number(header.isExposed),
+    Number(header.exposureCount),
     header.ballotDigest,
   );
 }

@@ -1,6 +1,7 @@
 /** The frames of `ruvera.protocol.frames`, one binary WebSocket message each. */
 
 import * as z from "zod/mini";
+import { Amended } from "../election/amendments.ts";
 import { ProvenEntry } from "../election/checkpoint.ts";
 import { defineMemberArray, MemberSignature, RosterKeys } from "../election/cluster.ts";
 import { MAX_CLUSTER_SIZE } from "../election/limits.ts";
@@ -16,13 +17,13 @@ import {
   Signature,
 } from "../serialization.ts";
 
-export const PROTOCOL_VERSION = 2;
-export const DEFAULT_NEXT_FRAME_MS = 2000;
+export const PROTOCOL_VERSION = 3;
+export const DEFAULT_NEXT_FRAME_MS = 1250;
 const MAX_SERVER_FRAME_BYTES = 1024 * 1024;
 
 const Position = z.int().check(z.gte(1), z.lte(MAX_CLUSTER_SIZE));
 export const Positions = defineMemberArray(Position);
-const DelayMs = Index.check(z.lte(30_000));
+const DelayMs = Index.check(z.lte(60_000));
 
 function defineClusterFrame<Tag extends string, Shape extends Record<string, z.ZodMiniType>>(
   tag: Tag,
@@ -36,7 +37,8 @@ const JoinHeader = defineRecord({
   attempt: Index,
   signingKey: Bytes32,
   exchangeKey: Bytes32,
-  isExposed: z.boolean(),
+  // A join from a version 1 device state has a boolean.
+  exposureCount: z.union([Index, z.boolean()]),
   ballotDigest: Bytes32,
   signature: Signature,
 });
@@ -57,6 +59,7 @@ const Roster = defineRecord({
   nonce: Bytes32,
   members: defineMemberArray(defineRecord({ header: JoinHeader, voterKey: Bytes32 })),
   rollProof: Bytes,
+  grants: defineMemberArray(Amended),
 });
 export type Roster = z.output<typeof Roster>;
 
@@ -101,14 +104,42 @@ const RefusalReason = z.enum([
 ]);
 export type RefusalReason = z.output<typeof RefusalReason>;
 
-export const ArrivalToken = defineRecord({
-  tag: z.literal("arrival_token"),
-  serverIndex: Index,
-  signature: Signature,
+const Period = z.enum(["before_opening", "open", "grace", "closed"]);
+export type Period = z.output<typeof Period>;
+
+const WaitReason = z.enum(["idle", "queued", "lobby", "cluster", "outage"]);
+export type WaitReason = z.output<typeof WaitReason>;
+
+const Welcome = defineRecord({
+  tag: z.literal("welcome"),
+  nextFrameMs: DelayMs,
+  period: Period,
+  timeUntilCloseMs: z.int(),
+  voterKey: z.nullable(Bytes32),
+  rollProof: Bytes,
+  grants: defineMemberArray(Amended),
+  extension: z.nullable(Amended),
+  openingEntry: z.nullable(ProvenEntry),
+  graceEntry: z.nullable(ProvenEntry),
+  receipt: z.nullable(Receipt),
 });
+export type Welcome = z.output<typeof Welcome>;
+
+const Refused = defineRecord({
+  tag: z.literal("refused"),
+  reason: RefusalReason,
+  entry: z.nullable(ProvenEntry),
+});
+export type Refused = z.output<typeof Refused>;
 
 const ServerFrame = z.union([
-  defineRecord({ tag: z.literal("waiting"), nextFrameMs: DelayMs, isReplyRequired: z.boolean() }),
+  defineRecord({
+    tag: z.literal("waiting"),
+    nextFrameMs: DelayMs,
+    isReplyRequired: z.boolean(),
+    reason: WaitReason,
+  }),
+  Welcome,
   Roster,
   Proposal,
   Certificate,
@@ -117,9 +148,8 @@ const ServerFrame = z.union([
   defineClusterFrame("poll", {}),
   defineClusterFrame("dissolve_request", {}),
   Excluded,
-  defineRecord({ tag: z.literal("refused"), reason: RefusalReason }),
+  Refused,
   defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs }),
-  ArrivalToken,
 ]);
 type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;
@@ -133,14 +163,20 @@ export type Deal = z.output<typeof Deal>;
 
 const DeviceFrame = z.union([
   defineRecord({
+    tag: z.literal("open"),
+    version: Index,
+    manifestDigest: Bytes32,
+    voterIndex: Index,
+  }),
+  defineRecord({
     tag: z.literal("hello"),
     version: Index,
     manifestDigest: Bytes32,
     join: Join,
     clusterId: z.nullable(Bytes32),
     responseTimeMs: Index,
-    arrivalToken: z.nullable(ArrivalToken),
     earlierWaitMs: Index,
+    seatedMs: Index,
   }),
   Deal,
   defineClusterFrame("confirm", { signature: Signature, macs: Bytes }),

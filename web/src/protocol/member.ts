@@ -18,6 +18,7 @@ import {
   computeSetDigest,
 } from "./digests.ts";
 import type { Certificate, DealerCommitments, DeviceFrame, Proposal, Roster } from "./frames.ts";
+import { derivePairKeys } from "./pair-keys.ts";
 import {
   type Cluster,
   getClusterSize,
@@ -27,10 +28,16 @@ import {
 } from "./roster.ts";
 import { derivePairSecrets, InvalidShareError, ShareExchange } from "./shares.ts";
 
-/** Verifies the members of `roster`, and returns the seat of `attempt` with its deal. */
+const SEED_SIZE = 32;
+
+/**
+ * Verifies the members of `roster`, and returns the seat of `attempt` with its deal.
+ * `secrets` is the plaintext of `attempt.encryptedSecrets`.
+ */
 export async function createSeat(
   election: ElectionContext,
   attempt: Attempt,
+  secrets: Uint8Array,
   roster: Roster,
   cluster: Cluster,
 ): Promise<Seat> {
@@ -43,20 +50,21 @@ export async function createSeat(
     );
   if (position === 0) throw new VerificationError("the roster does not contain this device's join");
   await verifyMembers(manifest, roster);
-  const pairSecrets = await derivePairSecrets(attempt.exchangeSeed, roster);
-  const exchange = new ShareExchange(election, { cluster, position, pairSecrets });
-  const remainders = decodeOpenings(attempt.remainders, manifest.slotCount);
-  const { commitments, shares } = await exchange.dealShares(remainders);
+  const pairSecrets = await derivePairSecrets(secrets.subarray(0, SEED_SIZE), roster);
+  const pairKeys = derivePairKeys(pairSecrets, cluster.clusterId, position);
+  const exchange = new ShareExchange(election, { cluster, position, pairKeys });
+  const remainders = decodeOpenings(secrets.subarray(SEED_SIZE), manifest.slotCount);
+  const { commitments, shares } = await exchange.dealShares(remainders, pairSecrets);
   const digest = computeDealDigest(cluster.clusterId, position, commitments);
   const signature = await signMessage(await importKeyPair("Ed25519", attempt.signingSeed), digest);
   return {
     cluster,
     position,
-    pairSecrets,
+    pairKeys,
     deal: { tag: "deal", clusterId: cluster.clusterId, commitments, shares, signature },
     confirmedPositions: null,
     partialSum: EMPTY_BYTES,
-    certifiedSet: null,
+    certifiedPositions: null,
     hasReleased: false,
     hasDissolved: false,
   };
@@ -131,13 +139,13 @@ export class Member {
   async releaseSum(certificate: Certificate): Promise<DeviceFrame | null> {
     const { seat, election } = this;
     await verifyCertificate(seat.cluster, certificate, authenticateSigners(seat, certificate));
-    const knownSets = [seat.confirmedPositions, seat.certifiedSet?.positions];
+    const knownSets = [seat.confirmedPositions, seat.certifiedPositions];
     if (
       knownSets.some((positions) => positions && !areArraysEqual(positions, certificate.positions))
     ) {
       throw new VerificationError("the server certified a second set for one cluster");
     }
-    seat.certifiedSet = { ...certificate, signatures: [] };
+    seat.certifiedPositions = certificate.positions;
     if (seat.hasDissolved) return this.#signDissolve();
     if (!seat.confirmedPositions) return null;
     seat.hasReleased = true;

@@ -1,10 +1,11 @@
 /** The rules for a roster, a set, a certificate and a dissolve proof. */
 
 import * as z from "zod/mini";
-import { hasDuplicates, isStrictlyAscending } from "../arrays.ts";
+import { getItem, hasDuplicates, isStrictlyAscending } from "../arrays.ts";
 import { concatBytes } from "../bytes.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { verifySignature } from "../crypto/signing.ts";
+import { verifyMemberKeys } from "../election/amendments.ts";
 import {
   computeClusterId,
   computeDissolveDigest,
@@ -12,11 +13,15 @@ import {
   RosterKeys,
   verifyMemberSignatures,
 } from "../election/cluster.ts";
-import { computeDissolveQuorum, computeThreshold, MIN_SET_SIZE } from "../election/limits.ts";
+import {
+  computeDissolveQuorum,
+  computeRequiredUnexposed,
+  computeThreshold,
+  MIN_SET_SIZE,
+} from "../election/limits.ts";
 import type { Manifest } from "../election/manifest.ts";
-import { verifyVoterKeys } from "../election/roll.ts";
 import { VerificationError } from "../errors.ts";
-import { Bytes32, defineRecord } from "../serialization.ts";
+import { Bytes32, defineRecord, Index } from "../serialization.ts";
 import { computeJoinId, computeSetDigest } from "./digests.ts";
 import type { Certificate, Roster } from "./frames.ts";
 
@@ -24,12 +29,13 @@ import type { Certificate, Roster } from "./frames.ts";
 export const Cluster = defineRecord({
   clusterId: Bytes32,
   keys: RosterKeys,
-  exposureFlags: z.array(z.boolean()),
+  exposureCounts: z.array(Index),
+  threshold: Index,
 });
 export type Cluster = z.output<typeof Cluster>;
 
 export function getClusterSize(cluster: Cluster): number {
-  return cluster.exposureFlags.length;
+  return cluster.exposureCounts.length;
 }
 
 /** Returns the cluster of `roster`, after checking its size and that its voters are distinct. */
@@ -48,17 +54,18 @@ export function deriveCluster(manifest: Manifest, roster: Roster): Cluster {
     rosterDigest: hashFields("roster", roster.nonce, joinIds),
     signingKeys: headers.map((header) => header.signingKey),
   };
-  const exposureFlags = headers.map((header) => header.isExposed);
-  return { clusterId: computeClusterId(manifest.digest, keys), keys, exposureFlags };
+  const exposureCounts = headers.map((header) => Number(header.exposureCount));
+  const threshold = computeThreshold(manifest, headers.length);
+  return { clusterId: computeClusterId(manifest.digest, keys), keys, exposureCounts, threshold };
 }
 
 /**
- * Verifies that every member of `roster` is on the roll and signed its keys and flag.
+ * Verifies that every member of `roster` has a proven key and signed its header.
  * The voters must be distinct, which `deriveCluster` checks.
  */
 export async function verifyMembers(manifest: Manifest, roster: Roster): Promise<void> {
   const voterKeys = new Map(roster.members.map((item) => [item.header.voterIndex, item.voterKey]));
-  verifyVoterKeys(manifest, voterKeys, roster.rollProof);
+  await verifyMemberKeys(manifest, voterKeys, roster.rollProof, roster.grants);
   await Promise.all(
     roster.members.map(async ({ header, voterKey }) => {
       await verifySignature(voterKey, computeJoinId(manifest.digest, header), header.signature);
@@ -72,12 +79,12 @@ export function verifySet(cluster: Cluster, positions: readonly number[]): void 
   if (!isStrictlyAscending([0, ...positions, size + 1])) {
     throw new VerificationError(`positions are not strictly ascending within 1 to ${size}`);
   }
-  const unexposedCount = positions.filter(
-    (position) => !cluster.exposureFlags[position - 1],
-  ).length;
-  if (unexposedCount < MIN_SET_SIZE) {
+  const counts = positions.map((position) => getItem(cluster.exposureCounts, position - 1));
+  const unexposedCount = counts.filter((count) => count === 0).length;
+  const requiredCount = computeRequiredUnexposed(counts);
+  if (unexposedCount < requiredCount) {
     throw new VerificationError(
-      `set has ${unexposedCount} unexposed members, expected at least ${MIN_SET_SIZE}`,
+      `set has ${unexposedCount} unexposed members, expected at least ${requiredCount}`,
     );
   }
 }
@@ -92,7 +99,7 @@ export async function verifyCertificate(
   authenticatedPositions: readonly number[] = [],
 ): Promise<void> {
   verifySet(cluster, positions);
-  const threshold = computeThreshold(getClusterSize(cluster));
+  const { threshold } = cluster;
   if (signatures.length !== threshold) {
     throw new VerificationError(
       `certificate has ${signatures.length} signatures, expected ${threshold}`,
@@ -105,7 +112,7 @@ export async function verifyCertificate(
 /** Returns whether `proof` shows that nobody can assemble a sum of `cluster`. */
 export async function isDissolved(cluster: Cluster, proof: DissolveProof | null): Promise<boolean> {
   const digest = computeDissolveDigest(cluster.clusterId);
-  const quorum = computeDissolveQuorum(getClusterSize(cluster));
+  const quorum = computeDissolveQuorum(getClusterSize(cluster), cluster.threshold);
   try {
     await verifyMemberSignatures(cluster.keys, digest, proof?.signatures ?? [], quorum);
     return true;

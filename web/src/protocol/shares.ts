@@ -12,7 +12,6 @@ import {
   type Opening,
 } from "../crypto/elgamal.ts";
 import { decodePoints, Scalar, SCALAR_SIZE } from "../crypto/group.ts";
-import { hashFields } from "../crypto/hashing.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
 import {
   computeLagrangeWeight,
@@ -20,11 +19,11 @@ import {
   evaluatePolynomial,
   scaleOpening,
 } from "../crypto/sharing.ts";
-import { computeThreshold } from "../election/limits.ts";
 import { VerificationError } from "../errors.ts";
 import type { ElectionContext } from "./context.ts";
 import type { Seat } from "./device-state.ts";
 import type { Proposal, Roster } from "./frames.ts";
+import { deriveShareKey } from "./pair-keys.ts";
 import { getClusterSize } from "./roster.ts";
 
 /** One opening for each slot. */
@@ -55,26 +54,29 @@ export class ShareExchange {
 
   constructor(
     private readonly election: ElectionContext,
-    private readonly seat: Pick<Seat, "cluster" | "position" | "pairSecrets">,
+    private readonly seat: Pick<Seat, "cluster" | "position" | "pairKeys">,
   ) {
     this.#size = getClusterSize(seat.cluster);
-    this.#threshold = computeThreshold(this.#size);
+    this.#threshold = seat.cluster.threshold;
   }
 
   /** Returns coefficient commitments, and encrypted additive shares that sum to `remainders`. */
-  async dealShares(remainders: Share): Promise<{ commitments: Uint8Array; shares: Uint8Array }> {
+  async dealShares(
+    remainders: Share,
+    pairSecrets: readonly Uint8Array[],
+  ): Promise<{ commitments: Uint8Array; shares: Uint8Array }> {
     const polynomials = this.election
       .commitCoefficients(remainders)
       .map((constant) => [constant, ...this.election.takeRandomCoefficients(this.#threshold - 1)]);
     const openings = polynomials.map((coefficients) => coefficients.map((item) => item.opening));
-    const shares = this.seat.pairSecrets.map((secret, index) => {
+    const shares = pairSecrets.map((secret, index) => {
       const receiver = index + 1;
       const weight = computeLagrangeWeight(receiver, this.#size);
       const share = openings.map((coefficients) =>
         scaleOpening(evaluatePolynomial(coefficients, receiver), weight),
       );
       return encryptOnce(
-        this.#deriveKey(secret, this.seat.position, receiver),
+        deriveShareKey(secret, this.seat.cluster.clusterId, this.seat.position, receiver),
         encodeOpenings(share),
       );
     });
@@ -91,8 +93,7 @@ export class ShareExchange {
     const ciphertexts = splitBytes(shares, positions.length, shareSize, "shares");
     const results = await Promise.allSettled(
       zipArrays(positions, ciphertexts).map(async ([sender, ciphertext]) => {
-        const secret = getItem(this.seat.pairSecrets, sender - 1);
-        const key = this.#deriveKey(secret, sender, this.seat.position);
+        const key = getItem(this.seat.pairKeys, sender - 1).incomingShareKey;
         return decodeOpenings(await decryptOnce(key, ciphertext), slotCount);
       }),
     );
@@ -128,9 +129,5 @@ export class ShareExchange {
       const coefficients = points.slice(slot * threshold, (slot + 1) * threshold);
       return commitment.equals(evaluateCommitments(coefficients, this.seat.position));
     });
-  }
-
-  #deriveKey(pairSecret: Uint8Array, sender: number, receiver: number): Uint8Array {
-    return hashFields("share-key", pairSecret, this.seat.cluster.clusterId, sender, receiver);
   }
 }

@@ -1,0 +1,127 @@
+/** A connection to one gateway at a time, with failover, as in `ruvera.client.gateway_link`. */
+
+import { Connection } from "./connection.ts";
+import { Backoff, type ServerRotation } from "./failover.ts";
+import { sleep } from "./timers.ts";
+
+const CONNECT_TIMEOUT_MS = 20_000;
+// A WebSocket takes three round trips to open, which is 1.5 s on a slow phone.
+const CONNECT_HEDGE_DELAY_MS = 2000;
+const FRAME_SLACK_MS = 250;
+const MAX_FRAME_SLACK_MS = 12_000;
+
+/**
+ * When a frame is overdue, the link connects to the next server, and changes to it only if the
+ * frame has still not arrived. A false suspicion thus costs a handshake and no progress.
+ */
+export class GatewayLink {
+  readonly backoff = new Backoff();
+  connection: Connection | null = null;
+  isClosed = false;
+  #nextConnection: Connection | null = null;
+  #connecting: AbortController | null = null;
+  #connectTimer: ReturnType<typeof setTimeout> | undefined;
+  #frameSlackMs = FRAME_SLACK_MS;
+  #isInterrupted = false;
+  #notifyReceiver?: () => void;
+
+  /** Starts to connect. `getFirstFrame` returns the frame for each upgrade request, if any. */
+  constructor(
+    private readonly rotation: ServerRotation,
+    private readonly getFirstFrame: () => Uint8Array | null,
+  ) {
+    void this.#connect();
+  }
+
+  /** Fails over unless the gateway sends a frame within `delayMs` of the device's last. */
+  expectFrame(delayMs: number): void {
+    this.#scheduleConnect(delayMs + this.#frameSlackMs + 2 * (this.connection?.roundTripMs ?? 0));
+  }
+
+  /** Makes `receive` return, and forgets the delays that earlier failures caused. */
+  interrupt(): void {
+    this.backoff.reset();
+    this.#frameSlackMs = FRAME_SLACK_MS;
+    this.#isInterrupted = true;
+    if (!this.connection) this.#scheduleConnect(0);
+    this.#notifyReceiver?.();
+  }
+
+  /** Returns the next frame, or null after `interrupt`, `close` or a change of `connection`. */
+  async receive(): Promise<Uint8Array | null> {
+    const { connection } = this;
+    const isPending = !connection || (connection.isOpen && connection.frames.length === 0);
+    if (isPending && !this.#nextConnection && !this.#isInterrupted && !this.isClosed) {
+      await new Promise<void>((resolve) => (this.#notifyReceiver = resolve));
+    }
+    this.#isInterrupted = false;
+    if (this.isClosed) return null;
+    const frame = connection?.frames.shift();
+    if (frame) {
+      this.#cancelConnect();
+    } else if (this.#nextConnection) {
+      [this.connection, this.#nextConnection] = [this.#nextConnection, connection];
+      this.#cancelConnect();
+    } else if (connection && !connection.isOpen) {
+      this.disconnect();
+    }
+    return frame ?? null;
+  }
+
+  /** Leaves the gateway, and connects to the next after the backoff or `retryAfterMs`. */
+  disconnect(retryAfterMs = 0): void {
+    this.connection?.close();
+    this.connection = null;
+    this.#scheduleConnect(this.backoff.recordFailure(retryAfterMs));
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.disconnect();
+    this.#cancelConnect();
+    this.#notifyReceiver?.();
+  }
+
+  #scheduleConnect(delayMs: number): void {
+    clearTimeout(this.#connectTimer);
+    this.#connectTimer = setTimeout(() => {
+      if (this.#connecting || this.isClosed) return;
+      // With low bandwidth, a fixed slack would interrupt the same frame forever.
+      if (this.connection)
+        this.#frameSlackMs = Math.min(2 * this.#frameSlackMs, MAX_FRAME_SLACK_MS);
+      this.rotation.skipServer();
+      void this.#connect();
+    }, delayMs);
+  }
+
+  async #connect(): Promise<void> {
+    const controller = (this.#connecting = new AbortController());
+    while (this.#connecting === controller) {
+      const connection = await this.rotation
+        .runHedged(
+          (server, signal) => Connection.open(server, signal, this.getFirstFrame()),
+          AbortSignal.any([controller.signal, AbortSignal.timeout(CONNECT_TIMEOUT_MS)]),
+          this.backoff,
+          CONNECT_HEDGE_DELAY_MS,
+        )
+        .catch(() => null);
+      if (this.#connecting !== controller) {
+        connection?.close();
+      } else if (connection) {
+        connection.onActivity = () => this.#notifyReceiver?.();
+        this.#nextConnection = connection;
+        connection.onActivity();
+        return;
+      } else {
+        await sleep(this.backoff.recordFailure(0), controller.signal);
+      }
+    }
+  }
+
+  #cancelConnect(): void {
+    clearTimeout(this.#connectTimer);
+    this.#connecting?.abort();
+    this.#nextConnection?.close();
+    this.#connecting = this.#nextConnection = null;
+  }
+}

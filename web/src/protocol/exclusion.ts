@@ -1,0 +1,34 @@
+/** Whether the entry that ends a seat exposes its ballot: a port of `ruvera.protocol.exclusion`. */
+
+import { equalBytes } from "../bytes.ts";
+import type { Entry } from "../election/entries.ts";
+import { VerificationError } from "../errors.ts";
+import type { Seat } from "./device-state.ts";
+import type { Certificate } from "./frames.ts";
+import { isDissolved, verifyCertificate } from "./roster.ts";
+
+/**
+ * Returns false only if clustermates' signatures prove that no sum has the ballot of `seat`.
+ * Throws VerificationError if `entry` does not end the seat.
+ */
+export async function isExposedBy(
+  voterIndex: number,
+  seat: Seat,
+  entry: Entry,
+  certificate: Certificate | null,
+): Promise<boolean> {
+  const { cluster } = seat;
+  if (entry.tag === "election_closed") return true;
+  if (entry.tag === "cluster_aborted" && equalBytes(entry.clusterId, cluster.clusterId)) {
+    return !(await isDissolved(cluster, entry.dissolveProof));
+  }
+  if (
+    entry.tag === "subtotal_committed" &&
+    equalBytes(entry.subtotal.clusterId, cluster.clusterId) &&
+    !entry.subtotal.voterIndexes.includes(voterIndex)
+  ) {
+    if (certificate) await verifyCertificate(cluster, certificate);
+    return (seat.certifiedPositions ?? certificate?.positions)?.includes(seat.position) ?? true;
+  }
+  throw new VerificationError("the ledger entry does not exclude this voter");
+}
