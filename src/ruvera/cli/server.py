@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from ruvera.election.files import write_new_file
+from ruvera.election.manifest import MANIFEST_VERSION
 from ruvera.errors import InputError
 from ruvera.server.process import ServerOptions, load_configuration, run_server
 from ruvera.server.storage import initialize_data_directory
@@ -48,6 +49,12 @@ def initialize_server(election_directory: Path, key_directory: Path, data_direct
     """
     options = ServerOptions(election_directory, key_directory, data_directory)
     manifest = load_configuration(options).manifest
+    if manifest.version < MANIFEST_VERSION:
+        raise InputError(
+            f"the manifest has version {manifest.version}, but a new election needs version "
+            f"{MANIFEST_VERSION}; the officer must create it again with this release. To continue "
+            "an election that has started, run `ruvera server`"
+        )
     # An initialized directory claims that the server never voted. The marker outlives a lost disk.
     marker_path = key_directory / f"initialized-{manifest.digest.hex()[:16]}"
     if marker_path.exists():

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import uvloop
 
+from ruvera.election.closing_record import FileClosingStore
 from ruvera.election.identity import ServerIdentity, find_server_index, load_identity
 from ruvera.election.manifest import Manifest, load_manifest
 from ruvera.election.roll import Roll
@@ -117,7 +118,11 @@ async def start_components(
     storage = resources.enter_context(closing(GroupCommitStorage(database)))
     transport = transport_class(manifest, server_index, peer_contexts)
     runtime = resources.enter_context(closing(LoopRuntime(transport)))
-    node = TallyNode(runtime, storage, manifest, configuration.roll, configuration.identity)
+    closing_store = FileClosingStore(options.key_directory, manifest.digest)
+    closing_store.register_election()
+    node = TallyNode(
+        runtime, storage, manifest, configuration.roll, configuration.identity, closing_store
+    )
     call_or_abort(node.start)
     announcements = Announcements(runtime, transport)
     announcements.publish_announcement(certificate.expires_at_s if certificate else None)
