@@ -14,21 +14,21 @@ from ruvera.server.tls import CertificateFiles
 _EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
-_election_option = click.option(
+election_option = click.option(
     "--election",
     "election_directory",
     required=True,
     type=_EXISTING_DIRECTORY,
     help="Directory with manifest.json and roll.bin.",
 )
-_keys_option = click.option(
+keys_option = click.option(
     "--keys",
     "key_directory",
     required=True,
     type=_EXISTING_DIRECTORY,
     help="This server's key directory.",
 )
-_data_option = click.option(
+data_option = click.option(
     "--data",
     "data_directory",
     required=True,
@@ -38,9 +38,9 @@ _data_option = click.option(
 
 
 @click.command("init", short_help="Prepare a server's data directory for its first start.")
-@_election_option
-@_keys_option
-@_data_option
+@election_option
+@keys_option
+@data_option
 def initialize_server(election_directory: Path, key_directory: Path, data_directory: Path) -> None:
     """Prepare a data directory, once, before the election's first start.
 
@@ -72,9 +72,9 @@ def initialize_server(election_directory: Path, key_directory: Path, data_direct
 
 
 @click.command("server")
-@_election_option
-@_keys_option
-@_data_option
+@election_option
+@keys_option
+@data_option
 @click.option("--listen", "listen_host", metavar="HOST", help="Address to bind.  [default: all]")
 @click.option(
     "--browser-certificate",
