@@ -6,7 +6,9 @@ from ruvera.audit.evidence_check import SubtotalEvidence
 from ruvera.audit.record_reader import RecordReader
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import hash_ledger_leaf
+from ruvera.election.electorate import Electorate
 from ruvera.election.entries import (
+    ClosePrepared,
     ClusterAborted,
     ClusterOpened,
     ClusterReassigned,
@@ -43,7 +45,7 @@ class LedgerReplay:
         self.state = ElectionState(reader.manifest)
         self.tree = MerkleTree()
         self._reader = reader
-        self._roll = roll
+        self._electorate = Electorate(roll, self.state.amendments)
         self._evidence_lines = reader.read_lines(EVIDENCE_FILE, EvidenceLine)
         self._next_evidence = next(self._evidence_lines, None)
         self._clusters_open_at_close: list[bytes] = []
@@ -144,8 +146,9 @@ class LedgerReplay:
             yield from self._diagnose_subtotal(entry.subtotal)
         elif isinstance(entry, DecryptionShared) and not self.state.decryption_shares:
             yield "either this share or the set of subtotals that it decrypts was changed"
-            for cluster_id in self._clusters_open_at_close[:_MAX_LISTED_CLUSTERS]:
-                yield f"cluster {cluster_id.hex()} was opened, and its subtotal is missing"
+            yield from _describe_open_clusters(self._clusters_open_at_close)
+        elif isinstance(entry, ClosePrepared):
+            yield from _describe_open_clusters(list(self.state.open_clusters))
 
     def _diagnose_subtotal(self, subtotal: Subtotal) -> Iterator[str]:
         state, line = self.state, self._next_evidence
@@ -157,10 +160,15 @@ class LedgerReplay:
         elif line is not None and state.election_key is not None:
             try:
                 verify_evidence(
-                    state.manifest, state.election_key, subtotal, line.evidence, self._roll
+                    state.manifest, state.election_key, subtotal, line.evidence, self._electorate
                 )
             except VerificationError as error:
                 yield str(error)
+
+
+def _describe_open_clusters(cluster_ids: list[bytes]) -> Iterator[str]:
+    for cluster_id in cluster_ids[:_MAX_LISTED_CLUSTERS]:
+        yield f"cluster {cluster_id.hex()} was opened, and its subtotal is missing"
 
 
 def _describe_entry(index: int, entry: Entry | None) -> str:
