@@ -3,11 +3,19 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned, Rejection
+from ruvera.election.amendments import AmendmentKind
+from ruvera.election.entries import (
+    AbortRequested,
+    ClusterAborted,
+    ClusterOpened,
+    ClusterReassigned,
+    Rejection,
+    TermStarted,
+)
 from ruvera.election.limits import compute_dissolve_quorum
 from ruvera.ledger.state import MAX_INCIDENT_COUNT, OpenCluster
 from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder, attest_subtotal
+from tests.support.ledgers import LedgerBuilder, attest_subtotal, open_ledger
 
 OPENS_AT_S = 1_000_000
 ELECTION = create_test_election(5, 60, opens_at_s=OPENS_AT_S, closes_at_s=OPENS_AT_S + 86_400)
@@ -16,9 +24,7 @@ CLUSTER_ID = bytes(range(32))
 
 @pytest.fixture
 def ledger():
-    builder = LedgerBuilder(ELECTION)
-    builder.open_election()
-    return builder
+    return open_ledger(ELECTION)
 
 
 def commit_subtotal(ledger, cluster_id, voters):
@@ -26,7 +32,7 @@ def commit_subtotal(ledger, cluster_id, voters):
 
 
 def abort_cluster(ledger, cluster_id, proof=None):
-    return ledger.append_entry(ClusterAborted(cluster_id, proof, (), ()))
+    return ledger.append_joint_entry(ClusterAborted(cluster_id, proof, (), ()))
 
 
 def test_no_cluster_opens_before_the_key_exists():
@@ -44,8 +50,7 @@ def test_only_free_voters_are_reserved(ledger):
     abort_cluster(ledger, CLUSTER_ID)
     assert ledger.append_entry(entry).rejection == Rejection.DUPLICATE
     assert ledger.state.get_reserving_cluster(10) == other_id
-    assert [ledger.state.is_exposed(voter) for voter in (9, 10, 30)] == [False, False, True]
-    assert [ledger.state.was_reserved(voter) for voter in (30, 32)] == [True, False]
+    assert [ledger.state.get_exposure_count(voter) for voter in (9, 10, 30)] == [0, 0, 1]
 
 
 @pytest.mark.parametrize(
@@ -68,7 +73,7 @@ def test_subtotal_counts_its_voters_once_and_frees_the_others(ledger):
     assert (state.ballot_count, list(state.subtotal_indexes)) == (10, [index])
     assert [state.get_receipt_index(voter) for voter in (0, 10)] == [index, None]
     assert [state.get_absence_count(voter) for voter in (0, 10)] == [0, 1]
-    assert state.is_free(10) and not state.is_exposed(10)
+    assert state.is_free(10) and state.get_exposure_count(10) == 0
 
 
 def test_set_of_nine_is_refused(ledger):
@@ -93,15 +98,17 @@ def test_subtotal_after_an_abort_is_refused(ledger):
 
 
 def test_set_needs_ten_unexposed_voters(ledger):
-    abort_cluster(ledger, ledger.open_cluster(range(10)))
+    abort_cluster(ledger, ledger.open_cluster(range(2)))
     cluster_id = ledger.open_cluster(range(20))
-    assert commit_subtotal(ledger, cluster_id, range(19)).rejection == Rejection.TOO_FEW_UNEXPOSED
-    assert commit_subtotal(ledger, cluster_id, range(20)).is_accepted
+    assert commit_subtotal(ledger, cluster_id, range(11)).rejection == Rejection.TOO_FEW_UNEXPOSED
+    assert commit_subtotal(ledger, cluster_id, range(12)).is_accepted
 
 
 @pytest.mark.parametrize("case", ["valid", "short", "duplicate", "other_cluster", "forged"])
 def test_only_a_valid_dissolve_proof_prevents_exposure(ledger, case):
-    cluster_id, proof = ledger.create_dissolve_proof(25, compute_dissolve_quorum(25))
+    cluster_id, proof = ledger.create_dissolve_proof(
+        25, compute_dissolve_quorum(ELECTION.manifest, 25)
+    )
     *others, last = proof.signatures
     proof = {
         "valid": proof,
@@ -113,7 +120,7 @@ def test_only_a_valid_dissolve_proof_prevents_exposure(ledger, case):
     ledger.open_cluster(range(25), cluster_id)
     assert abort_cluster(ledger, cluster_id, proof).is_accepted
     assert ledger.state.is_free(0)
-    assert ledger.state.is_exposed(0) == (case != "valid")
+    assert ledger.state.get_exposure_count(0) == (case != "valid")
 
 
 def test_subtotal_needs_three_distinct_attestations_of_its_content(ledger):
@@ -176,3 +183,112 @@ def test_turnout_clamps_times_to_the_voting_period(ledger):
     turnout = ledger.state.turnout
     assert (turnout.start_s, turnout.bucket_duration_s) == (OPENS_AT_S, 300)
     assert turnout.ballot_counts == [20, 10, *[0] * 285, 10]
+
+
+def test_turnout_covers_an_extension(ledger):
+    for index, offset_s in enumerate([0, 300, 600, 86_399]):
+        ledger.count_ballots(range(10 * index, 10 * index + 10), wall_time_s=OPENS_AT_S + offset_s)
+    ledger.append_amendment(AmendmentKind.EXTEND, closes_at_s=OPENS_AT_S + 2 * 86_400)
+    ledger.count_ballots(range(40, 51), wall_time_s=OPENS_AT_S + 86_400)
+    turnout = ledger.state.create_copy().turnout
+    assert turnout.bucket_duration_s == 600
+    assert turnout.ballot_counts == [20, 10, *[0] * 141, 10, 11, *[0] * 143]
+
+
+@pytest.mark.parametrize(
+    ("exposed_count", "sum_count", "unexposed_count"), [(6, 1, 12), (1, 2, 20)]
+)
+def test_set_needs_unexposed_voters_for_each_exposed_one(
+    ledger, exposed_count, sum_count, unexposed_count
+):
+    for _ in range(sum_count):
+        abort_cluster(ledger, ledger.open_cluster(range(exposed_count)))
+    voters = range(exposed_count + unexposed_count)
+    cluster_id = ledger.open_cluster(voters)
+    assert commit_subtotal(ledger, cluster_id, voters[:-1]).rejection == Rejection.TOO_FEW_UNEXPOSED
+    assert commit_subtotal(ledger, cluster_id, voters).is_accepted
+
+
+def test_subtotal_needs_more_attesters_than_malicious_servers():
+    ledger = open_ledger(create_test_election(17, 10))
+    entry = ledger.create_subtotal_entry(ledger.open_cluster(range(10)), range(10))
+    forged = replace(entry, attestations=entry.attestations[:4])
+    assert ledger.append_entry(forged).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_entry(replace(entry, attestations=entry.attestations[:5])).is_accepted
+
+
+@pytest.mark.parametrize("holders", [(0, 1, 4), (0, 1, 2, 5)])
+def test_holders_are_servers_and_include_every_attester(ledger, holders):
+    entry = ledger.create_subtotal_entry(ledger.open_cluster(range(10)), range(10))
+    verdict = ledger.append_entry(replace(entry, holders=holders))
+    assert verdict.rejection == Rejection.VERIFICATION_FAILED
+
+
+def test_attestations_cover_the_completion_digest(ledger):
+    entry = ledger.create_subtotal_entry(ledger.open_cluster(range(10)), range(10))
+    verdict = ledger.append_entry(replace(entry, completion_digest=b"\1" * 32))
+    assert verdict.rejection == Rejection.VERIFICATION_FAILED
+
+
+def test_abort_needs_a_dissolve_proof_or_the_statement_of_an_honest_server(ledger):
+    cluster_id, proof = ledger.create_dissolve_proof(10, 10)
+    ledger.open_cluster(range(10), cluster_id)
+    abort = ClusterAborted(ledger.open_cluster(range(10, 20)), proof, (), ())
+    assert ledger.append_entry(abort).rejection == Rejection.NO_QUORUM
+    assert ledger.append_joint_entry(abort, [0]).rejection == Rejection.NO_QUORUM
+    assert ledger.append_joint_entry(abort, [0, 0]).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_joint_entry(abort, [0, 3]).is_accepted
+    assert ledger.append_entry(replace(abort, cluster_id=cluster_id)).is_dissolved
+
+
+@pytest.mark.parametrize("requester", [0, 3], ids=["coordinator", "leader"])
+def test_only_the_coordinator_or_the_leader_requests_an_abort(ledger, requester):
+    ledger.append_entry(TermStarted(3, 3))
+    request = AbortRequested(ledger.open_cluster(range(10)), requester)
+    for forged in (request, replace(request, requester=1)):
+        assert ledger.append_signed_entry(forged, 1).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_signed_entry(request, requester).is_accepted
+    assert ledger.append_signed_entry(request, requester).rejection == Rejection.DUPLICATE
+    assert commit_subtotal(ledger, request.cluster_id, range(10)).is_accepted
+    assert ledger.append_signed_entry(request, requester).rejection == Rejection.CLUSTER_NOT_OPEN
+    assert not ledger.state.abort_requests
+
+
+def test_only_the_leader_reassigns_a_cluster_and_only_to_a_server(ledger):
+    ledger.append_entry(TermStarted(3, 3))
+    entry = ClusterReassigned(ledger.open_cluster(range(10)), 1, 1)
+    for invalid, signer in [(entry, 0), (entry, 1), (replace(entry, coordinator=5), 3)]:
+        verdict = ledger.append_signed_entry(invalid, signer)
+        assert verdict.rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_signed_entry(entry, 3).is_accepted
+
+
+@pytest.mark.parametrize(("server_count", "expected_count"), [(5, 270), (4, 400)])
+def test_invented_clusters_expose_a_bounded_number_of_voters(server_count, expected_count):
+    ledger = open_ledger(create_test_election(server_count, 1000))
+    ledger.append_entry(TermStarted(3, 3))
+
+    def count_exposures(voters, coordinator, requester, is_reassigned=False):
+        for offset in range(0, len(voters), 10):
+            cluster_id, members = ledger.rng.randbytes(32), tuple(voters[offset : offset + 10])
+            ledger.append_entry(ClusterOpened(cluster_id, coordinator, members, ()))
+            if is_reassigned:
+                ledger.append_entry(ClusterReassigned(cluster_id, requester, 1))
+            ledger.append_signed_entry(AbortRequested(cluster_id, requester), requester)
+            abort_cluster(ledger, cluster_id)
+        return sum(map(ledger.state.get_exposure_count, voters))
+
+    assert count_exposures(range(400), coordinator=0, requester=0) == expected_count
+    # Neither naming server 1 nor making it the successor uses up its own budget.
+    assert count_exposures(range(400, 800), coordinator=1, requester=3) == expected_count
+    assert count_exposures(range(800, 810), 0, 1, is_reassigned=True) == 10 * (server_count == 4)
+    assert count_exposures(range(810, 820), coordinator=1, requester=1) == 10
+
+
+def test_reservations_follow_the_amended_electorate(ledger):
+    ledger.append_amendment(AmendmentKind.REVOKE, voter_index=50)
+    ledger.append_amendment(AmendmentKind.ADD, voter_index=60, public_key=bytes(32))
+    assert list(ledger.state.amendment_indexes) == [len(ledger.log) - 2, len(ledger.log) - 1]
+    entry = ClusterOpened(CLUSTER_ID, 0, tuple(range(50, 61)), (0,))
+    assert ledger.append_entry(entry).unreserved_voters == (50,)
+    assert commit_subtotal(ledger, CLUSTER_ID, range(51, 61)).is_accepted

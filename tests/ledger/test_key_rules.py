@@ -1,4 +1,4 @@
-"""The ledger's rules for key generation, close and decryption."""
+"""The ledger's rules for key generation and decryption."""
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from ruvera.election.entries import Rejection
 from ruvera.election.limits import compute_opening_quorum
 from ruvera.ledger.state import Phase
 from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder, corrupt_key_share, sign_as_servers
+from tests.support.ledgers import LedgerBuilder, corrupt_key_share
 
 
 @pytest.fixture
@@ -21,7 +21,7 @@ def ledger():
 
 @pytest.mark.parametrize(
     ("server_count", "expected"),
-    [(1, 1), (2, 2), (3, 2), (4, 3), (5, 3), (8, 6), (9, 6), (25, 17), (200, 134)],
+    [(1, 1), (2, 2), (3, 2), (4, 3), (5, 4), (8, 6), (9, 7), (25, 17), (200, 134)],
 )
 def test_opening_quorum(server_count, expected):
     assert compute_opening_quorum(create_test_election(server_count, 1).manifest) == expected
@@ -47,15 +47,17 @@ def test_opening_needs_the_quorum_and_the_joint_key():
     ledger = LedgerBuilder(create_test_election(9, 1))
     for dealer in range(5):
         ledger.append_dealing(dealer)
-    for server_index in range(5):
+    for server_index in range(6):
         assert ledger.confirm_key_share(server_index).is_accepted
-    copied = replace(entries.decode_entry(ledger.log[-1][0]), server=5)
+    copied = replace(entries.decode_entry(ledger.log[-1][0]), server=6)
     assert ledger.append_entry(copied).rejection == Rejection.VERIFICATION_FAILED
     assert ledger.confirm_key_share(0).rejection == Rejection.DUPLICATE
     assert ledger.append_opening().rejection == Rejection.NO_QUORUM
     ledger.confirm_key_share(8)
     wrong_key = entries.ElectionOpened(BASE.encode())
-    assert ledger.append_entry(wrong_key).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_joint_entry(wrong_key).rejection == Rejection.VERIFICATION_FAILED
+    opening = entries.ElectionOpened(ledger.state.get_joint_key().public_key.encode())
+    assert ledger.append_joint_entry(opening, [0, 1]).rejection == Rejection.NO_QUORUM
     assert ledger.append_opening().is_accepted
     assert ledger.state.opened_index == len(ledger.log) - 1
 
@@ -81,31 +83,36 @@ def test_dealer_set_is_final_after_opening(ledger):
     invalid = corrupt_key_share(ledger.create_dealing(0), 4)
     for dealer, dealing in enumerate([invalid, None, None]):
         ledger.append_dealing(dealer, dealing)
-    for server_index in range(3):
+    for server_index in range(4):
         ledger.confirm_key_share(server_index)
     assert ledger.append_opening().is_accepted
     assert ledger.accuse_dealer(4, 0, invalid).rejection == Rejection.WRONG_PHASE
     assert ledger.append_opening().rejection == Rejection.WRONG_PHASE
 
 
-def test_close_needs_distinct_statements_of_a_majority(ledger):
-    assert ledger.close_election().rejection == Rejection.WRONG_PHASE
-    ledger.open_election()
-    assert ledger.close_election([0, 1]).rejection == Rejection.NO_QUORUM
-    assert ledger.close_election([0, 1, 1]).rejection == Rejection.VERIFICATION_FAILED
-    other_digest = entries.compute_close_digest(bytes(32))
-    statements = sign_as_servers(ledger.election, other_digest, range(3))
-    assert not ledger.append_entry(entries.ElectionClosed(statements)).is_accepted
-    assert ledger.close_election([4, 0, 2]).is_accepted
+def test_election_does_not_open_if_the_result_would_depend_on_a_malicious_dealer(ledger):
+    invalid = corrupt_key_share(corrupt_key_share(ledger.create_dealing(0), 3), 4)
+    for dealer, dealing in enumerate([invalid, None, None]):
+        ledger.append_dealing(dealer, dealing)
+    for server_index in range(3):
+        ledger.confirm_key_share(server_index)
+    assert ledger.append_opening().rejection == Rejection.NO_QUORUM
 
 
-def test_close_aborts_open_clusters_and_fixes_the_total(ledger):
+def test_key_entries_need_a_known_server_and_a_complete_dealer_set(ledger):
+    ledger.append_dealing(0)
+    for entry in (entries.DealerAccused(5, 0, b""), entries.KeyShareConfirmed(0, b"")):
+        assert ledger.append_entry(entry).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_joint_entry(entries.ElectionOpened(b"")).rejection == Rejection.NO_QUORUM
+
+
+def test_close_fixes_the_total(ledger):
     ledger.open_election()
     ledger.count_ballots(range(12), [5, 4])
     ledger.count_ballots(range(12, 22), [0, 10])
     cluster_id = ledger.open_cluster(range(22, 40))
     ledger.close_election()
-    assert ledger.state.get_cluster_end_index(cluster_id) == ledger.state.closed_index
+    assert ledger.state.closed_index == len(ledger.log) - 1
     late = ledger.create_subtotal_entry(cluster_id, range(22, 40), [18, 0])
     assert ledger.append_entry(late).rejection == Rejection.WRONG_PHASE
     ledger.append_decryption_share(4)

@@ -23,6 +23,8 @@ def ledger():
 def get_state_fields(state):
     return vars(state) | {
         "turnout": state.turnout.ballot_counts,
+        "amendments": state.amendments.entries,
+        "outage_log": vars(state.outage_log),
         "encrypted_total": state.encrypted_total.get_ciphertexts(),
     }
 
@@ -78,7 +80,7 @@ def test_listener_sees_each_committed_entry_and_may_append(ledger):
 
 @pytest.mark.parametrize(
     "payload",
-    [b"", b"\x01", b"\x02" + TERM_STARTED[1:], TERM_STARTED + b"\0", b"\x01" + b"\x91" * 100_000],
+    [b"", b"\x01", b"\x03" + TERM_STARTED[1:], TERM_STARTED + b"\0", b"\x01" + b"\x91" * 100_000],
     ids=["empty", "version_only", "unknown_version", "trailing_byte", "deep_nesting"],
 )
 def test_malformed_payload_is_rejected(payload):

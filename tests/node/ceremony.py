@@ -59,6 +59,13 @@ class Ceremony:
         self.world.run_until(self.find_leader, timeout_s=60, poll_interval_s=0.001)
         return self.find_leader()
 
+    def list_hosts_from_leader(self):
+        index = self.wait_for_leader().context.runtime.server_index
+        return self.hosts[index:] + self.hosts[:index]
+
+    def get_distinct_periods(self):
+        return {server.clock.period for server in self.world.list_programs()}
+
     def wait_until_ready(self):
         self.world.run_until(
             lambda: all(server.replica.is_ready for server in self.world.list_programs()), 60

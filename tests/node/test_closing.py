@@ -1,98 +1,106 @@
+"""Statements, aborts, the two closing phases and decryption on simulated servers."""
+
 from itertools import combinations
 
 import pytest
 from msgspec.structs import replace
 
 from ruvera.crypto.threshold import combine_decryption_shares, create_decryption_share
-from ruvera.election.entries import DecryptionShared, ElectionClosed, compute_close_digest
+from ruvera.election import entries
+from ruvera.election.closing_record import ClosingRecord
+from ruvera.election.entries import ClosePrepared, ClusterAborted, DecryptionShared, ElectionClosed
 from ruvera.errors import VerificationError
 from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import Phase
-from ruvera.node.lifecycle.closing import CloseStatement, MajorityDrainTime
+from ruvera.node.lifecycle.statements import Statement, StatementBatch
 from ruvera.runtime import Table
 from tests.node.ceremony import Ceremony
-from tests.support.ledgers import sign_as_servers
+from tests.support.ledgers import add_signature, add_statements
 
 CLOSE_S = 40
-# The times in docs/key-and-close.md. They are not imported, so that a longer drain fails here.
-MIN_DRAIN_S = 6
-MIN_IDLE_S = 4
-MAX_DRAIN_S = 150
+GRACE_END_S = 46
+# The times in docs/key-and-close.md. They are not imported, so that a change fails here.
+MIN_ABORT_AGE_S = 20
+CLOSING_ABORT_AGE_S = 60
+OTHER_ROOT = b"o" * 32
 
 
 @pytest.fixture
 def ceremony():
-    opened = Ceremony(5, close_s=CLOSE_S, voter_count=100)
+    opened = Ceremony(5, close_s=CLOSE_S, grace_s=GRACE_END_S - CLOSE_S, voter_count=100)
     opened.wait_for_phase(Phase.OPEN)
     return opened
 
 
-def list_hosts_from_leader(ceremony):
-    index = ceremony.wait_for_leader().context.runtime.server_index
-    return ceremony.hosts[index:] + ceremony.hosts[:index]
+def open_cluster(ceremony):
+    """Return the subtotal entry of a new cluster, and its coordinator's abort request."""
+    opened, committed = ceremony.create_cluster_entries(ceremony.create_subtotal(range(10), 10))
+    ceremony.commit_entries(opened)
+    request = entries.AbortRequested(opened.cluster_id, 0, absent_voters=(7,))
+    return committed, add_signature(ceremony.election, request, 0)
 
 
-@pytest.mark.parametrize("clock_offset_s", [-86_400, 86_400])
-def test_wrong_clocks_of_a_minority_with_the_leader_do_not_move_the_close(ceremony, clock_offset_s):
-    for host in list_hosts_from_leader(ceremony)[:2]:
-        host.clock_offset_s = clock_offset_s
-    ceremony.run_until_time(CLOSE_S + MIN_DRAIN_S)
-    assert not ceremony.list_entries(ElectionClosed)
-    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=2)
-    assert ceremony.get_distinct_counts() == {(0, 0)}
+def replace_leader(ceremony):
+    host = ceremony.list_hosts_from_leader()[0]
+    host.crash()
+    ceremony.wait_for_leader()
+    host.start()
 
 
-def test_clocks_that_are_wrong_at_different_times_do_not_close(ceremony):
-    for host in ceremony.hosts[:3]:
-        host.clock_offset_s = 86_400
-        ceremony.world.run_for(10)
-        host.clock_offset_s = 0
-    assert not ceremony.list_entries(ElectionClosed)
+def test_result_follows_the_grace_within_three_seconds(ceremony):
+    ceremony.run_until_time(GRACE_END_S)
+    assert not ceremony.list_entries(entries.GraceEnded)
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=3)
+    root = ceremony.wait_for_leader().state.compute_closing_root()
+    for share in ceremony.list_entries(DecryptionShared):
+        assert ceremony.closing_stores[share.server].record.decrypted_root == root
 
 
 def test_invalid_statement_is_not_counted(ceremony):
-    leader_host, *others = list_hosts_from_leader(ceremony)
-    leader_host.clock_offset_s = 86_400
+    leader_host, *others = ceremony.list_hosts_from_leader()
+    manifest = ceremony.election.manifest
+    entry = entries.GraceStarted(entries.convert_to_ms(manifest.closes_at_s))
+    statement = Statement(entries.compute_statement_digest(manifest.digest, entry), bytes(64))
+    ceremony.run_until_time(CLOSE_S - 2)
     for host in others:
-        host.runtime.send(leader_host.index, CloseStatement(bytes(64)))
-    ceremony.world.run_for(1)
-    assert "1 of the 3 required servers" in leader_host.program.closing.describe_blocker()
+        host.runtime.send(leader_host.index, StatementBatch((statement,)))
+    ceremony.run_until_time(CLOSE_S)
+    assert not ceremony.list_entries(entries.GraceStarted)
 
 
-def test_close_waits_while_clusters_keep_committing(ceremony):
-    for index in range(10):
-        ceremony.run_until_time(CLOSE_S + index)
-        ceremony.count_ballots(range(10 * index, 10 * index + 10), yes_count=1)
-    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=MIN_IDLE_S + 2)
-    assert ceremony.get_distinct_counts() == {(90, 10)}
+def test_followers_close_if_the_leader_collects_no_statements(ceremony):
+    ceremony.wait_for_leader().lifecycle.exchange._sources.clear()
+    ceremony.count_ballots(range(10), yes_count=3)
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=GRACE_END_S + 30)
+    assert ceremony.get_distinct_counts() == {(7, 3)}
 
 
-def test_stalled_cluster_delays_the_close_by_at_most_the_drain_limit(ceremony):
-    opened, _ = ceremony.create_cluster_entries(ceremony.create_subtotal(range(10), 10))
-    ceremony.commit_entries(opened)
-    ceremony.run_until_time(CLOSE_S + MAX_DRAIN_S)
-    assert "1 open clusters" in ceremony.wait_for_leader().closing.describe_blocker()
-    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=2)
+def test_close_waits_for_the_subtotal_of_an_open_cluster(ceremony):
+    ceremony.run_until_time(GRACE_END_S - 1)
+    committed, _ = open_cluster(ceremony)
+    ceremony.world.run_for(CLOSING_ABORT_AGE_S - 2)
+    assert all(store.record.root is None for store in ceremony.closing_stores)
+    ceremony.commit_entries(committed)
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=3)
+    assert ceremony.get_distinct_counts() == {(0, 10)}
+
+
+def test_stalled_cluster_delays_the_close_by_at_most_a_minute(ceremony):
+    ceremony.run_until_time(GRACE_END_S - 1)
+    open_cluster(ceremony)
+    ceremony.world.run_for(CLOSING_ABORT_AGE_S - 1)
+    assert "1 open clusters" in ceremony.wait_for_leader().lifecycle.describe_blocker()
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=4)
     assert ceremony.get_distinct_counts() == {(0, 0)}
 
 
-def test_follower_cannot_end_the_drain(ceremony):
-    opened, _ = ceremony.create_cluster_entries(ceremony.create_subtotal(range(10), 10))
-    ceremony.commit_entries(opened)
-    ceremony.run_until_time(CLOSE_S + 10)
-    follower = list_hosts_from_leader(ceremony)[1]
-    follower.runtime.broadcast(range(5), MajorityDrainTime(MAX_DRAIN_S + 1))
-    ceremony.world.run_for(5)
-    assert not ceremony.list_entries(ElectionClosed)
-
-
-def test_ledger_outage_does_not_consume_the_drain_time(ceremony):
-    opened, committed = ceremony.create_cluster_entries(ceremony.create_subtotal(range(10), 10))
-    ceremony.commit_entries(opened)
-    ceremony.run_until_time(CLOSE_S + 2)
+def test_ledger_outage_does_not_age_an_open_cluster(ceremony):
+    ceremony.run_until_time(GRACE_END_S - 1)
+    committed, _ = open_cluster(ceremony)
+    ceremony.world.run_for(3)
     for host in ceremony.hosts:
         ceremony.world.isolate_servers([host.index])
-    ceremony.world.run_for(2 * MAX_DRAIN_S)
+    ceremony.world.run_for(300)
     ceremony.world.heal_partitions()
     ceremony.world.run_for(10)
     ceremony.commit_entries(committed)
@@ -100,13 +108,79 @@ def test_ledger_outage_does_not_consume_the_drain_time(ceremony):
     assert ceremony.get_distinct_counts() == {(0, 10)}
 
 
+def test_cluster_is_aborted_only_on_request_and_at_the_minimum_age(ceremony):
+    open_cluster(ceremony)
+    _, request = open_cluster(ceremony)
+    ceremony.commit_entries(request)
+    ceremony.world.run_for(MIN_ABORT_AGE_S - 1)
+    assert not ceremony.list_entries(ClusterAborted)
+    ceremony.world.run_for(3)
+    [abort] = ceremony.list_entries(ClusterAborted)
+    assert (abort.cluster_id, abort.absent_voters) == (request.cluster_id, (7,))
+    assert len(ceremony.wait_for_leader().state.open_clusters) == 1
+
+
+def test_next_leader_has_the_time_to_commit_a_withheld_subtotal(ceremony):
+    committed, request = open_cluster(ceremony)
+    ceremony.commit_entries(request)
+    ceremony.world.run_for(MIN_ABORT_AGE_S - 4)
+    replace_leader(ceremony)
+    ceremony.world.run_for(MIN_ABORT_AGE_S - 4)
+    ceremony.commit_entries(committed)
+    assert ceremony.wait_for_leader().state.ballot_count == 10
+
+
 def test_close_by_a_minority_releases_no_decryption_share(ceremony):
     ceremony.count_ballots(range(10), yes_count=3)
-    digest = compute_close_digest(ceremony.election.manifest.digest)
-    ceremony.commit_entries(ElectionClosed(sign_as_servers(ceremony.election, digest, [0, 1, 1])))
-    ceremony.run_until_time(CLOSE_S)
+    root = ceremony.wait_for_leader().state.compute_closing_root()
+    for entry in (ClosePrepared(1, root), ElectionClosed(term=1, root=root)):
+        ceremony.commit_entries(add_statements(ceremony.election, entry, [0, 1, 1, 1]))
+    ceremony.run_until_time(GRACE_END_S)
     assert not ceremony.list_entries(DecryptionShared)
-    assert ceremony.get_distinct_counts() == {None}
+
+
+def test_bare_majority_does_not_close_and_names_the_closing_quorum(ceremony):
+    *_, first, second = ceremony.list_hosts_from_leader()
+    first.crash()
+    second.crash()
+    ceremony.run_until_time(GRACE_END_S + 30)
+    assert "signatures of 4 servers" in ceremony.wait_for_leader().lifecycle.describe_blocker()
+    first.start()
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=10)
+
+
+def test_servers_that_locked_another_root_prevent_a_second_close(ceremony):
+    hosts = ceremony.list_hosts_from_leader()[:2]
+    for host in hosts:
+        record = ClosingRecord().commit_root(OTHER_ROOT, host.program.replica.term)
+        ceremony.closing_stores[host.index].record = record
+    replace_leader(ceremony)
+    ceremony.run_until_time(GRACE_END_S + 60)
+    assert not ceremony.list_entries(ClosePrepared)
+    assert "another closing root" in hosts[1].program.lifecycle.describe_blocker()
+
+
+def test_later_prepare_certificate_overrides_a_lock(ceremony):
+    store = ceremony.closing_stores[0]
+    store.record = ClosingRecord().commit_root(OTHER_ROOT, ceremony.wait_for_leader().replica.term)
+    replace_leader(ceremony)
+    ceremony.wait_for_phase(Phase.DECRYPTED)
+    assert store.record.root == ceremony.wait_for_leader().state.compute_closing_root()
+
+
+def test_split_prepare_signatures_do_not_block_the_result(ceremony):
+    for host in ceremony.list_hosts_from_leader()[1:3]:
+        record = ClosingRecord().prepare_root(OTHER_ROOT, host.program.replica.term, None)
+        ceremony.closing_stores[host.index].record = record
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=GRACE_END_S + 60)
+
+
+def test_no_second_decryption_share_is_released(ceremony):
+    for store in ceremony.closing_stores[:3]:
+        store.record = ClosingRecord().decrypt_root(OTHER_ROOT)
+    ceremony.run_until_time(GRACE_END_S + 10)
+    assert {share.server for share in ceremony.list_entries(DecryptionShared)} == {3, 4}
+    assert "share of another total" in ceremony.hosts[0].program.lifecycle.describe_blocker()
 
 
 def test_no_share_is_released_under_a_checkpoint_of_a_minority(ceremony, monkeypatch):

@@ -19,7 +19,7 @@ def test_every_server_reports_the_same_result(server_count):
     assert len(ceremony.list_entries(KeyDealt)) == ceremony.election.manifest.majority
 
 
-@pytest.mark.parametrize("server_count", [3, 4, 5, 9, 12])
+@pytest.mark.parametrize("server_count", [3, 4, 8, 12])
 def test_election_opens_without_the_largest_region(server_count):
     ceremony = Ceremony(server_count, close_s=1000)
     ceremony.wait_until_ready()
@@ -29,7 +29,21 @@ def test_election_opens_without_the_largest_region(server_count):
     ceremony.wait_for_phase(Phase.OPEN)
     ceremony.hosts[0].start()
     ceremony.wait_for_phase(Phase.OPEN)
-    assert ceremony.hosts[0].program.key_generation.get_key_share() is not None
+    state = ceremony.wait_for_leader().state
+    ceremony.world.run_until(lambda: 0 in state.confirmed_servers, timeout_s=5)
+
+
+@pytest.mark.parametrize("does_return", [True, False])
+def test_opening_waits_for_every_server_until_a_minute_before_the_opening_time(does_return):
+    ceremony = Ceremony(5, open_s=120, close_s=1000)
+    ceremony.wait_until_ready()
+    ceremony.hosts[4].crash()
+    ceremony.list_hosts_from_leader()[0].clock_offset_s = 500
+    ceremony.run_until_time(30 if does_return else 59)
+    assert "4 of 5 servers" in ceremony.wait_for_leader().key_generation.describe_blocker()
+    if does_return:
+        ceremony.hosts[4].start()
+    ceremony.wait_for_phase(Phase.OPEN, timeout_s=5)
 
 
 def test_bare_majority_does_not_open_and_names_the_blocker():
@@ -39,8 +53,9 @@ def test_bare_majority_does_not_open_and_names_the_blocker():
         host.crash()
     ceremony.world.run_for(20)
     blocker = ceremony.wait_for_leader().key_generation.describe_blocker()
-    assert "5 of the 6 required servers" in blocker
-    ceremony.hosts[0].start()
+    assert "5 of the 7 required servers" in blocker
+    for host in ceremony.hosts[:2]:
+        host.start()
     ceremony.wait_for_phase(Phase.OPEN)
     assert ceremony.wait_for_leader().key_generation.describe_blocker() is None
 
@@ -70,8 +85,8 @@ def test_wiped_servers_recover_their_shares_from_the_log():
         host.start()
         ceremony.world.run_until(lambda host=host: host.program.replica.is_live, 20)
     assert ceremony.wait_for_leader().state.phase is Phase.OPEN
-    for host in ceremony.hosts[3:]:
-        host.crash()
+    ceremony.hosts[4].crash()
+    ceremony.hosts[3].program.key_generation.get_key_share = lambda: None
     ceremony.wait_for_phase(Phase.DECRYPTED)
     assert ceremony.get_distinct_counts() == {(6, 4)}
 

@@ -11,6 +11,7 @@ from ruvera.crypto.group import SCALAR_SIZE, Point, generate_scalar
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.crypto.signing import SigningKey
 from ruvera.election import cluster, entries
+from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.election.checkpoint import (
     Checkpoint,
     ProvenEntry,
@@ -26,7 +27,7 @@ from ruvera.election.limits import (
     compute_holder_count,
 )
 from ruvera.ledger.machine import ElectionMachine
-from tests.support.elections import TestElection
+from tests.support.elections import OFFICER_KEY, TestElection
 
 
 def sign_as_servers(
@@ -208,6 +209,27 @@ class LedgerBuilder:
         )
         return cluster_id, cluster.DissolveProof(keys, signatures)
 
+    def append_signed_entry(self, entry: entries.SignedEntry, server_index: int) -> Verdict:
+        return self.append_entry(add_signature(self.election, entry, server_index))
+
+    def append_amendment(self, kind: AmendmentKind, **fields: object) -> Verdict:
+        sequence = self.state.amendments.next_sequence
+        return self.append_entry(
+            sign_amendment(self.manifest, OFFICER_KEY, sequence, kind, **fields)
+        )
+
+    def append_recovery(self, server_indexes: Iterable[int]) -> Verdict:
+        digest = entries.compute_recovery_digest(self.manifest.digest, 1, self.state.size)
+        statements = sign_as_servers(self.election, digest, server_indexes)
+        return self.append_entry(entries.Recovered(1, self.state.size, statements))
+
+    def report_downtime(self, server: int, started_at_s: float, ended_at_s: float) -> Verdict:
+        sequence = self.state.outage_log.get_report_count(server)
+        times_ms = map(entries.convert_to_ms, (started_at_s, ended_at_s))
+        return self.append_signed_entry(
+            entries.DowntimeReported(server, sequence, *times_ms), server
+        )
+
     def start_grace(self) -> Verdict:
         closes_at_ms = entries.convert_to_ms(self.state.closes_at_s)
         return self.append_joint_entry(entries.GraceStarted(closes_at_ms))
@@ -255,6 +277,13 @@ class LedgerBuilder:
         return ProvenEntry(index, *self.log[index], proof, self.create_checkpoint())
 
 
+def open_ledger(election: TestElection) -> LedgerBuilder:
+    """Return the ledger of `election` after key generation."""
+    ledger = LedgerBuilder(election)
+    ledger.open_election()
+    return ledger
+
+
 def build_complete_ledger(election: TestElection) -> LedgerBuilder:
     """Return a ledger with every entry type, for 5 servers, 40 voters and 3 options.
 
@@ -274,7 +303,12 @@ def build_complete_ledger(election: TestElection) -> LedgerBuilder:
     ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10), [10, 0]))
     ledger.count_ballots(range(12), [5, 4], wall_time_s=1_800_000_000)
     ledger.count_ballots(range(12, 27), [7, 2], wall_time_s=1_900_000_000)
-    ledger.open_cluster(range(26, 40))
+    ledger.append_signed_entry(entries.AbortRequested(ledger.open_cluster(range(26, 40)), 0), 0)
+    ledger.append_recovery(range(3))
+    for server in range(3):
+        ledger.report_downtime(server, 100, 200)
+    ledger.append_amendment(AmendmentKind.ADD, voter_index=40, public_key=bytes(32))
+    ledger.append_amendment(AmendmentKind.EXTEND, closes_at_s=5_000_000_000)
     ledger.close_election()
     ledger.decrypt_total()
     return ledger

@@ -5,11 +5,18 @@ majority of identity keys could therefore decrypt single subtotals at any later 
 """
 
 import os
+from collections.abc import Iterable
 from pathlib import Path
 
+from ruvera.election.closing_record import list_registered_elections
 from ruvera.election.files import sync_directory
 from ruvera.election.identity import SECRET_KEYS_FILE, TLS_KEY_FILE
+from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
+
+# `ruvera init` names its marker file with this prefix and the start of the fingerprint.
+_MARKER_PREFIX = "initialized-"
+_MARKER_DIGIT_COUNT = 16
 
 
 def find_secret_key_files(key_directory: Path) -> list[Path]:
@@ -19,6 +26,14 @@ def find_secret_key_files(key_directory: Path) -> list[Path]:
     if not paths:
         raise InputError(f"{key_directory} holds no secret keys")
     return paths
+
+
+def list_unfinished_elections(key_directory: Path, finished: Iterable[Manifest]) -> list[str]:
+    """Return the fingerprint prefixes of the elections that use the keys, except `finished`."""
+    marker_paths = key_directory.glob(f"{_MARKER_PREFIX}*")
+    prefixes = {path.name.removeprefix(_MARKER_PREFIX) for path in marker_paths}
+    prefixes.update(item[:_MARKER_DIGIT_COUNT] for item in list_registered_elections(key_directory))
+    return sorted(prefixes - {item.digest.hex()[:_MARKER_DIGIT_COUNT] for item in finished})
 
 
 def erase_file(path: Path) -> None:

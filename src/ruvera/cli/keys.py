@@ -5,9 +5,11 @@ from random import SystemRandom
 
 import click
 
-from ruvera.admin.key_erasure import erase_file, find_secret_key_files
+from ruvera.admin.key_erasure import erase_file, find_secret_key_files, list_unfinished_elections
+from ruvera.audit.result_proof import create_result_proof, verify_result_proof
 from ruvera.audit.verify import verify_record_is_complete
-from ruvera.cli.path_types import DIRECTORY, EXISTING_PATH
+from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
+from ruvera.election.files import create_file, encode_json_document
 from ruvera.election.identity import (
     PUBLIC_KEYS_FILE,
     compute_key_fingerprint,
@@ -16,6 +18,7 @@ from ruvera.election.identity import (
     load_identity,
     save_identity,
 )
+from ruvera.errors import InputError
 
 _keys_option = click.option(
     "--keys",
@@ -43,27 +46,71 @@ def generate_keys(name: str, host: str, key_directory: Path) -> None:
     click.echo(f"Send {key_directory / PUBLIC_KEYS_FILE} to the officer as {name}.json.")
 
 
+@keys_group.command("prove-result")
+@click.option(
+    "--record", "record_path", required=True, type=EXISTING_PATH, help="The exported record."
+)
+@click.option(
+    "--output",
+    "output_path",
+    required=True,
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="The new proof file.",
+)
+def prove_result(record_path: Path, output_path: Path) -> None:
+    """Check a record once, and write a small file for `erase --proof` on every server."""
+    with create_file(output_path) as stream:
+        stream.write(encode_json_document(create_result_proof(record_path)))
+    click.echo(f"Wrote {output_path}. Keep the record: erased servers cannot export it again.")
+
+
 @keys_group.command("erase")
 @_keys_option
 @click.option(
-    "--record",
-    "record_path",
-    type=EXISTING_PATH,
-    help="The exported record, which proves that the keys are no longer needed.",
+    "--proof",
+    "proof_paths",
+    multiple=True,
+    type=EXISTING_FILE,
+    help="A file from `prove-result`. Repeat for each election that has used the keys.",
 )
-@click.option("--cancelled", is_flag=True, help="Erase without a record, after a confirmation.")
-def erase_keys(key_directory: Path, record_path: Path | None, cancelled: bool) -> None:
+@click.option(
+    "--record",
+    "record_paths",
+    multiple=True,
+    type=EXISTING_PATH,
+    help="An exported record, instead of its proof.",
+)
+@click.option("--cancelled", is_flag=True, help="Erase without a result, after a confirmation.")
+def erase_keys(
+    key_directory: Path,
+    proof_paths: tuple[Path, ...],
+    record_paths: tuple[Path, ...],
+    cancelled: bool,
+) -> None:
     """Erase this server's secret keys after the result."""
-    if cancelled == (record_path is not None):
-        raise click.UsageError("pass either --record or, for a cancelled election, --cancelled")
+    if not (proof_paths or record_paths or cancelled):
+        raise click.UsageError("pass --proof, --record or, for a cancelled election, --cancelled")
     paths = find_secret_key_files(key_directory)
-    if record_path is None:
-        click.confirm(
-            "Without the keys of a majority of servers, no ballot can ever be counted. Erase?",
-            abort=True,
+    manifests = [
+        *map(verify_result_proof, proof_paths),
+        *map(verify_record_is_complete, record_paths),
+    ]
+    for manifest in manifests:
+        find_server_index(manifest, load_identity(key_directory))
+    fingerprints = list_unfinished_elections(key_directory, manifests)
+    if cancelled:
+        for election in [f"election {item}" for item in fingerprints] or ["their election"]:
+            click.confirm(
+                f"Without the keys of a majority of servers, no ballot of {election} can ever be "
+                "counted. Erase?",
+                abort=True,
+            )
+    elif fingerprints:
+        raise InputError(
+            "nothing was erased: the keys are also used by each election whose fingerprint starts "
+            f"with {' or '.join(fingerprints)}. Add its --proof once it has a result, or "
+            "--cancelled if it was cancelled"
         )
-    else:
-        find_server_index(verify_record_is_complete(record_path), load_identity(key_directory))
     for path in paths:
         erase_file(path)
         click.echo(f"Erased {path}")

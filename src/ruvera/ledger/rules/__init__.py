@@ -67,10 +67,9 @@ _RULES: dict[type[Entry], tuple[Collection[Phase], _Judge]] = {
 }
 
 _VERSION_1_RULES: dict[type[Entry], tuple[Collection[Phase], _Judge]] = {
-    entries.TermStarted: (_ANY_PHASE, _accept_entry),
-    entries.Rejoined: (_ANY_PHASE, _accept_entry),
     entries.KeyShareConfirmed: (_KEY_GENERATION, keys.judge_key_share_confirmed),
     entries.ElectionOpened: (_KEY_GENERATION, version_1.judge_election_opened),
+    entries.ClusterReassigned: (_OPEN, clusters.judge_successor),
     entries.SubtotalCommitted: (_OPEN, version_1.judge_subtotal_committed),
     entries.ClusterAborted: (_OPEN, version_1.judge_cluster_aborted),
     entries.ElectionClosed: (_OPEN, version_1.judge_election_closed),

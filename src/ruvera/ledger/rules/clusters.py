@@ -30,6 +30,12 @@ def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> 
 
 
 def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassigned) -> Verdict:
+    verify_signed_entry(state, entry, state.leader)
+    return judge_successor(state, entry)
+
+
+def judge_successor(state: ElectionState, entry: entries.ClusterReassigned) -> Verdict:
+    """Return the verdict on `entry`, regardless of its signature."""
     if state.get_cluster_end_index(entry.cluster_id) is not None:
         return Verdict(Rejection.CLUSTER_NOT_OPEN)
     verify_indexes([entry.coordinator], state.manifest.server_count)
@@ -37,10 +43,7 @@ def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassig
     if cluster is None and state.grace_ended_index is not None:
         return Verdict(Rejection.WRONG_PHASE)
     current_epoch = 0 if cluster is None else cluster.epoch
-    if entry.epoch != current_epoch + 1:
-        return Verdict(Rejection.WRONG_EPOCH)
-    verify_signed_entry(state, entry, state.leader)
-    return Verdict()
+    return Verdict() if entry.epoch == current_epoch + 1 else Verdict(Rejection.WRONG_EPOCH)
 
 
 def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommitted) -> Verdict:

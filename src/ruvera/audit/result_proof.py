@@ -1,0 +1,61 @@
+"""A small proof that an election's result is decrypted, so that its keys are no longer needed."""
+
+from pathlib import Path
+
+import msgspec
+
+from ruvera.audit.record_reader import open_record
+from ruvera.audit.verify import verify_record_is_complete
+from ruvera.crypto.merkle import MerkleTree
+from ruvera.election.checkpoint import ProvenEntry
+from ruvera.election.entries import DecryptionShared, decode_verdict
+from ruvera.election.files import decode_versioned_json, read_bounded_file
+from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
+from ruvera.election.receipt import verify_proven_entry
+from ruvera.election.record import LEDGER_FILE
+from ruvera.election.record_lines import LedgerLine, restore_ledger_entry
+from ruvera.errors import VerificationError
+
+RESULT_PROOF_VERSION = 1
+# A proof has about 50 MB at the maximum of 1,000 servers.
+MAX_RESULT_PROOF_BYTES = 2**26
+
+
+class ResultProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The content of a manifest file, and a majority's committed decryption shares."""
+
+    version: int
+    manifest: bytes
+    shares: list[ProvenEntry]
+
+
+def create_result_proof(record_path: Path) -> ResultProof:
+    """Return the proof for the record at `record_path`, which must be complete."""
+    manifest = verify_record_is_complete(record_path)
+    tree, share_lines = MerkleTree(), []
+    with open_record(record_path) as reader:
+        for line in reader.read_lines(LEDGER_FILE, LedgerLine):
+            tree.append(bytes.fromhex(line.leaf_hash))
+            if line.type == DecryptionShared.__struct_config__.tag:
+                share_lines.append(line)
+    shares = []
+    for line in share_lines:
+        payload, verdict = restore_ledger_entry(line)
+        if decode_verdict(verdict).is_accepted:
+            proof = tree.prove_inclusion(line.index, tree.size)
+            shares.append(ProvenEntry(line.index, payload, verdict, proof, reader.checkpoint))
+    return ResultProof(RESULT_PROOF_VERSION, encode_manifest(manifest), shares)
+
+
+def verify_result_proof(path: Path) -> Manifest:
+    """Return the manifest of the election whose result the file at `path` proves."""
+    data = read_bounded_file(path, "result proof", MAX_RESULT_PROOF_BYTES)
+    proof = decode_versioned_json(data, ResultProof, RESULT_PROOF_VERSION, f"result proof {path}")
+    manifest = decode_manifest(proof.manifest)
+    entries = [verify_proven_entry(manifest, share) for share in proof.shares]
+    share_count = len({entry.server for entry in entries if isinstance(entry, DecryptionShared)})
+    if share_count < manifest.majority:
+        raise VerificationError(
+            f"{path} has {share_count} of the {manifest.majority} required decryption shares"
+        )
+    return manifest

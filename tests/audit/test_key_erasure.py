@@ -1,0 +1,73 @@
+"""`ruvera keys erase` with result proofs, and with keys that several elections use."""
+
+import json
+
+import pytest
+
+from ruvera.election.closing_record import FileClosingStore
+from ruvera.election.identity import SECRET_KEYS_FILE, save_identity
+from tests.audit.test_verify import run_command
+from tests.support.elections import create_test_election
+
+# It has the same seed, and therefore the same server keys, as the election of `record_path`.
+NEXT_ELECTION = create_test_election(5, 10)
+
+
+@pytest.fixture
+def key_directory(record_writer, tmp_path):
+    election = record_writer.ledger.election
+    save_identity(election.identities[0], tmp_path / "keys")
+    FileClosingStore(tmp_path / "keys", election.manifest.digest).register_election()
+    return tmp_path / "keys"
+
+
+@pytest.fixture
+def proof_path(record_path, tmp_path):
+    path = tmp_path / "proof.json"
+    result = run_command("keys", "prove-result", "--record", record_path, "--output", path)
+    assert result.exit_code == 0, result.output
+    return path
+
+
+def erase_keys(key_directory, *arguments, stdin=None):
+    result = run_command("keys", "erase", "--keys", key_directory, *arguments, stdin=stdin)
+    assert (key_directory / SECRET_KEYS_FILE).exists() == (result.exit_code != 0)
+    return result
+
+
+def test_proof_replaces_the_record(key_directory, proof_path):
+    assert erase_keys(key_directory, "--proof", proof_path).exit_code == 0
+
+
+def test_proof_needs_distinct_committed_shares_of_a_majority(key_directory, proof_path):
+    proof = json.loads(proof_path.read_text())
+    first, second, third = proof["shares"]
+    for last_shares in ([], [first], [third | {"proof": first["proof"]}]):
+        proof_path.write_text(json.dumps(proof | {"shares": [first, second, *last_shares]}))
+        assert erase_keys(key_directory, "--proof", proof_path).exit_code == 1
+
+
+def test_incomplete_record_yields_no_proof(record_path, tmp_path):
+    (record_path / "evidence.jsonl").write_bytes(b"")
+    path = tmp_path / "proof.json"
+    result = run_command("keys", "prove-result", "--record", record_path, "--output", path)
+    assert (result.exit_code, path.exists()) == (1, False)
+
+
+@pytest.mark.parametrize("is_initialized", [True, False], ids=["init", "empty_disk"])
+def test_keys_of_another_running_election_are_not_erased(
+    key_directory, record_path, proof_path, tmp_path, is_initialized
+):
+    digest = NEXT_ELECTION.manifest.digest
+    if is_initialized:
+        NEXT_ELECTION.write(tmp_path / "next")
+        options = ("--election", tmp_path / "next", "--data", tmp_path / "data")
+        assert run_command("init", "--keys", key_directory, *options).exit_code == 0
+    else:
+        FileClosingStore(key_directory, digest).register_election()
+    for arguments in [("--record", record_path), ("--proof", proof_path)]:
+        assert digest.hex()[:16] in erase_keys(key_directory, *arguments).stderr
+    assert erase_keys(key_directory, "--cancelled", stdin="y\nn\n").exit_code == 1
+    result = erase_keys(key_directory, "--proof", proof_path, "--cancelled", stdin="y\n")
+    assert result.exit_code == 0
+    assert digest.hex()[:16] in result.output

@@ -1,0 +1,201 @@
+"""The ledger's rules for outages, the grace, recoveries and the two closing phases."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election import entries
+from ruvera.election.amendments import AmendmentKind
+from ruvera.election.entries import (
+    ClosePrepared,
+    ElectionClosed,
+    GraceEnded,
+    GraceStarted,
+    Rejection,
+)
+from ruvera.ledger.outages import Outage, compute_grace_end_s
+from tests.support.elections import create_test_election
+from tests.support.ledgers import LedgerBuilder, add_statements, open_ledger
+
+ELECTION = create_test_election(5, 60, opens_at_s=100, closes_at_s=1000, grace_s=300)
+GRACE_STARTED, GRACE_ENDED = GraceStarted(1_000_000), GraceEnded(1_300_000)
+
+
+@pytest.fixture
+def ledger():
+    return open_ledger(ELECTION)
+
+
+def get_rejection(ledger, entry, signers=None):
+    return ledger.append_joint_entry(entry, signers).rejection
+
+
+def check_quorum(ledger, entry, quorum):
+    signers = list(range(quorum - 1))
+    assert get_rejection(ledger, entry, signers) == Rejection.NO_QUORUM
+    assert get_rejection(ledger, entry, [*signers, 0]) is not None
+    assert get_rejection(ledger, entry, range(quorum)) is None
+
+
+def test_grace_starts_and_ends_once_on_the_statements_of_a_majority(ledger):
+    assert get_rejection(LedgerBuilder(ELECTION), GRACE_STARTED) == Rejection.WRONG_PHASE
+    assert get_rejection(ledger, GRACE_ENDED) == Rejection.WRONG_PHASE
+    indexes = []
+    for entry in (GRACE_STARTED, GRACE_ENDED):
+        check_quorum(ledger, entry, 3)
+        indexes.append(len(ledger.log) - 1)
+        assert get_rejection(ledger, entry) == Rejection.DUPLICATE
+    assert [ledger.state.grace_started_index, ledger.state.grace_ended_index] == indexes
+    assert ledger.state.grace_ended_at_s == 1300
+
+
+def test_no_cluster_opens_after_the_grace_but_open_ones_finish(ledger):
+    early_id = ledger.open_cluster(range(10))
+    ledger.start_grace()
+    ledger.count_ballots(range(10, 21))
+    late_id = ledger.open_cluster(range(21, 33))
+    ledger.end_grace()
+    for entry in (
+        entries.ClusterOpened(bytes(32), 0, tuple(range(40, 50)), (0,)),
+        entries.ClusterReassigned(bytes(32), 0, 1),
+    ):
+        assert ledger.append_entry(entry).rejection == Rejection.WRONG_PHASE
+    assert ledger.append_entry(entries.ClusterReassigned(late_id, 1, 1)).is_accepted
+    ledger.append_entry(ledger.create_subtotal_entry(early_id, range(10)))
+    ledger.append_entry(ledger.create_subtotal_entry(late_id, range(21, 33)))
+    assert (ledger.state.ballot_count, ledger.state.grace_ballot_count) == (33, 23)
+
+
+def test_extension_returns_a_started_grace_to_open_and_voids_its_statements(ledger):
+    ledger.start_grace()
+    ledger.count_ballots(range(10))
+    cluster_id = ledger.open_cluster(range(10, 20))
+    assert ledger.append_amendment(AmendmentKind.EXTEND, closes_at_s=2000).is_accepted
+    ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10, 20)))
+    assert (ledger.state.grace_started_index, ledger.state.grace_ballot_count) == (None, 0)
+    assert get_rejection(ledger, GRACE_STARTED) == Rejection.WRONG_TIME
+    replayed = replace(add_statements(ELECTION, GRACE_STARTED), closes_at_ms=2_000_000)
+    assert ledger.append_entry(replayed).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.start_grace().is_accepted
+    assert get_rejection(ledger, GRACE_ENDED) == Rejection.WRONG_TIME
+    assert get_rejection(ledger, GraceEnded(2_300_000)) is None
+    assert not ledger.append_amendment(AmendmentKind.EXTEND, closes_at_s=3000).is_accepted
+
+
+def test_only_the_downtime_of_a_majority_pauses_the_grace(ledger):
+    ledger.start_grace()
+    ledger.report_downtime(0, 0, 1200)
+    ledger.report_downtime(1, 1100, 5000)
+    assert ledger.state.compute_grace_end_s() == 1300
+    ledger.report_downtime(2, 1050, 1150.5)
+    assert ledger.state.outages == [(1100, 1150.5)]
+    assert get_rejection(ledger, GRACE_ENDED) == Rejection.WRONG_TIME
+    assert get_rejection(ledger, GraceEnded(1_350_500)) is None
+    assert ledger.report_downtime(3, 1000, 2000).rejection == Rejection.WRONG_PHASE
+
+
+def test_downtime_report_cannot_be_forged_replayed_or_empty(ledger):
+    report = entries.DowntimeReported(1, 0, 5, 6)
+    assert ledger.append_signed_entry(report, 0).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_signed_entry(report, 1).is_accepted
+    assert ledger.append_signed_entry(report, 1).rejection == Rejection.DUPLICATE
+    assert ledger.report_downtime(1, 7, 7).rejection == Rejection.WRONG_TIME
+    for sequence in (1, 2):
+        assert ledger.append_signed_entry(replace(report, sequence=sequence), 1).is_accepted
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_outages_are_the_seconds_after_opening_in_which_a_majority_was_down(ledger, seed):
+    rng, down_seconds = Random(seed), [set() for _ in range(5)]
+    for server in rng.sample(range(5), counts=[4] * 5, k=20):
+        start_s = rng.randrange(80, 180)
+        end_s = start_s + rng.randint(1, 25)
+        ledger.report_downtime(server, start_s, end_s)
+        down_seconds[server].update(range(start_s, end_s))
+    expected = [s for s in range(100, 210) if sum(s in seconds for seconds in down_seconds) >= 3]
+    outages = ledger.state.outages
+    assert [s for start_s, end_s in outages for s in range(int(start_s), int(end_s))] == expected
+    assert len(outages) == sum(second - 1 not in expected for second in expected)
+
+
+@pytest.mark.parametrize(
+    ("outages", "expected_s"),
+    [
+        ([(500, 900)], 1300),
+        ([(900, 1100)], 1400),
+        ([(1390, 1400), (1100, 1200)], 1410),
+        ([(1100, 1200), (1150, 1200)], 1400),
+        ([(1300, 1400)], 1300),
+        ([(1100, 3000), (3001, 9000)], 4900),
+    ],
+)
+def test_outages_within_the_grace_pause_it_for_at_most_an_hour(outages, expected_s):
+    assert compute_grace_end_s(1000, 300, [Outage(*item) for item in outages]) == expected_s
+
+
+def test_no_root_is_prepared_before_the_grace_and_every_cluster_have_ended(ledger):
+    prepared = ClosePrepared(1, ledger.state.compute_closing_root())
+    ledger.start_grace()
+    assert get_rejection(ledger, prepared) == Rejection.WRONG_PHASE
+    cluster_id = ledger.open_cluster(range(10))
+    ledger.end_grace()
+    assert get_rejection(ledger, prepared) == Rejection.WRONG_PHASE
+    ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10)))
+    assert get_rejection(ledger, prepared) == Rejection.WRONG_ROOT
+
+
+def test_close_needs_a_prepare_and_a_commit_certificate_of_the_same_root(ledger):
+    ledger.end_grace()
+    root = ledger.state.compute_closing_root()
+    prepared, closed = ClosePrepared(6, root), ElectionClosed(term=6, root=root)
+    assert get_rejection(ledger, closed) == Rejection.WRONG_PHASE
+    check_quorum(ledger, prepared, 4)
+    assert get_rejection(ledger, prepared) == Rejection.DUPLICATE
+    assert get_rejection(ledger, ClosePrepared(7, root)) is None
+    reused = replace(closed, statements=add_statements(ELECTION, prepared).statements)
+    assert ledger.append_entry(reused).rejection == Rejection.VERIFICATION_FAILED
+    assert get_rejection(ledger, replace(closed, root=bytes(32))) == Rejection.WRONG_ROOT
+    assert ledger.append_decryption_share(0).rejection == Rejection.WRONG_PHASE
+    check_quorum(ledger, closed, 4)
+    assert ledger.append_decryption_share(0).is_accepted
+
+
+def test_closing_root_covers_the_key_the_total_the_ballots_and_the_electorate():
+    def compute_root(seed=0, voter_count=10, yes_count=0, is_amended=False):
+        ledger = LedgerBuilder(ELECTION, seed)
+        ledger.open_election()
+        if voter_count:
+            ledger.count_ballots(range(voter_count), [yes_count])
+        if is_amended:
+            ledger.append_amendment(AmendmentKind.REMOVE, voter_index=59)
+        return ledger.state.compute_closing_root()
+
+    cases = [(), (0, 11), (0, 10, 1), (0, 10, 0, True), (0, 0), (1, 0)]
+    assert len({compute_root(*case) for case in cases}) == len(cases)
+
+
+def test_recovery_needs_a_majority_and_cannot_be_replayed(ledger):
+    assert ledger.append_recovery([0, 1]).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_recovery([4, 0, 1]).is_accepted
+    assert ledger.state.recoveries == [(len(ledger.log) - 1, (0, 1, 4))]
+    assert ledger.append_payload(ledger.log[-1][0]).rejection == Rejection.DUPLICATE
+
+
+@pytest.mark.parametrize(("recovered_count", "quorum"), [(0, 6), (5, 5), (7, 5), (8, 6)])
+def test_closing_quorum_of_eight_servers_follows_the_latest_recovery(recovered_count, quorum):
+    ledger = open_ledger(create_test_election(8, 1))
+    if recovered_count:
+        ledger.append_recovery(range(3, 8))
+        ledger.append_recovery(range(recovered_count))
+    ledger.end_grace()
+    assert ledger.state.closing_quorum == quorum
+    check_quorum(ledger, ClosePrepared(1, ledger.state.compute_closing_root()), quorum)
+
+
+def test_only_recovered_servers_count_toward_the_lower_closing_quorum(ledger):
+    ledger.append_recovery([0, 1, 2])
+    ledger.end_grace()
+    prepared = ClosePrepared(1, ledger.state.compute_closing_root())
+    assert get_rejection(ledger, prepared, [2, 3, 4]) == Rejection.NO_QUORUM
+    assert get_rejection(ledger, prepared, [1, 2, 3, 4]) is None

@@ -1,0 +1,154 @@
+"""The election clock under wrong clocks, outages, restarts and extensions."""
+
+import math
+
+import pytest
+
+from ruvera.election.amendments import AmendmentKind, sign_amendment
+from ruvera.election.entries import GraceStarted
+from ruvera.errors import VerificationError
+from ruvera.ledger.state import Phase
+from ruvera.node.lifecycle.clock import Period
+from ruvera.node.lifecycle.majority_time import TimeReply
+from ruvera.serialization import Decoder, encode
+from tests.node.ceremony import Ceremony
+from tests.simulation.world import START_WALL_TIME_S
+from tests.support.elections import OFFICER_KEY
+
+OPEN_S, CLOSE_S, GRACE_S = 20, 60, 60
+GRACE_END_S = CLOSE_S + GRACE_S
+
+
+@pytest.fixture
+def ceremony():
+    opened = Ceremony(5, open_s=OPEN_S, close_s=CLOSE_S, grace_s=GRACE_S)
+    opened.wait_for_phase(Phase.OPEN)
+    return opened
+
+
+def check_transition(ceremony, time_s, before, after, tolerance_s=1.5):
+    ceremony.run_until_time(time_s - tolerance_s)
+    assert ceremony.get_distinct_periods() == {before}
+    ceremony.run_until_time(time_s + tolerance_s)
+    assert ceremony.get_distinct_periods() == {after}
+
+
+@pytest.mark.parametrize("clock_offset_s", [-86_400, -30, 30, 86_400])
+def test_wrong_clocks_of_a_minority_with_the_leader_move_no_period(ceremony, clock_offset_s):
+    for host in ceremony.list_hosts_from_leader()[:2]:
+        host.clock_offset_s = clock_offset_s
+    for time_s in (OPEN_S - 1, OPEN_S):
+        ceremony.run_until_time(time_s)
+        for server in ceremony.world.list_programs():
+            assert server.clock.is_opening_ahead() == (time_s < OPEN_S)
+            assert (server.clock.period is Period.BEFORE_OPENING) == (time_s < OPEN_S)
+    check_transition(ceremony, CLOSE_S, Period.OPEN, Period.GRACE)
+    check_transition(ceremony, GRACE_END_S, Period.GRACE, Period.CLOSED)
+
+
+def test_slow_clock_in_a_bare_majority_does_not_prolong_the_grace(ceremony):
+    slow_host, _, _, *lost_hosts = ceremony.list_hosts_from_leader()
+    slow_host.clock_offset_s = -86_400
+    for host in lost_hosts:
+        host.crash()
+    check_transition(ceremony, GRACE_END_S, Period.GRACE, Period.CLOSED)
+
+
+def test_fast_clocks_of_a_minority_do_not_convince_a_restarted_server(ceremony):
+    *fast_hosts, restarted_host, first, second = ceremony.list_hosts_from_leader()
+    for host in fast_hosts:
+        host.clock_offset_s = 86_400
+    for host in (first, second):
+        drop_time_replies(host, [restarted_host.index])
+    restarted_host.crash()
+    restarted_host.start()
+    ceremony.run_until_time(CLOSE_S - 1)
+    assert not ceremony.list_entries(GraceStarted)
+
+
+def drop_time_replies(host, receivers):
+    send = host.runtime.send
+
+    def send_other_messages(receiver, message):
+        if not isinstance(message, TimeReply) or receiver not in receivers:
+            send(receiver, message)
+
+    host.runtime.send = send_other_messages
+
+
+def test_followers_that_read_only_the_leader_keep_the_time(ceremony):
+    _, *followers = ceremony.list_hosts_from_leader()
+    followers[0].clock_offset_s = -86_400
+    for host in followers:
+        drop_time_replies(host, [item.index for item in followers])
+    for host in followers:
+        host.crash()
+        host.start()
+        drop_time_replies(host, [item.index for item in followers])
+        ceremony.wait_until_ready()
+    check_transition(ceremony, CLOSE_S, Period.OPEN, Period.GRACE)
+    check_transition(ceremony, GRACE_END_S, Period.GRACE, Period.CLOSED)
+
+
+def test_clocks_that_are_wrong_at_different_times_do_not_start_the_grace(ceremony):
+    for host in ceremony.hosts[:3]:
+        host.clock_offset_s = 86_400
+        ceremony.world.run_for(10)
+        host.clock_offset_s = 0
+    assert not ceremony.list_entries(GraceStarted)
+
+
+@pytest.mark.parametrize("wall_time_s", [math.nan, math.inf, -1.0])
+def test_time_reply_must_hold_a_time(wall_time_s):
+    with pytest.raises(VerificationError):
+        Decoder(TimeReply, "reply").decode(encode(TimeReply(0.0, wall_time_s)))
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+@pytest.mark.parametrize("failed_count", [3, 5])
+@pytest.mark.parametrize("start_s", [CLOSE_S - 20, CLOSE_S + 20])
+def test_grace_pauses_while_the_ledger_is_down(ceremony, fault, failed_count, start_s):
+    ceremony.run_until_time(start_s)
+    hosts = ceremony.list_hosts_from_leader()
+    for host in hosts[:failed_count]:
+        getattr(host, fault)()
+    ceremony.run_until_time(200)
+    remaining_s = GRACE_END_S - max(start_s, CLOSE_S)
+    for host in hosts:
+        host.resume()
+        host.start()
+    while ceremony.world.now_s < 210:
+        ceremony.world.run_for(0.05)
+        for server in ceremony.world.list_programs():
+            if server.replica.is_ready:
+                assert server.clock.get_remaining_grace_s() == pytest.approx(remaining_s - 4, abs=7)
+    [outage] = ceremony.wait_for_leader().state.outages
+    assert [time_s - START_WALL_TIME_S for time_s in outage] == pytest.approx([start_s, 202], abs=3)
+    check_transition(ceremony, 201 + remaining_s, Period.GRACE, Period.CLOSED, tolerance_s=4)
+
+
+def test_later_restarts_and_lost_disks_neither_lose_nor_prolong_a_pause(ceremony):
+    ceremony.run_until_time(CLOSE_S)
+    for host in ceremony.hosts:
+        host.pause()
+    ceremony.world.run_for(30)
+    for host in ceremony.hosts:
+        host.resume()
+    ceremony.world.run_for(5)
+    for index, host in enumerate(ceremony.list_hosts_from_leader()):
+        (host.wipe_disk if index % 2 else host.crash)()
+        ceremony.world.run_for(7)
+        host.start()
+        ceremony.world.run_for(3)
+    check_transition(ceremony, GRACE_END_S + 31, Period.GRACE, Period.CLOSED, tolerance_s=3)
+
+
+@pytest.mark.parametrize("time_s", [CLOSE_S - 5, GRACE_END_S - 5])
+def test_extension_moves_the_close_until_the_grace_has_ended(ceremony, time_s):
+    ceremony.run_until_time(time_s)
+    manifest, closes_at_s = ceremony.election.manifest, int(START_WALL_TIME_S) + 150
+    ceremony.commit_entries(
+        sign_amendment(manifest, OFFICER_KEY, 1, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
+    )
+    check_transition(ceremony, 150, Period.OPEN, Period.GRACE)
+    check_transition(ceremony, 150 + GRACE_S, Period.GRACE, Period.CLOSED)
