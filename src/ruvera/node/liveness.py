@@ -54,14 +54,15 @@ class LivenessMonitor:
 
     def probe_server(self, server: int) -> None:
         """Test the link to `server`. Call it, however often, while a reply is overdue."""
-        if server not in self._unanswered_counts and not self.has_answered_recently(server):
+        age_s = self._runtime.get_monotonic_s() - self._pong_times_s.get(server, -inf)
+        if server not in self._unanswered_counts and age_s >= PEER_TIMEOUT_S:
             self._unanswered_counts[server] = 0
             self._runtime.send(server, Ping())
 
-    def has_answered_recently(self, server: int) -> bool:
-        """Return whether `server` answered a probe within PEER_TIMEOUT_S."""
+    def is_responsive(self, server: int) -> bool:
+        """Return whether `server`, which the caller keeps probing, is live and answers."""
         age_s = self._runtime.get_monotonic_s() - self._pong_times_s.get(server, -inf)
-        return age_s < PEER_TIMEOUT_S or server == self._runtime.server_index
+        return age_s < FAILURE_DETECTION_S and server in self._replica.live_servers
 
     def detect_backlog(self) -> bool:
         """Return whether messages may have been queued while the others replaced this server.

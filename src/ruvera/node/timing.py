@@ -17,6 +17,8 @@ CAST_DEADLINE_S = 300.0
 
 # The time that the leader needs to notice a failed server.
 FAILURE_DETECTION_S = LIVE_TIMEOUT_S
+# A server probes the link to a peer whose reply has taken this long.
+PROBE_DELAY_S = PEER_TIMEOUT_S / 2
 # A lobby that fills no roster in this time hands its voters to the root lobby.
 HANDOVER_DELAY_S = PEER_TIMEOUT_S / 2
 # A roster whose ClusterOpened is not committed after this time is lost.

@@ -3,7 +3,8 @@
 Each `add_` method raises VerificationError for an invalid frame and ignores a repeated one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -36,6 +37,7 @@ from ruvera.protocol.frames import (
     Release,
     SignedCommitments,
 )
+from ruvera.protocol.join import verify_sealed_ballot
 from ruvera.protocol.roster import Cluster, derive_cluster, map_positions
 from ruvera.protocol.shares import (
     compute_share_size,
@@ -53,6 +55,7 @@ class DealCollector:
         self.cluster = derive_cluster(manifest, nonce, self.headers)
         self.positions = map_positions(self.headers)
         self.deals: dict[int, Deal] = {}
+        self._manifest = manifest
         self._slot_count = manifest.slot_count
         self._nonce = nonce
         self._joins = joins
@@ -82,6 +85,20 @@ class DealCollector:
         self.deals[position] = deal
         self._dealers[position] = Dealer(position, ballot, digest, deal.signature)
         self._coefficients[position] = [point for points in coefficients for point in points]
+
+    def list_voters_except(self, positions: Container[int]) -> tuple[int, ...]:
+        """Return the members who are not at `positions`."""
+        return tuple(voter for voter, item in self.positions.items() if item not in positions)
+
+    def list_invalid_ballots(self, election_key: Point) -> list[int]:
+        """Return the positions whose ballots do not verify."""
+        positions = []
+        for position, join in enumerate(self._joins, 1):
+            try:
+                verify_sealed_ballot(self._manifest, election_key, join.header, join.ballot)
+            except VerificationError:
+                positions.append(position)
+        return positions
 
     def build_draft(self, positions: Sequence[int]) -> Draft:
         """Return the draft for the set `positions`, which must be ascending."""
@@ -165,29 +182,32 @@ class ReleaseCollector:
         self._releases: dict[int, Sequence[Ciphertext]] = {}
 
     def add_release(self, position: int, release: Release) -> None:
-        """Check and keep the release of the member at `position`."""
-        if self.result is not None or position in self.partial_sums:
+        """Check and keep the release of the member at `position`.
+
+        A release is not signed, so an incorrect one does not keep the correct one out.
+        """
+        if self.result is not None or (position in self._releases and self._is_correct(position)):
             return
         partial_sum = PartialSum(position, release.ciphertexts, release.proof)
-        self.partial_sums[position] = partial_sum
         self._releases[position] = self._draft.verify_partial_sum(partial_sum)
+        self.partial_sums[position] = partial_sum
         if len(self._releases) < self._draft.cluster.threshold:
             return
         try:
             subtotal = self._draft.assemble_subtotal(self._releases)
         except VerificationError:
-            self._discard_incorrect_releases()
+            for incorrect in [item for item in self._releases if not self._is_correct(item)]:
+                del self._releases[incorrect], self.partial_sums[incorrect]
             return
         partial_sums = tuple(self.partial_sums[position] for position in sorted(self._releases))
         self.result = subtotal, Completion(self._certificate.signatures, partial_sums)
 
-    def _discard_incorrect_releases(self) -> None:
+    @cached_property
+    def _coefficients(self) -> Sequence[Sequence[Point]]:
         draft = self._draft
         slot_count = len(draft.commitment_sums)
-        coefficients = decode_coefficients(draft.draft.commitments, draft.cluster, slot_count)
-        self._releases = {
-            position: ciphertexts
-            for position, ciphertexts in self._releases.items()
-            if [ciphertext.commitment for ciphertext in ciphertexts]
-            == [evaluate_commitments(points, position) for points in coefficients]
-        }
+        return decode_coefficients(draft.draft.commitments, draft.cluster, slot_count)
+
+    def _is_correct(self, position: int) -> bool:
+        expected = [evaluate_commitments(points, position) for points in self._coefficients]
+        return [ciphertext.commitment for ciphertext in self._releases[position]] == expected

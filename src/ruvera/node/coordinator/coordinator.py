@@ -1,29 +1,34 @@
 """The rounds that this server coordinates, and the dispatch of their messages."""
 
 from ruvera.election.entries import ClusterReassigned, Entry, Verdict
+from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.ledger.state import Phase
+from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.dealing import Dealing
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply
 from ruvera.node.coordinator.roster_cache import RosterCache
-from ruvera.node.coordinator.round import Round, Route, Stage
+from ruvera.node.coordinator.round import Round, Stage
 from ruvera.node.coordinator.takeover import Polling
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.live_clock import LiveClock
-from ruvera.node.lobby.messages import StartCluster
+from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.pause_detector import PauseDetector
+from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
-from ruvera.protocol.frames import Hello, Present, decode_device_frame
+from ruvera.protocol.frames import ClusterReply, decode_device_frame
 from ruvera.runtime import call_periodically
 
-TICK_INTERVAL_S = 0.05
-ORPHAN_SCAN_INTERVAL_S = 0.5
+# The timeout of a dropout's deal is on the path of its clustermates' receipts.
+TICK_INTERVAL_S = timing.TICK_INTERVAL_S / 2
+ORPHAN_SCAN_INTERVAL_S = timing.PEER_TIMEOUT_S / 2
+# A gateway may learn of a reassignment this long before the successor.
+ATTACH_DELAY_S = 2 * timing.TICK_INTERVAL_S
 MAX_ROUND_COUNT = 500
 # A former coordinator's certificate can overtake a dissolve, which then has to be reconsidered.
-REPOLL_AFTER_S = 5.0
+REPOLL_AFTER_S = timing.DEVICE_TIMEOUT_S / 2
 
 
 class Coordinator:
@@ -42,7 +47,6 @@ class Coordinator:
         self._fetcher = fetcher
         self._rosters = rosters
         self._clock = LiveClock(context)
-        self._pause_detector = PauseDetector(context)
         context.runtime.subscribe(StartCluster, self._handle_start)
         context.runtime.subscribe(ForwardReply, self._handle_reply)
         context.runtime.subscribe(AttachMember, self._handle_attach)
@@ -54,35 +58,37 @@ class Coordinator:
         call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
         call_periodically(self._context.runtime, ORPHAN_SCAN_INTERVAL_S, self._take_over_clusters)
 
-    def _handle_start(self, _sender: int, message: StartCluster) -> None:
+    def _handle_start(self, sender: int, message: StartCluster) -> None:
         context = self._context
-        is_stale = self._pause_detector.detect_backlog()
+        is_stale = context.liveness.detect_backlog()
         if is_stale or not context.replica.is_live or len(self.rounds) >= MAX_ROUND_COUNT:
             return
+        for ticket in () if sender == context.runtime.server_index else message.tickets:
+            verify_ticket(context, ticket)
+        voters = [ticket.voter_index for ticket in message.tickets]
+        if sum(context.state.get_receipt_index(voter) is None for voter in voters) < MIN_SET_SIZE:
+            return  # Replayed tickets could otherwise use up MAX_ROUND_COUNT.
         joins = [ticket.join for ticket in message.tickets]
         deals = DealCollector(context.manifest, message.nonce, joins)
         cluster_id = deals.cluster.cluster_id
         is_known = cluster_id in self.rounds or cluster_id in context.state.open_clusters
         if is_known or not self._is_responsible(cluster_id):
             return
-        routes = {
-            ticket.join.header.voter_index: Route(ticket.gateway, ticket.join_id)
-            for ticket in message.tickets
-        }
-        cluster_round = self._create_round(cluster_id, routes)
+        cluster_round = self._create_round(cluster_id, message.tickets)
         cluster_round.enter_stage(Dealing(cluster_round, message, deals))
 
-    def _handle_reply(self, _sender: int, message: ForwardReply) -> None:
+    def _handle_reply(self, sender: int, message: ForwardReply) -> None:
         reply = decode_device_frame(message.frame)
-        if not isinstance(reply, Hello | Present) and reply.cluster_id in self.rounds:
-            self.rounds[reply.cluster_id].handle_reply(message.voter_index, reply)
+        if isinstance(reply, ClusterReply) and reply.cluster_id in self.rounds:
+            self.rounds[reply.cluster_id].handle_reply(sender, message.voter_index, reply)
 
     def _handle_attach(self, sender: int, message: AttachMember) -> None:
         if cluster_round := self.rounds.get(message.cluster_id):
             cluster_round.attach_member(sender, message)
         else:
-            # The gateway may have learned of a reassignment a moment before this server.
-            self._context.runtime.call_later(0.2, lambda: self._attach_member(sender, message))
+            self._context.runtime.call_later(
+                ATTACH_DELAY_S, lambda: self._attach_member(sender, message)
+            )
 
     def _attach_member(self, sender: int, message: AttachMember) -> None:
         if cluster_round := self.rounds.get(message.cluster_id):
@@ -99,7 +105,6 @@ class Coordinator:
             self._take_over_cluster(entry.cluster_id, entry.coordinator)
 
     def _handle_tick(self) -> None:
-        self._pause_detector.detect_backlog()
         for cluster_id, cluster_round in list(self.rounds.items()):
             stage = cluster_round.stage
             if not self._is_responsible(cluster_id):
@@ -110,6 +115,7 @@ class Coordinator:
                 isinstance(stage, Dissolving)
                 and stage.has_released_member
                 and stage.get_age_s() >= REPOLL_AFTER_S
+                and cluster_id in self._context.state.open_clusters
             ):
                 self._poll_members(cluster_round)
             else:
@@ -119,7 +125,8 @@ class Coordinator:
         state = self._context.state
         if cluster := state.open_clusters.get(cluster_id):
             return cluster.coordinator == self._context.runtime.server_index
-        return state.phase is Phase.OPEN and state.get_cluster_end_index(cluster_id) is None
+        can_open = state.phase is Phase.OPEN and state.grace_ended_index is None
+        return can_open and state.get_cluster_end_index(cluster_id) is None
 
     def _take_over_clusters(self) -> None:
         """Recover clusters that were reassigned here, or that this server forgot in a restart."""
@@ -132,13 +139,13 @@ class Coordinator:
             and cluster_id not in self.rounds
             and self._context.replica.is_live
         ):
-            self._poll_members(self._create_round(cluster_id, {}))
+            self._poll_members(self._create_round(cluster_id, ()))
 
     def _poll_members(self, cluster_round: Round) -> None:
         holders = self._context.state.open_clusters[cluster_round.cluster_id].holders
         cluster_round.enter_stage(Polling(cluster_round, self._fetcher, self._rosters, holders))
 
-    def _create_round(self, cluster_id: bytes, routes: dict[int, Route]) -> Round:
-        cluster_round = Round(self._context, self._placement, self._clock, cluster_id, routes)
+    def _create_round(self, cluster_id: bytes, tickets: tuple[Ticket, ...]) -> Round:
+        cluster_round = Round(self._context, self._placement, self._clock, cluster_id, tickets)
         self.rounds[cluster_id] = cluster_round
         return cluster_round

@@ -1,38 +1,46 @@
 """The first stage of a round: send the roster, reserve the voters and wait for their deals."""
 
+from collections.abc import Mapping
+
 from ruvera.election.entries import ClusterOpened, encode_entry
-from ruvera.election.limits import MIN_SET_SIZE, compute_holder_count
-from ruvera.node.coordinator.confirming import SPARE_MEMBER_COUNT, Confirming
+from ruvera.election.exposure import is_balanced
+from ruvera.election.limits import compute_confirmation_quorum, compute_holder_count
+from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.round import Round, Stage
 from ruvera.node.lobby.messages import StartCluster, Ticket
+from ruvera.node.lobby.tickets import get_exposure_count
 from ruvera.node.submission import RetryingSubmitter
+from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, Deal
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 
-BASE_GRACE_S = 0.4
+# Covers one TCP retransmission on a fast link. See journal/deal-grace.md.
+BASE_DEAL_TIMEOUT_S = 0.4
 RESPONSE_TIME_FACTOR = 1.5
-MAX_GRACE_S = 10.0
-# No further cluster can form, so a member has time to fail over to another gateway.
-LAST_CLUSTER_GRACE_S = 8.0
-NO_SPARE_TIMEOUT_S = 4.0
-DEAL_TIMEOUT_S = 10.0
 
 
-def compute_grace_s(ticket: Ticket, is_last: bool) -> float:
+def compute_deal_timeout_s(ticket: Ticket) -> float:
     """Return how long after the roster a cluster waits for the deal of `ticket`.
 
-    Each member has its own grace, so a dropout delays a cluster no more than its deal would have.
+    Each member has its own timeout, so a dropout delays a cluster little more than its deal would.
     """
-    grace_s = BASE_GRACE_S + RESPONSE_TIME_FACTOR * ticket.response_time_ms / 1000
-    grace_s *= 1 + ticket.join.header.attempt**2
-    return min(max(grace_s, LAST_CLUSTER_GRACE_S if is_last else 0.0), MAX_GRACE_S)
+    timeout_s = BASE_DEAL_TIMEOUT_S + RESPONSE_TIME_FACTOR * ticket.response_time_ms / 1000
+    return timeout_s * (1 + ticket.join.header.attempt**2)
+
+
+def trim_set(exposure_counts: Mapping[int, int]) -> tuple[int, ...] | None:
+    """Return the largest balanced set of the positions in `exposure_counts`, or None."""
+    positions = sorted(exposure_counts, key=lambda position: (exposure_counts[position], position))
+    while positions and not is_balanced(exposure_counts[position] for position in positions):
+        positions.pop()
+    return tuple(sorted(positions)) or None
 
 
 class Dealing(Stage):
-    """Collects deals until every member has dealt or used up its grace."""
+    """Collects deals until every member has dealt or timed out."""
 
     is_roster = True
 
@@ -42,11 +50,11 @@ class Dealing(Stage):
         own_index = context.runtime.server_index
         self._deals = deals
         self._roster = encode(build_roster(context.roll, message.nonce, deals.headers))
-        self._grace_s = {
-            ticket.join.header.voter_index: compute_grace_s(ticket, message.is_last)
-            for ticket in message.tickets
-        }
-        self._quorum_age_s: float | None = None
+        self._tickets = {ticket.voter_index: ticket for ticket in message.tickets}
+        self._pending_tickets = dict(self._tickets)
+        self._is_last = message.is_last
+        self._quorum = compute_confirmation_quorum(context.manifest, deals.cluster.size)
+        self._threshold_age_s = 0.0
         other_count = compute_holder_count(context.manifest) - 1
         self._holders = (
             own_index,
@@ -59,50 +67,55 @@ class Dealing(Stage):
         self._submitter = RetryingSubmitter(context)
 
     def build_request(self, voter: int) -> bytes | None:
-        return self._roster if voter in self._grace_s else None
+        return self._roster if voter in self._pending_tickets else None
 
-    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
-        if isinstance(reply, Deal) and self._grace_s.pop(voter, None) is not None:
+    def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
+        if isinstance(reply, Deal) and voter in self._pending_tickets:
+            if is_first_gateway:
+                del self._pending_tickets[voter]
             self._deals.add_deal(self._deals.positions[voter], reply)
+            self._pending_tickets.pop(voter, None)
+            if len(self._deals.deals) == self._deals.cluster.threshold:
+                self._threshold_age_s = self.get_age_s()
 
     def advance(self) -> None:
         reservation = self.round.context.state.open_clusters.get(self.round.cluster_id)
         if reservation is None:
             self._submitter.submit_if_due(self._opening)
-        age_s, cluster = self.get_age_s(), self._deals.cluster
-        dealer_count = len(self._deals.deals)
-        if self._quorum_age_s is None and dealer_count >= cluster.threshold:
-            self._quorum_age_s = age_s
-        if reservation is None or (self._grace_s and age_s < self._get_deadline_s()):
             return
-        positions = self._select_set(reservation.reserved_voters)
-        if positions is not None and dealer_count >= cluster.threshold:
+        age_s = self.get_age_s()
+        is_final = not self._pending_tickets or age_s >= DEVICE_TIMEOUT_S
+        has_quorum = len(self._deals.deals) >= self._quorum
+        if not is_final and (not has_quorum or self._is_deal_expected(age_s)):
+            return
+        if has_quorum and (positions := self._select_set(reservation.reserved_voters)):
             self.round.enter_stage(Confirming(self.round, self._deals, positions, self._holders))
-        elif not self._grace_s or age_s >= DEAL_TIMEOUT_S or not reservation.reserved_voters:
-            self.round.absent_voters = tuple(
-                voter
-                for voter, position in self._deals.positions.items()
-                if position not in self._deals.deals
-            )
+        elif is_final or not reservation.reserved_voters:
+            self.round.absent_voters = self._deals.list_voters_except(self._deals.deals)
             self.round.enter_stage(Dissolving(self.round))
 
-    def _get_deadline_s(self) -> float:
-        if self._quorum_age_s is None:
-            return DEAL_TIMEOUT_S
-        # A slow quorum means that the servers or the network are slow for the others too.
-        deadline_s = max(*self._grace_s.values(), 2 * self._quorum_age_s)
-        if len(self._deals.deals) < self._deals.cluster.threshold + SPARE_MEMBER_COUNT:
-            deadline_s = max(deadline_s, NO_SPARE_TIMEOUT_S)
-        return min(deadline_s, DEAL_TIMEOUT_S)
+    def _is_deal_expected(self, age_s: float) -> bool:
+        context, tickets = self.round.context, self._pending_tickets.values()
+        # A slow threshold of deals means that the servers or the network are slow for all.
+        timeout_s = max(2 * self._threshold_age_s, *map(compute_deal_timeout_s, tickets))
+        if not self._is_last:
+            return age_s < timeout_s
+        # No further cluster may form, so a member has time to fail over to another gateway.
+        return (
+            age_s < max(timeout_s, PEER_TIMEOUT_S)
+            or context.state.grace_started_index is not None
+            or not all(context.liveness.is_responsive(ticket.gateway) for ticket in tickets)
+        )
 
     def _select_set(self, reserved_voters: tuple[int, ...]) -> tuple[int, ...] | None:
-        """Return the positions of the reserved dealers, or None if too few are unexposed."""
-        state, deals = self.round.context.state, self._deals
-        positions = sorted(
-            deals.deals.keys() & {deals.positions[voter] for voter in reserved_voters}
-        )
-        headers = [deals.headers[position - 1] for position in positions]
-        unexposed_count = sum(
-            not header.is_exposed and not state.is_exposed(header.voter_index) for header in headers
-        )
-        return tuple(positions) if unexposed_count >= MIN_SET_SIZE else None
+        """Return the positions of a balanced set of reserved dealers with current keys, or None."""
+        context, exposure_counts = self.round.context, {}
+        for voter, ticket in self._tickets.items():
+            position, header = self._deals.positions[voter], ticket.join.header
+            if (
+                voter in reserved_voters
+                and position in self._deals.deals
+                and not context.electorate.is_superseded(voter, ticket.join_id, header.signature)
+            ):
+                exposure_counts[position] = get_exposure_count(context.state, header)
+        return trim_set(exposure_counts)

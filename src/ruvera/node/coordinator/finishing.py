@@ -2,6 +2,7 @@
 
 from ruvera.node.coordinator.round import Ending, Round, Stage
 from ruvera.node.evidence.replication import EvidenceReplication
+from ruvera.node.timing import DEVICE_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector, ReleaseCollector
 from ruvera.protocol.frames import ClusterReply, DissolveRequest, Progress, Release
 from ruvera.protocol.roster import map_positions
@@ -31,7 +32,7 @@ class Certifying(Stage):
 class Releasing(Stage):
     """Sends the certificate and waits for a threshold of correct releases."""
 
-    stall_timeout_s = 15.0
+    stall_timeout_s = 1.5 * DEVICE_TIMEOUT_S
 
     def __init__(
         self,
@@ -52,7 +53,7 @@ class Releasing(Stage):
             return None
         return encode(self._confirmations.attach_macs(self._certificate, position))
 
-    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
+    def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
         if isinstance(reply, Release) and voter in self._positions:
             self._releases.add_release(self._positions[voter], reply)
 
@@ -80,7 +81,7 @@ class Attesting(Stage):
 class Dissolving(Stage):
     """Asks every member for its Dissolve statement."""
 
-    stall_timeout_s = 8.0
+    stall_timeout_s = DEVICE_TIMEOUT_S
 
     def __init__(self, cluster_round: Round) -> None:
         super().__init__(cluster_round)
@@ -90,5 +91,5 @@ class Dissolving(Stage):
     def build_request(self, voter: int) -> bytes | None:
         return self._request
 
-    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
+    def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
         self.has_released_member |= isinstance(reply, Progress) and reply.has_released

@@ -4,17 +4,23 @@ A device can sign Dissolve only after it has seen the roster. Without these copi
 could neither finish nor dissolve, and all of its members would be exposed.
 """
 
+from contextlib import suppress
+
 from ruvera.election.limits import compute_dissolve_quorum
+from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
-from ruvera.node.coordinator.confirming import SPARE_MEMBER_COUNT
 from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, RosterRequest
+from ruvera.node.lobby.seating import SPARE_COUNT
+from ruvera.node.timing import TICKET_REFRESH_INTERVAL_S
 from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.frames import Roster
+from ruvera.protocol.roster import verify_members
 from ruvera.serialization import Decoder
 
 # A gateway sees about 35 rosters a second at ten times the peak, each of about 25 KB.
 MAX_ROSTER_COUNT = 256
-REQUEST_INTERVAL_S = 3.0
+MAX_ROSTER_BYTES = 64 * 1024
+REQUEST_INTERVAL_S = TICKET_REFRESH_INTERVAL_S
 
 _decode_roster = Decoder[Roster](Roster, "roster").decode
 
@@ -25,15 +31,19 @@ class RosterCache:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._frames: dict[bytes, bytes] = {}
+        self._verified_join_ids: dict[bytes, dict[int, bytes]] = {}
         self._request_times_s: dict[bytes, float] = {}
         context.runtime.subscribe(RosterRequest, self._handle_request)
         context.runtime.subscribe(RosterCopy, self._handle_copy)
 
     def add_roster(self, cluster_id: bytes, frame: bytes) -> None:
-        """Keep `frame`, and evict the oldest one beyond MAX_ROSTER_COUNT."""
-        self._frames[cluster_id] = frame
+        """Keep the unverified `frame`, and evict the oldest one beyond MAX_ROSTER_COUNT."""
+        if len(frame) <= MAX_ROSTER_BYTES:
+            self._frames.setdefault(cluster_id, frame)
         if len(self._frames) > MAX_ROSTER_COUNT:
-            del self._frames[next(iter(self._frames))]
+            oldest_id = next(iter(self._frames))
+            del self._frames[oldest_id]
+            self._verified_join_ids.pop(oldest_id, None)
 
     def send_roster(self, cluster_id: bytes, join_id: bytes, gateway: int) -> None:
         """Send the roster to a reserved member. If it is missing, request it for a later call."""
@@ -48,21 +58,33 @@ class RosterCache:
         # With too few members left for a dissolve, a deal would only expose the dealer.
         if (
             len(free_join_ids)
-            >= compute_dissolve_quorum(context.manifest, len(join_ids)) + SPARE_MEMBER_COUNT
+            >= compute_dissolve_quorum(context.manifest, len(join_ids)) + SPARE_COUNT
         ):
             request = ForwardRequest(cluster_id, free_join_ids, self._frames[cluster_id], True)
             context.runtime.broadcast(context.replica.live_servers, request)
 
     def _list_join_ids(self, cluster_id: bytes) -> dict[int, bytes]:
         """Return the members' join IDs by voter index, or none while the roster is missing."""
+        self._verify_roster(cluster_id)
         if cluster_id not in self._frames:
             self._request_roster(cluster_id)
-            return {}
-        digest, roster = self._context.manifest.digest, _decode_roster(self._frames[cluster_id])
-        return {
-            member.header.voter_index: compute_join_id(digest, member.header)
-            for member in roster.members
-        }
+        return self._verified_join_ids.get(cluster_id, {})
+
+    def _verify_roster(self, cluster_id: bytes) -> None:
+        """Discard the frame of `cluster_id` unless the cluster's members would accept it."""
+        if cluster_id not in self._frames or cluster_id in self._verified_join_ids:
+            return
+        manifest, index_count = self._context.manifest, self._context.state.amendments.index_count
+        with suppress(VerificationError):
+            roster = _decode_roster(self._frames[cluster_id])
+            if verify_members(manifest, roster, 0).cluster_id == cluster_id:
+                self._verified_join_ids[cluster_id] = {
+                    member.header.voter_index: compute_join_id(manifest.digest, member.header)
+                    for member in roster.members
+                    if member.header.voter_index < index_count
+                }
+                return
+        del self._frames[cluster_id]
 
     def _request_roster(self, cluster_id: bytes) -> None:
         context, now_s = self._context, self._context.runtime.get_monotonic_s()
@@ -80,4 +102,6 @@ class RosterCache:
             self._context.runtime.send(sender, RosterCopy(message.cluster_id, frame))
 
     def _handle_copy(self, _sender: int, message: RosterCopy) -> None:
-        self.add_roster(message.cluster_id, message.frame)
+        if message.cluster_id in self._request_times_s:
+            self.add_roster(message.cluster_id, message.frame)
+            self._verify_roster(message.cluster_id)

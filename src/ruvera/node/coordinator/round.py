@@ -1,8 +1,8 @@
 """One cluster on its coordinator: the routes to its members, its stage and its deadline."""
 
+from collections import Counter
 from collections.abc import Iterable
 from math import inf
-from typing import NamedTuple
 
 from ruvera.election.cluster import (
     DissolveProof,
@@ -12,29 +12,23 @@ from ruvera.election.cluster import (
     verify_member_signatures,
 )
 from ruvera.election.entries import ClusterAborted, SubtotalCommitted, encode_entry
-from ruvera.election.limits import compute_dissolve_quorum
+from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AttachMember, ForwardRequest
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.live_clock import LiveClock
+from ruvera.node.lobby.messages import Ticket
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.submission import RetryingSubmitter
+from ruvera.node.timing import PROBE_DELAY_S, ROUND_TIMEOUT_S
 from ruvera.protocol.frames import ClusterReply, Dissolve
 
-ROUND_TIMEOUT_S = 60.0
-# Once other clusters have counted this many ballots during a stage, fresh voters are plentiful. An
+# Once other clusters have counted this many ballots during a stage, companions are plentiful. An
 # abort with exposure then delays the members less than waiting for dropouts to return.
 BUSY_BALLOT_COUNT = 50
 # A successor does not know the roster, so it bounds the devices that claim a seat.
-MAX_ROUTE_COUNT = 200
-
-
-class Route(NamedTuple):
-    """How to reach a member."""
-
-    gateway: int
-    join_id: bytes
+MAX_ROUTES_PER_GATEWAY = 2 * MAX_CLUSTER_SIZE
 
 
 class Stage:
@@ -69,8 +63,12 @@ class Stage:
         """Return the frame that `voter` still has to answer in this stage, if any."""
         return None
 
-    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
-        """Record a member's frame, or raise VerificationError."""
+    def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
+        """Record a member's frame, or raise VerificationError.
+
+        Any server can claim to be a member's new gateway. Without `is_first_gateway`, an unsigned
+        or invalid frame therefore must not count against anyone.
+        """
 
     def advance(self) -> None:
         """Enter the next stage if its conditions hold. Called after every event and on a timer."""
@@ -98,7 +96,7 @@ class Round:
         placement: Placement,
         clock: LiveClock,
         cluster_id: bytes,
-        routes: dict[int, Route],
+        tickets: Iterable[Ticket] = (),
     ) -> None:
         self.context = context
         self.placement = placement
@@ -109,40 +107,53 @@ class Round:
         self.absent_voters: tuple[int, ...] = ()
         self.reported_voters: tuple[int, ...] = ()
         self.stage = Stage(self)
-        self._routes = routes
-        self._has_roster = bool(routes)
+        # Each member's join ID on each gateway. A route is never replaced, since any server could.
+        self._routes = {item.voter_index: {item.gateway: item.join_id} for item in tickets}
+        self._route_counts: Counter[int] = Counter()
+        self._has_roster = bool(self._routes)
+        self._silent_voters: set[int] = set()
+        self._handled_replies: set[tuple[int, int, type[ClusterReply]]] = set()
         self._deadline_s = clock.get_time_s() + ROUND_TIMEOUT_S
 
     def enter_stage(self, stage: Stage) -> None:
         """Make `stage` current and send its requests."""
         self.stage = stage
+        self._silent_voters, self._handled_replies = set(), set()
         self._send_requests(self._routes)
         stage.advance()
 
     def attach_member(self, gateway: int, message: AttachMember) -> None:
-        """Update the route to a member, and repeat the request that it has not answered."""
-        route = self._routes.get(message.voter_index)
+        """Add a route to a member, and repeat the request that it has not answered."""
+        voter = message.voter_index
+        routes = self._routes.get(voter, {})
         if self._has_roster:
-            is_member = route is not None and route.join_id == message.join_id
+            is_member = message.join_id in routes.values()
         elif message.has_roster:
-            is_member = len(self._routes) < MAX_ROUTE_COUNT
+            is_member = gateway in routes or self._route_counts[gateway] < MAX_ROUTES_PER_GATEWAY
         else:
             self.stage.handle_unseated_voter(gateway, message)
             return
         if is_member:
-            self._routes[message.voter_index] = Route(gateway, message.join_id)
-            self.send_request(message.voter_index)
+            self._route_counts[gateway] += gateway not in routes
+            self._routes[voter] = routes | {gateway: message.join_id}
+            self.send_request(voter)
 
-    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
-        """Process a member's frame."""
+    def handle_reply(self, gateway: int, voter: int, reply: ClusterReply) -> None:
+        """Process a member's frame, at most once for each stage, route and frame type."""
+        routes, key = self._routes.get(voter, {}), (gateway, voter, type(reply))
         if isinstance(reply, Dissolve):
             self._handle_dissolve(reply)
-        elif voter in self._routes:
-            self.stage.handle_reply(voter, reply)
+        elif gateway in routes and key not in self._handled_replies:
+            self._handled_replies.add(key)
+            self._silent_voters.discard(voter)
+            self.stage.handle_reply(voter, reply, gateway == next(iter(routes)))
         self.stage.advance()
 
     def check_timers(self) -> None:
         """Advance the stage, or abort the cluster if it is stalled or past its deadline."""
+        if self.stage.get_age_s() >= PROBE_DELAY_S:
+            for voter in self._silent_voters:
+                self.context.liveness.probe_server(next(reversed(self._routes[voter])))
         is_aborting = isinstance(self.stage, Ending) and self.stage.is_abort
         is_overdue = self.clock.get_time_s() >= self._deadline_s or self.stage.is_stalled()
         if is_overdue and not is_aborting:
@@ -158,8 +169,9 @@ class Round:
         receivers: dict[tuple[int, bytes], list[bytes]] = {}
         for voter in voters:
             if frame := self.stage.build_request(voter):
-                gateway, join_id = self._routes[voter]
-                receivers.setdefault((gateway, frame), []).append(join_id)
+                self._silent_voters.add(voter)
+                for gateway, join_id in self._routes[voter].items():
+                    receivers.setdefault((gateway, frame), []).append(join_id)
         for (gateway, frame), join_ids in receivers.items():
             message = ForwardRequest(self.cluster_id, tuple(join_ids), frame, self.stage.is_roster)
             self.context.runtime.send(gateway, message)

@@ -1,23 +1,26 @@
 """The leader's watch over open clusters: it replaces failed coordinators."""
 
+from collections import Counter
+
 from ruvera.election.entries import ClusterAborted, ClusterReassigned, Entry, encode_entry
 from ruvera.ledger.state import OpenCluster
+from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AdoptionRequest
-from ruvera.node.coordinator.round import ROUND_TIMEOUT_S
-from ruvera.node.lifecycle.majority_clock import MajorityClock
+from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import LiveClock
 from ruvera.runtime import call_periodically
 
-TICK_INTERVAL_S = 0.2
-RESUBMIT_INTERVAL_S = 1.0
-# Bounds a cluster whose coordinators stay live but never end it.
-CLUSTER_TIMEOUT_S = 2.5 * ROUND_TIMEOUT_S
-# After close, the members of a stalled cluster must be free while the last lobby still waits.
-DRAIN_CLUSTER_TIMEOUT_S = 30.0
+# An honest coordinator ends its round sooner, so one that stays live for longer is replaced.
+COORDINATOR_TIMEOUT_S = timing.ROUND_TIMEOUT_S + timing.DEVICE_TIMEOUT_S
+CLUSTER_TIMEOUT_S = timing.CAST_DEADLINE_S / 2
+# After the closing time, the reserve waits for the members of a stalled cluster.
+GRACE_CLUSTER_TIMEOUT_S = timing.ROUND_TIMEOUT_S / 2
 # A device can invent cluster IDs, and each adoption costs two ledger entries and a round.
-ADOPTION_INTERVAL_PER_VOTER_S = 10.0
-MAX_RECENT_ADOPTION_COUNT = 1000
+ADOPTION_INTERVAL_PER_VOTER_S = timing.DEVICE_TIMEOUT_S
+MAX_RECENT_ADOPTIONS_PER_SERVER = 200
+
+timing.verify_ascending(timing.ROUND_TIMEOUT_S, COORDINATOR_TIMEOUT_S, CLUSTER_TIMEOUT_S / 2)
 
 
 def request_adoption(context: NodeContext, cluster_id: bytes, voter_index: int) -> None:
@@ -29,18 +32,20 @@ def request_adoption(context: NodeContext, cluster_id: bytes, voter_index: int) 
 class Supervisor:
     """Runs on every server and acts on the leader."""
 
-    def __init__(self, context: NodeContext, majority_clock: MajorityClock) -> None:
+    def __init__(self, context: NodeContext, election_clock: ElectionClock) -> None:
         self._context = context
-        self._majority_clock = majority_clock
+        self._election_clock = election_clock
         self._clock = LiveClock(context)
         self._first_seen_s: dict[bytes, float] = {}
         self._submitted_s: dict[bytes, float] = {}
-        self._adoption_times_s: dict[int, float] = {}
+        # The time and the adopting server of each recent adoption, by voter.
+        self._adoptions: dict[int, tuple[float, int]] = {}
+        self._adoption_counts: Counter[int] = Counter()
         context.runtime.subscribe(AdoptionRequest, self._handle_adoption_request)
 
     def start(self) -> None:
         """Start the timer."""
-        call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+        call_periodically(self._context.runtime, timing.TICK_INTERVAL_S, self._handle_tick)
 
     def _handle_adoption_request(self, sender: int, request: AdoptionRequest) -> None:
         replica, state, cluster_id = self._context.replica, self._context.state, request.cluster_id
@@ -49,12 +54,14 @@ class Supervisor:
             or cluster_id in self._submitted_s
             or cluster_id in state.open_clusters
             or state.get_cluster_end_index(cluster_id) is not None
-            or request.voter_index in self._adoption_times_s
-            or len(self._adoption_times_s) >= MAX_RECENT_ADOPTION_COUNT
+            or request.voter_index in self._adoptions
+            or self._adoption_counts[sender] >= MAX_RECENT_ADOPTIONS_PER_SERVER
         ):
             return
         now_s = self._clock.get_time_s()
-        self._submitted_s[cluster_id] = self._adoption_times_s[request.voter_index] = now_s
+        self._submitted_s[cluster_id] = now_s
+        self._adoptions[request.voter_index] = now_s, sender
+        self._adoption_counts[sender] += 1
         replica.submit(encode_entry(ClusterReassigned(cluster_id, sender, epoch=1)))
 
     def _handle_tick(self) -> None:
@@ -67,23 +74,26 @@ class Supervisor:
         self._submitted_s = {
             cluster_id: time_s
             for cluster_id, time_s in self._submitted_s.items()
-            if now_s - time_s < RESUBMIT_INTERVAL_S
+            if now_s - time_s < timing.PEER_TIMEOUT_S
         }
-        self._adoption_times_s = {
-            voter: time_s
-            for voter, time_s in self._adoption_times_s.items()
+        self._adoptions = {
+            voter: (time_s, server)
+            for voter, (time_s, server) in self._adoptions.items()
             if now_s - time_s < ADOPTION_INTERVAL_PER_VOTER_S
         }
+        self._adoption_counts = Counter(server for _, server in self._adoptions.values())
         live_servers = set(replica.live_servers)
-        is_draining = self._majority_clock.get_time_after_close_s() >= 0
-        timeout_s = DRAIN_CLUSTER_TIMEOUT_S if is_draining else CLUSTER_TIMEOUT_S
+        is_past_close = self._election_clock.get_time_until_close_s() <= 0
+        timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_past_close else CLUSTER_TIMEOUT_S
         for cluster_id, cluster in list(open_clusters.items()):
             entry: Entry
             if cluster_id in self._submitted_s:
                 continue
-            if now_s - self._first_seen_s[cluster_id] >= timeout_s:
+            age_s = now_s - self._first_seen_s[cluster_id]
+            is_overdue = age_s >= (cluster.epoch + 1) * COORDINATOR_TIMEOUT_S
+            if age_s >= timeout_s:
                 entry = ClusterAborted(cluster_id, None, (), ())
-            elif live_servers and cluster.coordinator not in live_servers:
+            elif is_overdue or cluster.coordinator not in live_servers:
                 successor = self._select_successor(cluster)
                 entry = ClusterReassigned(cluster_id, successor, cluster.epoch + 1)
             else:
@@ -92,6 +102,8 @@ class Supervisor:
             replica.submit(encode_entry(entry))
 
     def _select_successor(self, cluster: OpenCluster) -> int:
-        live_servers = self._context.replica.live_servers
-        live_holders = [holder for holder in cluster.holders if holder in live_servers]
-        return self._context.runtime.rng.choice(live_holders or live_servers)
+        context = self._context
+        avoided = context.liveness.slow_servers | {cluster.coordinator}
+        candidates = [server for server in context.replica.live_servers if server not in avoided]
+        holders = [holder for holder in cluster.holders if holder in candidates]
+        return context.runtime.rng.choice(holders or candidates or context.replica.live_servers)

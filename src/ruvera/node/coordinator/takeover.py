@@ -3,9 +3,13 @@
 from contextlib import suppress
 from statistics import median_low
 
-from ruvera.election.limits import compute_dissolve_quorum
+from ruvera.election.limits import (
+    MAX_CLUSTER_SIZE,
+    MIN_ACCOMPLICE_COUNT,
+    compute_confirmation_quorum,
+    compute_dissolve_quorum,
+)
 from ruvera.errors import VerificationError
-from ruvera.node.coordinator.confirming import SPARE_MEMBER_COUNT
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.roster_cache import RosterCache
@@ -13,16 +17,16 @@ from ruvera.node.coordinator.round import Round, Stage
 from ruvera.node.evidence.fetcher import EvidenceFetcher, Search
 from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.replication import EvidenceReplication
+from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector
 from ruvera.protocol.frames import ClusterReply, Poll, Progress
 from ruvera.protocol.roster import map_positions
 from ruvera.serialization import encode
 
 # The decision waits this long after the latest answer, and longer while the draft may still arrive.
-POLL_IDLE_S = 0.7
-DRAFT_WAIT_S = 3.0
-SEARCH_INTERVAL_S = 2.0
-FIRST_ROSTER_BROADCAST_S = 1.0
+POLL_IDLE_S = 0.7 * PEER_TIMEOUT_S
+DRAFT_WAIT_S = 3 * PEER_TIMEOUT_S
+SEARCH_INTERVAL_S = 2 * PEER_TIMEOUT_S
 
 
 class Polling(Stage):
@@ -47,20 +51,28 @@ class Polling(Stage):
         self._holders = holders
         self._request = encode(Poll(cluster_round.cluster_id))
         self._answers: dict[int, Progress] = {}
+        # A server may forge an answer, so a voter can have several unverified confirmations.
+        self._signatures: list[tuple[int, bytes]] = []
         self._last_answer_age_s = 0.0
         self._recovered: tuple[EvidenceReplication, ConfirmationCollector] | None = None
         self._is_searching = False
         self._next_search_age_s = 0.0
-        self._next_broadcast_age_s = FIRST_ROSTER_BROADCAST_S
+        self._next_broadcast_age_s = PEER_TIMEOUT_S
 
     def build_request(self, voter: int) -> bytes | None:
-        return None if voter in self._answers else self._request
+        return self._request
 
-    def handle_reply(self, voter: int, reply: ClusterReply) -> None:
-        if isinstance(reply, Progress) and voter not in self._answers:
-            self._answers[voter] = reply
+    def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
+        if not isinstance(reply, Progress):
+            return
+        if voter not in self._answers and len(self._answers) < MAX_CLUSTER_SIZE:
             self._last_answer_age_s = self.get_age_s()
-            self._add_confirmation(voter)
+        if voter not in self._answers or reply.has_released:
+            self._answers[voter] = reply
+        if reply.confirmation is not None:
+            self._signatures.append((voter, reply.confirmation))
+            if self._recovered is not None:
+                _add_confirmations(*self._recovered, self._signatures[-1:])
 
     def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
         # After the deal, the gateway attaches the voter again, as a member.
@@ -70,22 +82,36 @@ class Polling(Stage):
         idle_s = self.get_age_s() - self._last_answer_age_s
         if self._recovered is None:
             self._search_draft()
-        else:
+        elif self._can_certify(*self._recovered, idle_s):
             replication, confirmations = self._recovered
-            spare_count = 0 if idle_s >= POLL_IDLE_S else SPARE_MEMBER_COUNT
-            threshold = replication.verified_draft.cluster.threshold
-            if len(confirmations.signatures) >= threshold + spare_count:
-                self.round.replication = replication
-                replication.send_draft()
-                self.round.enter_stage(Certifying(self.round, replication, confirmations))
-                return
+            self.round.replication = replication
+            replication.send_draft()
+            self.round.enter_stage(Certifying(self.round, replication, confirmations))
+            return
         if idle_s >= (DRAFT_WAIT_S if self._is_searching else POLL_IDLE_S) and self._can_dissolve():
             self.round.enter_stage(Dissolving(self.round))
         elif idle_s >= POLL_IDLE_S and self.get_age_s() >= self._next_broadcast_age_s:
             # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
-            self._next_broadcast_age_s = 2 * self.get_age_s() + FIRST_ROSTER_BROADCAST_S
+            self._next_broadcast_age_s = 2 * self.get_age_s() + PEER_TIMEOUT_S
             if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
                 self._rosters.broadcast_roster(self.round.cluster_id)
+
+    def _can_certify(
+        self, replication: EvidenceReplication, confirmations: ConfirmationCollector, idle_s: float
+    ) -> bool:
+        cluster, count = replication.verified_draft.cluster, len(confirmations.signatures)
+        quorum = compute_confirmation_quorum(self.round.context.manifest, cluster.size)
+        if count >= quorum:
+            return True
+        # More releases than the tolerated liars show that a predecessor had the quorum. Repeating
+        # its certificate is then the only way to end a cluster that cannot dissolve.
+        released_count = sum(answer.has_released for answer in self._answers.values())
+        return (
+            count >= cluster.threshold
+            and released_count > quorum - cluster.threshold
+            and idle_s >= POLL_IDLE_S
+            and not self._can_dissolve()
+        )
 
     def _can_dissolve(self) -> bool:
         answers = self._answers.values()
@@ -101,7 +127,7 @@ class Polling(Stage):
         if (
             self._is_searching
             or self.get_age_s() < self._next_search_age_s
-            or all(answer.confirmation is None for answer in answers)
+            or len(self._signatures) < MIN_ACCOMPLICE_COUNT
         ):
             return
         context = self.round.context
@@ -129,17 +155,22 @@ class Polling(Stage):
             draft = replication.verified_draft
         except VerificationError:
             return False
-        self._recovered = replication, ConfirmationCollector(draft.cluster, draft.draft.positions)
+        confirmations = ConfirmationCollector(draft.cluster, draft.draft.positions)
+        _add_confirmations(replication, confirmations, self._signatures)
+        if len(confirmations.signatures) < MIN_ACCOMPLICE_COUNT:
+            return False  # A holder can build a valid draft of a set that was never proposed.
+        self._recovered = replication, confirmations
         self._end_search()
-        for voter in self._answers:
-            self._add_confirmation(voter)
         return True
 
-    def _add_confirmation(self, voter: int) -> None:
-        signature = self._answers[voter].confirmation
-        if self._recovered is None or signature is None:
-            return
-        replication, confirmations = self._recovered
-        if position := map_positions(replication.verified_draft.draft.headers).get(voter):
+
+def _add_confirmations(
+    replication: EvidenceReplication,
+    confirmations: ConfirmationCollector,
+    signatures: list[tuple[int, bytes]],
+) -> None:
+    positions = map_positions(replication.verified_draft.draft.headers)
+    for voter, signature in signatures:
+        if voter in positions:
             with suppress(VerificationError):
-                confirmations.add_confirmation(position, signature)
+                confirmations.add_confirmation(positions[voter], signature)

@@ -1,229 +1,197 @@
-"""The lobby: it groups waiting voters into rosters without stranding a remainder.
+"""The lobby: it groups waiting voters into rosters by the rules of docs/lobby-and-close.md."""
 
-Any lobby seals a cluster while enough voters stay behind for another. A lobby that fills too slowly
-hands its tickets to the root lobby, and only the root seals a remainder, once arrivals stop.
-"""
-
-from collections import deque
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
-from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
+from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.gateway.slow_voters import SlowVoters
-from ruvera.node.gateway.ticket_sender import REFRESH_INTERVAL_S
-from ruvera.node.lifecycle.drain_clock import DrainClock
-from ruvera.node.lifecycle.majority_clock import MajorityClock
-from ruvera.node.lobby.messages import (
-    ExtendDrain,
-    StartCluster,
-    SubmitTickets,
-    Ticket,
-    WithdrawTicket,
-)
+from ruvera.node.lifecycle.clock import ElectionClock, Period
+from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.remainder_hold import RemainderHold
+from ruvera.node.lobby.reserve import Reserve, WaitReason
 from ruvera.node.lobby.seating import (
-    MIN_SIZE_WITH_SPARE,
-    Standing,
+    MAX_ABSENCE_COUNT,
+    USUAL_ROSTER_SIZE,
+    SeatingPolicy,
     WaitingVoter,
-    choose_cluster_size,
-    estimate_first_cast_s,
-    get_standing,
-    select_full_clusters,
-    select_remainder,
+    compute_min_size,
+    estimate_longest_wait_s,
+    select_rosters,
 )
-from ruvera.node.pause_detector import PauseDetector
+from ruvera.node.lobby.tickets import TicketPool
 from ruvera.runtime import call_periodically
 
-TICK_INTERVAL_S = 0.1
-LINGER_S = 0.7
-LOCAL_LINGER_S = 2.3
-TICKET_LIFETIME_S = 8.0
-SEALED_LIFETIME_S = 2.5
-MAX_TICKET_COUNT = 10_000
-# A report may be false, so the first remainders after close include voters with a single report.
-# The limit bounds the dissolves that real dealers of invalid shares can cause.
-MAX_REMAINDERS_WITH_REPORTED = 2
+# A report may be false, so the grace's first reserves are seated with the voters who have a single
+# report. The limit bounds the dissolves that real dealers of invalid shares can cause.
+MAX_RESERVES_WITH_REPORTED = 2
 
 
 class Lobby:
-    """The tickets that wait on this server, at most one for each voter."""
+    """Forms rosters of the tickets on this server, or hands the tickets to the root lobby."""
 
-    def __init__(
-        self,
-        context: NodeContext,
-        placement: Placement,
-        clock: MajorityClock,
-        drain_clock: DrainClock,
-        slow_voters: SlowVoters,
-    ) -> None:
+    def __init__(self, context: NodeContext, placement: Placement, clock: ElectionClock) -> None:
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
         self._clock = clock
-        self._waiting: dict[int, WaitingVoter] = {}
-        # Voters whose roster is sealed and whose reservation is not committed yet, with expiry.
-        self._sealed: dict[int, float] = {}
-        # These voters' returns are no arrivals, or one voter could hold the remainder forever.
-        self._withdrawn: deque[int] = deque(maxlen=64)
-        self._drain_remainder_count = 0
-        self._hold = RemainderHold(context, clock, drain_clock, slow_voters)
-        self._pause_detector = PauseDetector(context)
+        self._pool = TicketPool(context)
+        self._reserve = Reserve(clock, placement.traffic)
+        # The time and coordinator of each roster whose ClusterOpened is not committed, by voter.
+        self._seated: dict[int, tuple[float, int]] = {}
+        self._wait_reason = WaitReason.TOO_FEW_VOTERS
+        # The number of tickets at which a roster may be possible before the next tick.
+        self._trigger_count = 0
+        self._ballot_count = 0
+        self._reported_reserve_count = 0
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
-        context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
         context.machine.subscribe(self._handle_entry)
+
+    @property
+    def voter_count(self) -> int:
+        """The number of voters who wait in this lobby."""
+        return len(self._pool.voters)
+
+    @property
+    def wait_reason(self) -> WaitReason | None:
+        """Why those voters wait, or None if there are none."""
+        return self._wait_reason if self._pool.voters else None
 
     def start(self) -> None:
         """Start the timer."""
-        call_periodically(self._runtime, TICK_INTERVAL_S, self._handle_tick)
+        call_periodically(self._runtime, timing.TICK_INTERVAL_S, self._handle_tick)
 
-    def _handle_tickets(self, _sender: int, message: SubmitTickets) -> None:
+    def _is_root(self) -> bool:
+        return self._placement.get_root_lobby() == self._runtime.server_index
+
+    def _handle_tickets(self, sender: int, message: SubmitTickets) -> None:
+        if self._context.liveness.detect_backlog():
+            return
         now_s = self._runtime.get_monotonic_s()
-        if self._discard_backlog(now_s):
-            return
         for ticket in message.tickets:
-            self._add_ticket(ticket, now_s)
-        reserve_count = self._get_reserve_count()
-        cluster_size = choose_cluster_size(self._placement.get_cluster_rate())
-        if len(self._waiting) >= cluster_size + reserve_count:
-            self._remove_stale_tickets(now_s)
-            candidates = self._list_candidates(max_report_count=0)
-            for members in select_full_clusters(candidates, cluster_size, reserve_count):
-                self._seal_cluster(members, is_last=False)
-
-    def _discard_backlog(self, now_s: float) -> bool:
-        """Drop all tickets if other lobbies may have them too, and return whether it did."""
-        if not self._pause_detector.detect_backlog():
-            return False
-        self._waiting = {}
-        # The remainder waits until the gateways have refreshed the tickets that are still valid.
-        self._hold.hold_until(now_s + REFRESH_INTERVAL_S + LINGER_S)
-        return True
-
-    def _get_reserve_count(self) -> int:
-        """Return 0 in a surge, where the root and the many part-filled lobbies are the reserve."""
-        placement = self._placement
-        is_root = placement.get_root_lobby() == self._runtime.server_index
-        is_exempt = placement.is_local and placement.is_surging() and not is_root
-        return 0 if is_exempt else MIN_SIZE_WITH_SPARE
-
-    def _add_ticket(self, ticket: Ticket, now_s: float) -> None:
-        state, voter = self._context.state, ticket.join.header.voter_index
-        if voter >= self._context.manifest.roll_size or voter in self._sealed:
-            return
-        joined_s = now_s - ticket.waited_ms / 1000
-        if current := self._waiting.get(voter):
-            # The latest join wins, because the earlier one may be from a page that was closed.
-            if (
-                ticket.join_id == current.ticket.join_id
-                and ticket.gateway == current.ticket.gateway
-            ):
-                current.expires_s = now_s + TICKET_LIFETIME_S
-            elif joined_s > current.joined_s:
-                current.ticket, current.joined_s = ticket, joined_s
-                current.expires_s = now_s + TICKET_LIFETIME_S
-        elif len(self._waiting) < MAX_TICKET_COUNT:
-            standing = get_standing(state, ticket)
-            expires_s = now_s + TICKET_LIFETIME_S
-            self._waiting[voter] = WaitingVoter(ticket, standing, joined_s, now_s, expires_s)
-            if standing is Standing.FRESH and voter not in self._withdrawn:
-                # A ticket that is submitted again after a lost seal is no new arrival.
-                self._hold.record_arrival(voter, min(now_s, joined_s + LINGER_S))
-
-    def _handle_withdrawal(self, sender: int, message: WithdrawTicket) -> None:
-        current = self._waiting.get(message.voter_index)
-        if current and (current.ticket.join_id, current.ticket.gateway) == (
-            message.join_id,
-            sender,
-        ):
-            del self._waiting[message.voter_index]
-            self._withdrawn.append(message.voter_index)
+            if ticket.voter_index in self._seated:
+                continue
+            voter = self._pool.add_ticket(sender, ticket, now_s)
+            # A return restarts the quiet period only in an empty lobby, where it delays nobody.
+            if voter and self.voter_count == 1:
+                self._reserve.record_arrival(now_s)
+            elif voter and voter.first_arrived_s == now_s:
+                self._reserve.record_arrival(now_s, voter.claimed_cast_s)
+        if self.voter_count >= self._trigger_count and self._context.replica.is_live:
+            self._pool.remove_stale_tickets(now_s)
+            self._form_rosters(now_s)
 
     def _handle_entry(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
-        if self._sealed and isinstance(entry, ClusterOpened):
-            for voter in entry.voter_indexes:
-                self._sealed.pop(voter, None)
+        if self._seated and isinstance(entry, ClusterOpened):
+            for voter_index in entry.voter_indexes:
+                self._seated.pop(voter_index, None)
 
     def _handle_tick(self) -> None:
-        now_s = self._runtime.get_monotonic_s()
-        self._discard_backlog(now_s)
-        self._expire_seals(now_s)
-        self._hold.observe_ledger(has_unopened_roster=bool(self._sealed))
-        if not self._context.replica.is_live:
-            return
-        self._remove_stale_tickets(now_s)
-        is_closing = self._clock.get_time_after_close_s() >= 0
-        # An open cluster extends the drain by itself, and in a surge every gateway has a lobby.
-        if is_closing and not self._context.state.open_clusters:
-            self._extend_drain()
-        if not self._waiting:
-            return
-        root = self._placement.get_root_lobby()
-        linger_s = LOCAL_LINGER_S if self._placement.is_local and not is_closing else LINGER_S
-        if root == self._runtime.server_index:
-            if not self._hold.is_held(self._waiting):
-                self._seal_remainder(now_s, is_closing)
-        elif now_s - next(iter(self._waiting.values())).arrived_s >= linger_s:
+        context, now_s = self._context, self._runtime.get_monotonic_s()
+        if has_backlog := context.liveness.detect_backlog():
+            self._pool.voters.clear()
+        self._pool.remove_stale_tickets(now_s)
+        self._watch_clusters(now_s)
+        if has_backlog or not context.replica.is_live:
+            self._reserve.record_arrival(now_s)
+            self._wait_reason = WaitReason.LEDGER_DOWN
+        elif self._pool.voters:
+            self._form_rosters(now_s)
+            if not self._is_root():
+                self._hand_over_if_due(now_s)
+
+    def _watch_clusters(self, now_s: float) -> None:
+        state = self._context.state
+        if self._ballot_count != state.ballot_count:
+            self._ballot_count = state.ballot_count
+            self._pool.forget_departed_voters()
+        # A voter can invent a cluster, but not one with reservations.
+        if self._seated or any(item.reserved_voters for item in state.open_clusters.values()):
+            self._reserve.record_open_cluster(now_s)
+        for voter_index, (seated_s, coordinator) in list(self._seated.items()):
+            if now_s - seated_s >= timing.ROSTER_TIMEOUT_S:
+                del self._seated[voter_index]
+                self._reserve.record_arrival(now_s)
+            elif now_s - seated_s >= timing.PROBE_DELAY_S:
+                self._context.liveness.probe_server(coordinator)
+
+    def _hand_over_if_due(self, now_s: float) -> None:
+        voters, root = self._pool.voters.values(), self._placement.get_root_lobby()
+        oldest_s = now_s - self._placement.get_handover_delay_s()
+        if any(voter.arrived_s <= oldest_s for voter in voters):
             tickets = tuple(
-                replace(item.ticket, waited_ms=int((now_s - item.joined_s) * 1000))
-                for item in self._waiting.values()
+                replace(
+                    voter.ticket,
+                    waited_ms=int(1000 * min(now_s - voter.joined_s, timing.CAST_DEADLINE_S)),
+                )
+                for voter in voters
             )
-            self._waiting = {}
+            self._pool.voters.clear()
             self._runtime.send(root, SubmitTickets(tickets))
+            self._context.liveness.probe_server(root)
 
-    def _expire_seals(self, now_s: float) -> None:
-        """Treat a roster that no coordinator opened as a fault."""
-        for voter, expires_s in list(self._sealed.items()):
-            if expires_s <= now_s:
-                del self._sealed[voter]
-                self._hold.record_fault(expires_s - SEALED_LIFETIME_S)
+    def _form_rosters(self, now_s: float) -> None:
+        reliable = [voter for voter in self._pool.voters.values() if voter.is_reliable]
+        # A smaller roster would not help an exposed voter, who needs more companions.
+        unexposed = [voter for voter in reliable if not voter.exposure_count]
+        wait_s = estimate_longest_wait_s(unexposed, now_s)
+        is_root, period = self._is_root(), self._clock.period
+        min_size = MIN_SET_SIZE if period is Period.GRACE else compute_min_size(wait_s)
+        size = self._placement.get_roster_size()
+        reserve_count = self._reserve.compute_count(is_root, wait_s)
+        if not is_root and self._placement.is_surging():
+            reserve_count = 0  # The many partly filled lobbies of a surge are a reserve together.
+        if len(reliable) < min_size or period is Period.CLOSED:
+            self._wait_reason = WaitReason.TOO_FEW_VOTERS
+        elif reason := (
+            self._reserve.find_wait_reason(reliable, now_s)
+            if is_root
+            else WaitReason.TOO_FEW_VOTERS
+        ):
+            self._wait_reason = reason
+            candidates = self._list_candidates(now_s, max_report_count=0)
+            self._start_clusters(candidates, SeatingPolicy(size, reserve_count), is_last=False)
+        else:
+            self._wait_reason = WaitReason.TOO_FEW_UNEXPOSED
+            is_last = self._reserve.is_closing(wait_s) or not self._placement.traffic.is_steady()
+            self._seat_everyone(now_s, min_size, is_last or min_size < USUAL_ROSTER_SIZE)
+        self._trigger_count = size + reserve_count
+        if self.voter_count >= 2 * self._trigger_count:
+            # Most of these voters cannot be seated, and each new ticket would scan them all.
+            self._trigger_count += self.voter_count
 
-    def _remove_stale_tickets(self, now_s: float) -> None:
-        state = self._context.state
-        self._waiting = {
-            voter: item
-            for voter, item in self._waiting.items()
-            if item.expires_s > now_s
-            and state.get_reserving_cluster(voter) is None
-            and state.get_receipt_index(voter) is None
-        }
+    def _seat_everyone(self, now_s: float, min_size: int, is_last: bool) -> None:
+        is_grace, voter_count = self._clock.period is Period.GRACE, self.voter_count
+        max_report_count = int(self._reported_reserve_count < MAX_RESERVES_WITH_REPORTED)
+        policy = SeatingPolicy(
+            min_size, seats_everyone=True, max_reported_count=MAX_CLUSTER_SIZE if is_grace else 1
+        )
+        self._start_clusters(self._list_candidates(now_s, max_report_count), policy, is_last)
+        self._reported_reserve_count += is_grace and self.voter_count < voter_count
 
-    def _extend_drain(self) -> None:
-        """Keep the election open while the waiting and expected voters suffice for a cluster."""
-        leader = self._context.replica.leader_index
-        voter_count = sum(item.standing is Standing.FRESH for item in self._waiting.values())
-        voter_count += self._hold.count_missing_voters(self._waiting)
-        if leader is not None and (self._sealed or voter_count >= MIN_SET_SIZE):
-            self._runtime.send(leader, ExtendDrain())
+    def _list_candidates(self, now_s: float, max_report_count: int) -> list[WaitingVoter]:
+        """Return the voters whose backoff has passed, or in the grace those with few reports."""
+        voters = self._pool.voters.values()
+        if self._clock.period is Period.GRACE:
+            return [voter for voter in voters if voter.report_count <= max_report_count]
+        return [voter for voter in voters if now_s - voter.arrived_s >= _compute_backoff_s(voter)]
 
-    def _list_candidates(self, max_report_count: int) -> list[WaitingVoter]:
-        """Return the waiting voters; after close, those with up to `max_report_count` reports."""
-        if self._clock.get_time_after_close_s() < 0:
-            return list(self._waiting.values())
-        state = self._context.state
-        return [
-            item
-            for voter, item in self._waiting.items()
-            if state.get_report_count(voter) <= max_report_count
-        ]
+    def _start_clusters(
+        self, candidates: Iterable[WaitingVoter], policy: SeatingPolicy, is_last: bool
+    ) -> None:
+        for roster in select_rosters(self._context.manifest, candidates, policy):
+            tickets = tuple(voter.ticket for voter in roster)
+            coordinator = self._placement.select_coordinator([item.gateway for item in tickets])
+            for ticket in tickets:
+                del self._pool.voters[ticket.voter_index]
+                self._seated[ticket.voter_index] = self._runtime.get_monotonic_s(), coordinator
+            nonce = self._runtime.rng.randbytes(32)
+            self._runtime.send(coordinator, StartCluster(nonce, tickets, is_last))
 
-    def _seal_remainder(self, now_s: float, is_closing: bool) -> None:
-        waited_s = now_s - estimate_first_cast_s(self._waiting.values())
-        max_report_count = int(self._drain_remainder_count < MAX_REMAINDERS_WITH_REPORTED)
-        candidates = self._list_candidates(max_report_count)
-        if members := select_remainder(candidates, waited_s, is_closing):
-            if is_closing:
-                self._drain_remainder_count += 1
-            self._seal_cluster(members, is_last=True)
 
-    def _seal_cluster(self, members: list[WaitingVoter], is_last: bool) -> None:
-        expires_s = self._runtime.get_monotonic_s() + SEALED_LIFETIME_S
-        tickets = tuple(item.ticket for item in members)
-        for ticket in tickets:
-            del self._waiting[ticket.join.header.voter_index]
-            self._sealed[ticket.join.header.voter_index] = expires_s
-        message = StartCluster(self._runtime.rng.randbytes(32), tickets, is_last)
-        gateways = [ticket.gateway for ticket in tickets]
-        self._runtime.send(self._placement.select_coordinator(gateways), message)
+def _compute_backoff_s(voter: WaitingVoter) -> float:
+    """Return a delay that also separates a reported voter from its accusers."""
+    failure_count = voter.report_count + max(0, voter.absence_count - MAX_ABSENCE_COUNT)
+    return min(timing.DEVICE_TIMEOUT_S * failure_count**2, timing.MIN_ROSTER_WAIT_S)

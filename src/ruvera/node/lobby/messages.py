@@ -1,13 +1,16 @@
 """Messages to and from a lobby."""
 
+from typing import Annotated
+
+from ruvera.election.cluster import CLUSTER_SIZE_LIMIT
 from ruvera.protocol.frames import Join
 from ruvera.serialization import Bytes32, Index, Record
 
 
 class Ticket(Record, frozen=True):
-    """A verified join that waits for a seat. It expires unless its gateway sends it again.
+    """A join that waits for a seat. It expires unless its gateway sends it again.
 
-    The servers measure `waited_ms`. The device reports `earlier_wait_ms`, which precedes it.
+    The servers measure `waited_ms`. The device states `earlier_wait_ms`, which precedes it.
     """
 
     join: Join
@@ -16,6 +19,11 @@ class Ticket(Record, frozen=True):
     response_time_ms: Index
     waited_ms: Index
     earlier_wait_ms: Index = 0
+
+    @property
+    def voter_index(self) -> int:
+        """The voter of the join."""
+        return self.join.header.voter_index
 
 
 class SubmitTickets(Record, frozen=True, tag="submit_tickets"):
@@ -31,19 +39,12 @@ class WithdrawTicket(Record, frozen=True, tag="withdraw_ticket"):
     join_id: Bytes32
 
 
-class ExpectVoters(Record, frozen=True, tag="expect_voters"):
-    """Names voters whose tickets the sender expects. It replaces the sender's previous one."""
-
-    voter_indexes: tuple[Index, ...]
-
-
-class ExtendDrain(Record, frozen=True, tag="extend_drain"):
-    """Tells the leader that the sender's lobby may still seal a cluster."""
-
-
 class StartCluster(Record, frozen=True, tag="start_cluster"):
-    """Makes the receiver the coordinator of `tickets`. `is_last` means nobody else is waiting."""
+    """Makes the receiver the coordinator of `tickets`.
+
+    `is_last` means that no further roster is expected, so an excluded member would be stranded.
+    """
 
     nonce: Bytes32
-    tickets: tuple[Ticket, ...]
+    tickets: Annotated[tuple[Ticket, ...], CLUSTER_SIZE_LIMIT]
     is_last: bool

@@ -4,17 +4,18 @@ Every server derives this from the ledger and the leader's list of live servers.
 disagree for a moment only cost time.
 """
 
-from collections import deque
 from collections.abc import Collection
 from itertools import zip_longest
 
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.election.limits import compute_attester_count
 from ruvera.node.context import NodeContext
+from ruvera.node.lobby.seating import USUAL_ROSTER_SIZE
+from ruvera.node.lobby.traffic import RATE_WINDOW_S, RateMeter, TrafficMeter
+from ruvera.node.timing import HANDOVER_DELAY_S, TICKET_REFRESH_INTERVAL_S
 
-RATE_WINDOW_S = 4.0
-# A region adds a lobby for about every 400 tickets a second, so that no lobby host becomes hot.
-CLUSTERS_PER_LOBBY_PER_S = 16
+# Rates are events a second. A region adds lobbies, so that none of them saturates its server.
+CLUSTER_RATE_PER_LOBBY = 16
 MIN_SERVERS_PER_LOBBY = 4
 # In a smaller region, the leader's share of the clusters would overload the other servers.
 MIN_REGION_SIZE_TO_EXEMPT_LEADER = 5
@@ -25,14 +26,16 @@ LOAD_DECAY_FACTOR = 0.99
 # A gateway that fills clusters alone and coordinates them forwards no frame, but its voters wait
 # longer for a roster. It does so when that wait is short, or when its region is so busy that
 # capacity matters more. See journal/local-clusters.md.
-LOCAL_TICKETS_PER_S = 70.0
-SURGE_LOCAL_TICKETS_PER_S = 19.0
-SURGE_CLUSTERS_PER_S = 24.0
+LOCAL_TICKET_RATE = 70.0
+SURGE_LOCAL_TICKET_RATE = 19.0
+SURGE_CLUSTER_RATE = 24.0
 MIN_SURGE_REGION_SIZE = 8
 # In a smaller region, local clusters save too little CPU time to justify the wait.
 MIN_LOCAL_REGION_SIZE = 3
 LOCAL_EXIT_FACTOR = 0.65
-TICKET_WINDOW_S = 2.0
+# From this regional rate, the number of ledger entries matters more than the wait for a roster.
+LARGE_ROSTER_CLUSTER_RATE = 20.0
+LARGE_ROSTER_SIZE = 24
 
 
 class Placement:
@@ -42,51 +45,61 @@ class Placement:
         self._context = context
         self._regions = [server.region for server in context.manifest.servers]
         self._own_region = self._regions[context.runtime.server_index]
-        self._active_region = self._regions[0]
-        self._opening_times_s: deque[float] = deque(maxlen=4096)
-        self._ticket_times_s: deque[float] = deque(maxlen=4096)
+        self.traffic = TrafficMeter(context)
+        self._tickets = RateMeter(context.runtime, RATE_WINDOW_S / 2)
         self._was_local = False
         self._region_loads = dict.fromkeys(self._regions, 0.0)
         self._attester_count = compute_attester_count(context.manifest)
-        self._view: tuple[tuple[int, ...], int | None] | None = None
+        self._view: object = None
         self._workers: dict[int, list[int]] = {}
         context.machine.subscribe(self._handle_entry)
 
     @property
     def is_local(self) -> bool:
         """Whether this gateway fills its own clusters. That ends when its tickets stop."""
-        return self._was_local and self._compute_rate(self._ticket_times_s, TICKET_WINDOW_S) > 0
+        return self._was_local and self._tickets.get_rate() > 0
 
     def select_lobby(self) -> int:
         """Record a new ticket of this gateway, update `is_local`, and return the ticket's lobby."""
         runtime, workers = self._context.runtime, self._get_workers(self._own_region)
-        self._ticket_times_s.append(runtime.get_monotonic_s())
-        min_rate = SURGE_LOCAL_TICKETS_PER_S if self.is_surging() else LOCAL_TICKETS_PER_S
+        self._tickets.record_event()
+        min_rate = SURGE_LOCAL_TICKET_RATE if self.is_surging() else LOCAL_TICKET_RATE
         min_rate *= LOCAL_EXIT_FACTOR if self.is_local else 1
-        ticket_rate = self._compute_rate(self._ticket_times_s, TICKET_WINDOW_S)
+        ticket_rate = self._tickets.get_rate()
         may_be_local = len(workers) >= MIN_LOCAL_REGION_SIZE and not self.is_exempt()
         self._was_local = may_be_local and ticket_rate >= min_rate
         if self.is_local:
             return runtime.server_index
-        lobby_count = 1 + int(self.get_cluster_rate() / CLUSTERS_PER_LOBBY_PER_S)
+        lobby_count = 1 + int(self.traffic.get_regional_cluster_rate() / CLUSTER_RATE_PER_LOBBY)
         lobby_count = max(1, min(lobby_count, len(workers) // MIN_SERVERS_PER_LOBBY))
         return workers[self._context.runtime.rng.randrange(lobby_count) if lobby_count > 1 else 0]
 
     def get_root_lobby(self) -> int:
-        """Return the lobby that slow lobbies merge into, in the most recently active region."""
-        return self._get_workers(self._active_region)[0]
-
-    def list_root_candidates(self) -> list[int]:
-        """Return the servers that can host the root lobby, now or after one more failure."""
+        """Return the lobby that slow lobbies hand their voters to: the first region's first."""
         self._refresh_workers()
-        return [server for workers in self._workers.values() for server in workers[:2]]
+        return self._workers[min(self._workers)][0]
+
+    def get_handover_delay_s(self) -> float:
+        """Return how long this server's lobby tries to fill a roster, unless it is the root."""
+        if self.is_local:
+            # A refresh goes to the root, which must not get a ticket that is still here.
+            return TICKET_REFRESH_INTERVAL_S - HANDOVER_DELAY_S
+        can_fill = self.traffic.get_voter_rate() * HANDOVER_DELAY_S >= 2 * USUAL_ROSTER_SIZE
+        return HANDOVER_DELAY_S if can_fill else 0.0
+
+    def get_roster_size(self) -> int:
+        """Return the size of a roster while voters keep arriving."""
+        is_large = self.traffic.get_regional_cluster_rate() >= LARGE_ROSTER_CLUSTER_RATE
+        return LARGE_ROSTER_SIZE if is_large else USUAL_ROSTER_SIZE
 
     def select_coordinator(self, gateways: list[int]) -> int:
         """Return the coordinator for members on `gateways`: a random one unless they are local."""
         own_index = self._context.runtime.server_index
         if self.is_local and 2 * gateways.count(own_index) > len(gateways):
             return own_index
-        return self._context.runtime.rng.choice(self._get_workers(self._own_region))
+        unreachable = self._context.liveness.unreachable_servers
+        workers = [item for item in self._get_workers(self._own_region) if item not in unreachable]
+        return self._context.runtime.rng.choice(workers or [own_index])
 
     def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
         """Return up to `count` random live servers, spread over the regions.
@@ -108,38 +121,27 @@ class Placement:
             for workers in map(self._workers.__getitem__, regions)
         ]
         candidates = [server for row in zip_longest(*samples) for server in row]
-        candidates.append(self._context.replica.leader_index)
-        return [
+        liveness = self._context.liveness
+        avoided = liveness.unreachable_servers | liveness.slow_servers
+        holders = [
             server
-            for server in dict.fromkeys(candidates)
+            for server in dict.fromkeys([*candidates, *self._context.replica.live_servers])
             if server is not None and server not in excluded
-        ][:count]
-
-    def get_cluster_rate(self) -> float:
-        """Return the clusters a second that this region has recently opened."""
-        return self._compute_rate(self._opening_times_s, RATE_WINDOW_S)
+        ]
+        return sorted(holders, key=avoided.__contains__)[:count]
 
     def is_exempt(self) -> bool:
-        """Return whether this server takes no role, because it leads or is not live."""
+        """Return whether this server takes no role, because it leads, is slow or is not live."""
         return self._context.runtime.server_index not in self._get_workers(self._own_region)
 
     def is_surging(self) -> bool:
         """Return whether this is a large region with over twice its share of the planned peak."""
         is_large = len(self._get_workers(self._own_region)) >= MIN_SURGE_REGION_SIZE
-        return is_large and self.get_cluster_rate() >= SURGE_CLUSTERS_PER_S
-
-    def _compute_rate(self, times_s: deque[float], window_s: float) -> float:
-        oldest_s = self._context.runtime.get_monotonic_s() - window_s
-        while times_s and times_s[0] < oldest_s:
-            times_s.popleft()
-        return len(times_s) / window_s
+        return is_large and self.traffic.get_regional_cluster_rate() >= SURGE_CLUSTER_RATE
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterOpened) and verdict.is_accepted:
-            self._active_region = self._regions[entry.coordinator]
             self._record_load(entry)
-            if self._active_region == self._own_region and self._context.replica.is_ready:
-                self._opening_times_s.append(self._context.runtime.get_monotonic_s())
 
     def _record_load(self, entry: ClusterOpened) -> None:
         loads = self._region_loads
@@ -154,14 +156,16 @@ class Placement:
         return self._workers.get(region) or self._workers[min(self._workers)]
 
     def _refresh_workers(self) -> None:
-        """Group the live servers by region. The leader is last, or omitted in a large region."""
+        """Group the usable servers by region. The leader is last, or omitted in a large one."""
         replica = self._context.replica
-        view = (replica.live_servers, replica.leader_index)
+        slow_servers = self._context.liveness.slow_servers
+        view = (replica.live_servers, replica.leader_index, slow_servers)
         if view == self._view:
             return
         self._view = view
         self._workers = {}
-        for server in replica.live_servers or (self._context.runtime.server_index,):
+        usable_servers = [server for server in replica.live_servers if server not in slow_servers]
+        for server in usable_servers or [self._context.runtime.server_index]:
             self._workers.setdefault(self._regions[server], []).append(server)
         for workers in self._workers.values():
             workers.sort(key=lambda server: server == replica.leader_index)

@@ -1,129 +1,153 @@
-"""Which of a lobby's waiting voters form a roster."""
+"""Which of a lobby's waiting voters form rosters: rules 1 and 3 of docs/lobby-and-close.md."""
 
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
-from enum import IntEnum
 from heapq import nsmallest
+from math import ceil
 
-from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
-from ruvera.ledger.state import ElectionState
+from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM, compute_required_unexposed
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
+from ruvera.election.manifest import Manifest
 from ruvera.node.lobby.messages import Ticket
+from ruvera.node.timing import MIN_ROSTER_WAIT_S, SMALL_ROSTER_WAIT_S
 
-CLUSTER_SIZE = 25
-# A smaller cluster costs a device less and finishes sooner. Below these rates it would more often
-# leave a remainder under MIN_USUAL_SIZE, and above them the number of ledger entries matters more.
-# See journal/cluster-size.md.
-REDUCED_CLUSTER_SIZE = 21
-MIN_REDUCED_CLUSTERS_PER_S = 1.0
-MAX_REDUCED_CLUSTERS_PER_S = 20.0
-MIN_USUAL_SIZE = 20
-MIN_SIZE_WITH_SPARE = MIN_SET_SIZE + 2
-SMALL_CLUSTER_WAIT_S = 60.0
-LAST_RESORT_WAIT_S = 150.0
+# Sizes that are divisible by 4 need the smallest share of confirmations.
+USUAL_ROSTER_SIZE = 20
+SPARE_COUNT = 2
+SMALL_ROSTER_SIZE = MIN_SET_SIZE + SPARE_COUNT
 MAX_ABSENCE_COUNT = 2
-# A cast waits for five of its own round trips: three to connect, the join and the deal.
-CAST_ROUND_TRIP_COUNT = 5
-# Devices report their own response times, so this bounds how far one can overtake another.
-MAX_PRIORITY_S = 1.0
-# Devices report their own waits before a failover. This many cannot force a small cluster.
-IGNORED_WAIT_REPORT_COUNT = 3
+# This many voters cannot force a small roster by overstating their waits.
+IGNORED_CLAIM_COUNT = 3
 
 
-class Standing(IntEnum):
-    """What a voter contributes to a cluster, best first. Only FRESH counts toward the minimum."""
-
-    FRESH = 0
-    EXPOSED = 1
-    OFTEN_ABSENT = 2
-    REPORTED = 3
-
-
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class WaitingVoter:
-    """A ticket with its times on the lobby's clock."""
+    """A ticket with its voter's history in the ledger, and its times on the lobby's clock."""
 
     ticket: Ticket
-    standing: Standing
+    exposure_count: int
+    report_count: int
+    absence_count: int
     joined_s: float
     arrived_s: float
+    first_arrived_s: float
     expires_s: float
 
     @property
-    def reported_cast_s(self) -> float:
-        """The time of the cast, according to the device."""
+    def claimed_cast_s(self) -> float:
+        """The time of the cast, according to the device and its gateway."""
         return self.joined_s - self.ticket.earlier_wait_ms / 1000
 
-
-def get_standing(state: ElectionState, ticket: Ticket) -> Standing:
-    """Return the standing of the voter of `ticket`."""
-    header = ticket.join.header
-    if state.get_report_count(header.voter_index):
-        return Standing.REPORTED
-    if state.get_absence_count(header.voter_index) >= MAX_ABSENCE_COUNT:
-        return Standing.OFTEN_ABSENT
-    if header.is_exposed or state.is_exposed(header.voter_index):
-        return Standing.EXPOSED
-    return Standing.FRESH
+    @property
+    def is_reliable(self) -> bool:
+        """Whether the voter counts toward a roster's size."""
+        return not self.report_count and self.absence_count < MAX_ABSENCE_COUNT
 
 
-def choose_cluster_size(region_clusters_per_s: float) -> int:
-    """Return the size of a full roster."""
-    is_reduced = MIN_REDUCED_CLUSTERS_PER_S <= region_clusters_per_s < MAX_REDUCED_CLUSTERS_PER_S
-    return REDUCED_CLUSTER_SIZE if is_reduced else CLUSTER_SIZE
+@dataclass(frozen=True, slots=True)
+class SeatingPolicy:
+    """The least size of a roster, and how many unexposed voters stay behind.
+
+    With `seats_everyone`, rosters exceed `min_size` so that nobody is left over.
+    """
+
+    min_size: int
+    reserve_count: int = 0
+    seats_everyone: bool = False
+    max_reported_count: int = 1
 
 
-def select_full_clusters(
-    waiting: Iterable[WaitingVoter], cluster_size: int, reserve_count: int = MIN_SIZE_WITH_SPARE
+def estimate_longest_wait_s(voters: Collection[WaitingVoter], now_s: float) -> float:
+    """Return the longest wait that this lobby has measured, or that enough `voters` claim."""
+    claims_s = nsmallest(IGNORED_CLAIM_COUNT + 1, (voter.claimed_cast_s for voter in voters))
+    arrivals_s = [voter.first_arrived_s for voter in voters]
+    return now_s - min(arrivals_s + claims_s[IGNORED_CLAIM_COUNT:], default=now_s)
+
+
+def compute_min_size(wait_s: float) -> int:
+    """Return the size that a roster needs after the longest wait `wait_s`."""
+    if wait_s >= MIN_ROSTER_WAIT_S:
+        return MIN_SET_SIZE
+    return SMALL_ROSTER_SIZE if wait_s >= SMALL_ROSTER_WAIT_S else USUAL_ROSTER_SIZE
+
+
+def select_rosters(
+    manifest: Manifest, voters: Iterable[WaitingVoter], policy: SeatingPolicy
 ) -> Iterator[list[WaitingVoter]]:
-    """Yield rosters of the most delayed voters, while `reserve_count` fresh ones stay behind."""
-    fresh, exposed, absent, reported = _group_by_standing(waiting)
-    fresh.sort(key=_estimate_cast_time_s)
-    others = exposed + absent
-    while True:
-        extras = (reported[:1] + others)[: cluster_size // 5]
-        fresh_count = cluster_size - len(extras)
-        if len(fresh) < fresh_count + reserve_count:
-            return
-        yield fresh[:fresh_count] + extras
-        del fresh[:fresh_count], others[: len(extras) - bool(reported)], reported[:1]
+    """Yield disjoint, balanced rosters of `voters`, who are in order of arrival."""
+    unexposed: list[WaitingVoter] = []
+    exposed: list[WaitingVoter] = []
+    unreliable: list[WaitingVoter] = []
+    for voter in voters:
+        group = exposed if voter.exposure_count else unexposed
+        (group if voter.is_reliable else unreliable).append(voter)
+    while roster := _select_reliable_members(unexposed, exposed, policy):
+        _add_unreliable_members(manifest, roster, unreliable, policy)
+        yield roster
+        members = set(roster)
+        for group in (unexposed, exposed, unreliable):
+            group[:] = [voter for voter in group if voter not in members]
 
 
-def estimate_first_cast_s(waiting: Collection[WaitingVoter]) -> float:
-    """Return when the longest wait in the nonempty `waiting` began, on any gateway."""
-    reported_times_s = nsmallest(
-        IGNORED_WAIT_REPORT_COUNT + 1, (voter.reported_cast_s for voter in waiting)
-    )
-    join_times_s = [voter.joined_s for voter in waiting]
-    return min(join_times_s + reported_times_s[IGNORED_WAIT_REPORT_COUNT:])
+def _count_required_unexposed(voters: Iterable[WaitingVoter]) -> int:
+    return compute_required_unexposed(voter.exposure_count for voter in voters)
 
 
-def select_remainder(
-    waiting: Iterable[WaitingVoter], waited_s: float, is_closing: bool
+def _select_reliable_members(
+    unexposed: list[WaitingVoter], exposed: list[WaitingVoter], policy: SeatingPolicy
 ) -> list[WaitingVoter]:
-    """Return one roster of nearly all who wait, or an empty list if they should wait for more."""
-    fresh, exposed, absent, reported = _group_by_standing(waiting)
-    reliable = fresh + exposed
-    if is_closing or waited_s >= LAST_RESORT_WAIT_S:
-        can_seal = len(fresh) >= MIN_SET_SIZE
-    else:
-        can_seal = len(fresh) >= MIN_SIZE_WITH_SPARE and (
-            len(reliable) >= MIN_USUAL_SIZE or waited_s >= SMALL_CLUSTER_WAIT_S
-        )
-    if not can_seal:
+    """Return the next roster's exposed voters and their unexposed companions, or an empty list."""
+    available_count = len(unexposed) - policy.reserve_count
+    if available_count < min(policy.min_size, SMALL_ROSTER_SIZE):
         return []
-    # After close no later cluster can take the other reported voters.
-    doubtful = absent + reported if is_closing else reported[:1] + absent
-    # The reliable members alone must exceed the threshold of two thirds.
-    return (reliable + doubtful[: len(reliable) // 5])[:MAX_CLUSTER_SIZE]
+    spare_count = SPARE_COUNT
+    if policy.seats_everyone:
+        available_count = _compute_even_share(available_count, exposed)
+        # In the last roster, a voter who may be trimmed from the set loses nothing by trying.
+        spare_count *= available_count < len(unexposed)
+    members: list[WaitingVoter] = []
+    for voter in exposed:
+        limit = min(available_count, MAX_CLUSTER_SIZE - len(members) - 1)
+        if _count_required_unexposed([*members, voter]) + spare_count <= limit:
+            members.append(voter)
+        elif not members and policy.min_size >= USUAL_ROSTER_SIZE:
+            return []  # Otherwise each roster would use up the companions that this voter needs.
+    if policy.seats_everyone:
+        count = min(available_count, MAX_CLUSTER_SIZE - len(members))
+    else:
+        count = max(
+            _count_required_unexposed(members) + spare_count, policy.min_size - len(members)
+        )
+    is_complete = count <= available_count and count + len(members) >= policy.min_size
+    return members + unexposed[:count] if is_complete else []
 
 
-def _estimate_cast_time_s(voter: WaitingVoter) -> float:
-    delay_s = CAST_ROUND_TRIP_COUNT * voter.ticket.response_time_ms / 1000
-    return voter.joined_s - min(delay_s, MAX_PRIORITY_S)
+def _compute_even_share(unexposed_count: int, exposed: list[WaitingVoter]) -> int:
+    """Return how many of `unexposed_count` voters the next roster gets if all are seated."""
+    total_count = unexposed_count + min(len(exposed), unexposed_count // UNEXPOSED_PER_SECOND_SUM)
+    share = max(USUAL_ROSTER_SIZE, _count_required_unexposed(exposed[:1]) + SPARE_COUNT)
+    roster_count = max(unexposed_count // share, 1)
+    if share == USUAL_ROSTER_SIZE:
+        roster_count = max(roster_count, ceil(total_count / MAX_CLUSTER_SIZE))
+    return ceil(unexposed_count / roster_count)
 
 
-def _group_by_standing(waiting: Iterable[WaitingVoter]) -> list[list[WaitingVoter]]:
-    groups: list[list[WaitingVoter]] = [[] for _ in Standing]
-    for voter in waiting:
-        groups[voter.standing].append(voter)
-    return groups
+def _add_unreliable_members(
+    manifest: Manifest,
+    roster: list[WaitingVoter],
+    unreliable: list[WaitingVoter],
+    policy: SeatingPolicy,
+) -> None:
+    """Extend `roster` as far as its reliable members alone can confirm and balance the set."""
+    reliable_count = len(roster)
+    unexposed_count = sum(not voter.exposure_count for voter in roster)
+    for voter in unreliable:
+        size = len(roster) + 1
+        if size > MAX_CLUSTER_SIZE or compute_confirmation_quorum(manifest, size) > reliable_count:
+            return
+        extended = [*roster, voter]
+        if (
+            sum(member.report_count > 0 for member in extended) <= policy.max_reported_count
+            and _count_required_unexposed(extended) <= unexposed_count
+        ):
+            roster.append(voter)

@@ -1,0 +1,93 @@
+"""The verification of tickets, and the tickets that wait in one lobby."""
+
+from contextlib import suppress
+
+from ruvera.errors import VerificationError
+from ruvera.ledger.state import ElectionState
+from ruvera.node.context import NodeContext
+from ruvera.node.lobby.messages import Ticket, WithdrawTicket
+from ruvera.node.lobby.seating import WaitingVoter
+from ruvera.node.timing import TICKET_LIFETIME_S
+from ruvera.protocol.frames import JoinHeader
+from ruvera.protocol.join import verify_header
+
+MAX_TICKET_COUNT = 10_000
+
+
+def get_exposure_count(state: ElectionState, header: JoinHeader) -> int:
+    """Return the larger of the exposure counts in the ledger and in `header`."""
+    return max(header.exposure_count, state.get_exposure_count(header.voter_index))
+
+
+def verify_ticket(context: NodeContext, ticket: Ticket) -> None:
+    """Verify a peer's `ticket`. One forged header would make every device refuse the roster."""
+    header, manifest = ticket.join.header, context.manifest
+    if ticket.gateway >= manifest.server_count:
+        raise VerificationError(f"the ticket's gateway {ticket.gateway} is not in the manifest")
+    if header.voter_index >= context.state.amendments.index_count:
+        raise VerificationError(f"the ticket's voter {header.voter_index} is not on the roll")
+    key = context.electorate.find_signing_key(header.voter_index, ticket.join_id, header.signature)
+    if verify_header(manifest, header, key) != ticket.join_id:
+        raise VerificationError(f"the ticket of voter {header.voter_index} has a wrong join_id")
+
+
+class TicketPool:
+    """At most one ticket for each voter, in order of arrival."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self.voters: dict[int, WaitingVoter] = {}
+        self._context = context
+        # These outlive the tickets, so a reload or a dissolve does not restart a wait.
+        self._first_arrivals_s: dict[int, float] = {}
+        context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
+
+    def add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> WaitingVoter | None:
+        """Add or refresh `ticket`, and return its voter unless that voter was already waiting."""
+        context, state, voter_index = self._context, self._context.state, ticket.voter_index
+        current = self.voters.get(voter_index)
+        joined_s = now_s - ticket.waited_ms / 1000
+        if current is None:
+            if not self._is_seatable(voter_index) or len(self.voters) >= MAX_TICKET_COUNT:
+                return None
+        elif (ticket.join_id, ticket.gateway) == (current.ticket.join_id, current.ticket.gateway):
+            current.expires_s = now_s + TICKET_LIFETIME_S
+            return None
+        elif joined_s <= current.joined_s:
+            return None  # The earlier join may be from a page that was closed.
+        if sender != context.runtime.server_index:
+            verify_ticket(context, ticket)
+        if len(self._first_arrivals_s) >= 2 * MAX_TICKET_COUNT:
+            self.forget_departed_voters()
+        self.voters[voter_index] = voter = WaitingVoter(
+            ticket,
+            exposure_count=get_exposure_count(state, ticket.join.header),
+            report_count=state.get_report_count(voter_index),
+            absence_count=state.get_absence_count(voter_index),
+            joined_s=joined_s,
+            arrived_s=now_s,
+            first_arrived_s=self._first_arrivals_s.setdefault(voter_index, now_s),
+            expires_s=now_s + TICKET_LIFETIME_S,
+        )
+        return None if current else voter
+
+    def remove_stale_tickets(self, now_s: float) -> None:
+        """Remove the tickets that have expired, or whose voters can no longer be seated."""
+        self.voters = {
+            voter_index: voter
+            for voter_index, voter in self.voters.items()
+            if voter.expires_s > now_s and self._is_seatable(voter_index)
+        }
+
+    def forget_departed_voters(self) -> None:
+        """Forget the first arrival of each voter who is not waiting."""
+        self._first_arrivals_s = {key: voter.first_arrived_s for key, voter in self.voters.items()}
+
+    def _is_seatable(self, voter_index: int) -> bool:
+        state = self._context.state
+        return state.amendments.has_key(voter_index) and state.is_free(voter_index)
+
+    def _handle_withdrawal(self, sender: int, message: WithdrawTicket) -> None:
+        with suppress(KeyError):
+            ticket = self.voters[message.voter_index].ticket
+            if (ticket.join_id, ticket.gateway) == (message.join_id, sender):
+                del self.voters[message.voter_index]
