@@ -1,184 +1,149 @@
-"""Which waiting voters form a roster."""
+"""Which waiting voters form a roster, and which dealers form a set."""
 
-from collections import Counter
-from itertools import count
-from unittest.mock import Mock, sentinel
+from unittest.mock import sentinel
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
-from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
-from ruvera.ledger.state import ElectionState
+from ruvera.election.exposure import compute_required_unexposed, is_balanced
+from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_confirmation_quorum
+from ruvera.errors import InvariantError
+from ruvera.node.coordinator.dealing import trim_set
 from ruvera.node.lobby.messages import Ticket
-from ruvera.node.lobby.placement import SURGE_CLUSTERS_PER_S
 from ruvera.node.lobby.seating import (
-    CLUSTER_SIZE,
-    LAST_RESORT_WAIT_S,
-    MIN_SIZE_WITH_SPARE,
-    REDUCED_CLUSTER_SIZE,
-    SMALL_CLUSTER_WAIT_S,
-    Standing,
+    SeatingPolicy,
     WaitingVoter,
-    choose_cluster_size,
-    estimate_first_cast_s,
-    get_standing,
-    select_full_clusters,
-    select_remainder,
+    compute_min_size,
+    estimate_longest_wait_s,
+    select_rosters,
 )
-from ruvera.protocol.frames import Join, JoinHeader
+from ruvera.node.timing import verify_ascending
+from tests.support.elections import create_test_election
 
-VOTER_INDEXES = count()
-STANDINGS = st.tuples(st.integers(0, 120), *[st.integers(0, 30)] * 3).map(
-    lambda counts: [standing for standing in Standing for _ in range(counts[standing])]
-)
+MANIFEST = create_test_election(1, 1).manifest
 
 
-def create_ticket(response_time_ms: int = 90, is_exposed: bool = False) -> Ticket:
-    header = JoinHeader(next(VOTER_INDEXES), 0, b"", b"", is_exposed, b"", b"")
-    return Ticket(Join(header, sentinel.ballot), b"", 0, response_time_ms, 0)
+def create_voters(
+    voter_count,
+    exposure_count=0,
+    report_count=0,
+    absence_count=0,
+    earlier_wait_ms=0,
+    response_time_ms=90,
+    arrived_s=0.0,
+):
+    ticket = Ticket(sentinel.join, b"", 0, response_time_ms, 0, earlier_wait_ms)
+    return [
+        WaitingVoter(ticket, exposure_count, report_count, absence_count, *[arrived_s] * 4)
+        for _ in range(voter_count)
+    ]
 
 
-def create_voter(
-    standing: Standing = Standing.FRESH, joined_s: float = 0.0, response_time_ms: int = 90
-) -> WaitingVoter:
-    return WaitingVoter(create_ticket(response_time_ms), standing, joined_s, joined_s, joined_s + 8)
+def list_rosters(voters, min_size=20, **options):
+    return list(select_rosters(MANIFEST, voters, SeatingPolicy(min_size, **options)))
 
 
-def create_voters(voter_count: int, standing: Standing = Standing.FRESH) -> list[WaitingVoter]:
-    return [create_voter(standing) for _ in range(voter_count)]
-
-
-def count_standings(voters: list[WaitingVoter]) -> Counter[Standing]:
-    return Counter(voter.standing for voter in voters)
-
-
-def assert_roster_can_finish(roster: list[WaitingVoter], is_closing: bool = False) -> None:
-    counts = count_standings(roster)
-    assert len(roster) <= MAX_CLUSTER_SIZE
-    assert counts[Standing.FRESH] >= MIN_SET_SIZE
-    assert counts[Standing.FRESH] + counts[Standing.EXPOSED] > compute_threshold(len(roster))
-    assert counts[Standing.REPORTED] <= (len(roster) // 6 if is_closing else 1)
+def list_sizes(voters, **options):
+    return [len(roster) for roster in list_rosters(voters, **options)]
 
 
 @pytest.mark.parametrize(
-    ("report_count", "absence_count", "is_exposed_in_ledger", "is_exposed_in_join", "expected"),
-    [
-        (0, 1, False, False, Standing.FRESH),
-        (0, 0, True, False, Standing.EXPOSED),
-        (0, 0, False, True, Standing.EXPOSED),
-        (0, 2, True, True, Standing.OFTEN_ABSENT),
-        (1, 2, True, True, Standing.REPORTED),
-    ],
+    ("voter_count", "expected"), [(31, []), (32, [20]), (51, [20]), (52, [20, 20])]
 )
-def test_standing_is_the_worst_that_applies(
-    report_count: int,
-    absence_count: int,
-    is_exposed_in_ledger: bool,
-    is_exposed_in_join: bool,
-    expected: Standing,
-) -> None:
-    state = Mock(ElectionState)
-    state.get_report_count.return_value = report_count
-    state.get_absence_count.return_value = absence_count
-    state.is_exposed.return_value = is_exposed_in_ledger
-    assert get_standing(state, create_ticket(is_exposed=is_exposed_in_join)) is expected
+def test_rosters_leave_the_reserve_behind(voter_count, expected):
+    assert list_sizes(create_voters(voter_count), reserve_count=12) == expected
 
 
-@pytest.mark.parametrize(("voter_count", "expected_count"), [(36, 0), (37, 1), (61, 1), (62, 2)])
-def test_full_clusters_leave_a_reserve(voter_count: int, expected_count: int) -> None:
-    assert (
-        len(list(select_full_clusters(create_voters(voter_count), CLUSTER_SIZE))) == expected_count
-    )
-
-
-def test_cluster_size_is_reduced_only_between_low_traffic_and_a_surge() -> None:
-    assert choose_cluster_size(0) == CLUSTER_SIZE
-    assert choose_cluster_size(3) == REDUCED_CLUSTER_SIZE
-    # A larger size lowers the cluster rate, and must not end the surge that caused it.
-    reduced_rate = SURGE_CLUSTERS_PER_S * REDUCED_CLUSTER_SIZE / CLUSTER_SIZE
-    assert choose_cluster_size(reduced_rate) == CLUSTER_SIZE
+def test_equal_devices_are_seated_in_order_of_arrival():
+    voters = create_voters(35)
+    assert list_rosters(voters, reserve_count=12) == [voters[:20]]
 
 
 @pytest.mark.parametrize(
-    ("voter_count", "report_count", "expected_s"), [(3, 3, 200), (10, 3, 200), (10, 4, 50)]
+    ("voter_count", "expected"),
+    [(19, []), (39, [39]), (44, [22, 22]), (65, [22, 22, 21]), (90, [23, 23, 22, 22])],
 )
-def test_three_voters_cannot_overstate_the_wait(
-    voter_count: int, report_count: int, expected_s: float
-) -> None:
-    voters = [create_voter(joined_s=200) for _ in range(voter_count)]
-    for voter in voters[:report_count]:
-        voter.ticket = replace(voter.ticket, earlier_wait_ms=150_000)
-    assert estimate_first_cast_s(voters) == expected_s
+def test_group_is_split_evenly(voter_count, expected):
+    assert list_sizes(create_voters(voter_count), seats_everyone=True) == expected
 
 
-def test_equal_devices_are_selected_in_order_of_their_joins() -> None:
-    voters = [create_voter(joined_s=index / 100) for index in range(40)]
-    assert list(select_full_clusters(voters, CLUSTER_SIZE)) == [voters[:CLUSTER_SIZE]]
+@pytest.mark.parametrize(("wait_s", "expected"), [(59, 20), (60, 12), (149, 12), (150, 10)])
+def test_required_size_falls_with_the_wait(wait_s, expected):
+    options = {"min_size": compute_min_size(wait_s), "seats_everyone": True}
+    assert list_sizes(create_voters(expected), **options) == [expected]
+    assert list_sizes(create_voters(expected - 1), **options) == []
 
 
-@pytest.mark.parametrize(("joined_s", "is_selected"), [(0.3, True), (1.1, False)])
-def test_slow_device_overtakes_by_at_most_one_second(joined_s: float, is_selected: bool) -> None:
-    slow_voter = create_voter(joined_s=joined_s, response_time_ms=60_000)
-    [roster] = select_full_clusters([*create_voters(36), slow_voter], CLUSTER_SIZE)
-    assert (slow_voter in roster) == is_selected
+@pytest.mark.parametrize(("claim_count", "expected_s"), [(3, 1), (4, 151)])
+def test_three_voters_cannot_overstate_the_wait(claim_count, expected_s):
+    voters = create_voters(claim_count, earlier_wait_ms=150_000) + create_voters(7)
+    assert estimate_longest_wait_s(voters, now_s=1) == expected_s
 
 
-@settings(derandomize=True, deadline=None)
-@given(STANDINGS, st.sampled_from([REDUCED_CLUSTER_SIZE, CLUSTER_SIZE]))
-def test_full_clusters_are_disjoint_and_never_strand_a_remainder(
-    standings: list[Standing], cluster_size: int
-) -> None:
-    rosters = list(select_full_clusters(map(create_voter, standings), cluster_size))
+def test_exposed_voters_are_seated_first_and_with_two_spares():
+    exposed = create_voters(30, exposure_count=1)
+    [roster] = list_rosters(create_voters(20) + exposed)
+    assert (len(roster), roster[:9]) == (29, exposed[:9])
+
+
+def test_no_roster_uses_up_the_companions_of_a_voter_in_a_third_sum():
+    voters = create_voters(1, exposure_count=2) + create_voters(22)
+    assert list_rosters(voters[:-1]) == []
+    assert list_rosters(voters) == [voters]
+
+
+@pytest.mark.parametrize(("unexposed_count", "exposed_count"), [(10, 5), (20, 10), (36, 17)])
+def test_last_rosters_seat_every_exposed_voter_that_can_be_balanced(unexposed_count, exposed_count):
+    voters = create_voters(unexposed_count) + create_voters(exposed_count, exposure_count=1)
+    assert sum(list_sizes(voters, min_size=10, seats_everyone=True)) == len(voters)
+
+
+@pytest.mark.parametrize(("max_reported_count", "expected"), [(1, [21]), (50, [23])])
+def test_reported_voters_are_limited_in_each_roster(max_reported_count, expected):
+    voters = create_voters(3, report_count=1) + create_voters(20)
+    assert list_sizes(voters, max_reported_count=max_reported_count) == expected
+    assert list_sizes(voters[:-1], max_reported_count=max_reported_count) == []
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(
+    st.integers(0, 120),
+    st.lists(st.tuples(st.integers(0, 30), *[st.sampled_from([0, 0, 1, 2])] * 3), max_size=4),
+    st.builds(SeatingPolicy, st.sampled_from([20, 24]), st.integers(0, 50))
+    | st.builds(SeatingPolicy, st.sampled_from([10, 12, 20]), st.just(0), st.just(True)),
+)
+def test_every_roster_can_finish_without_its_unreliable_members(unexposed_count, groups, policy):
+    voters = [voter for group in groups for voter in create_voters(*group)]
+    voters += create_voters(unexposed_count)
+    rosters = list(select_rosters(MANIFEST, voters, policy))
     members = [voter for roster in rosters for voter in roster]
-    assert len(set(map(id, members))) == len(members) == cluster_size * len(rosters)
-    remaining_count = standings.count(Standing.FRESH) - count_standings(members)[Standing.FRESH]
-    assert not rosters or remaining_count >= MIN_SIZE_WITH_SPARE
-    assert remaining_count < cluster_size + MIN_SIZE_WITH_SPARE
+    assert len(set(members)) == len(members)
+    remaining = [v for v in set(voters) - set(members) if v.is_reliable and not v.exposure_count]
+    assert not rosters or len(remaining) >= policy.reserve_count
+    assert not (rosters and policy.seats_everyone and remaining)
     for roster in rosters:
-        assert_roster_can_finish(roster)
-
-
-def test_exposed_and_reported_voters_are_spread_over_clusters() -> None:
-    voters = create_voters(3, Standing.REPORTED) + create_voters(30, Standing.EXPOSED)
-    rosters = select_full_clusters(voters + create_voters(52), CLUSTER_SIZE)
-    expected = {Standing.FRESH: 20, Standing.EXPOSED: 4, Standing.REPORTED: 1}
-    assert list(map(count_standings, rosters)) == [expected, expected]
+        counts = [voter.exposure_count for voter in roster if voter.is_reliable]
+        assert policy.min_size <= len(counts) <= len(roster) <= MAX_CLUSTER_SIZE
+        assert len(counts) >= compute_confirmation_quorum(MANIFEST, len(roster))
+        assert is_balanced(voter.exposure_count for voter in roster)
+        spare_count = counts.count(0) - compute_required_unexposed(counts)
+        assert spare_count >= (0 if policy.seats_everyone else 2)
 
 
 @pytest.mark.parametrize(
-    ("waited_s", "is_closing", "min_size"),
+    ("exposure_counts", "expected"),
     [
-        (SMALL_CLUSTER_WAIT_S - 1, False, 20),
-        (SMALL_CLUSTER_WAIT_S, False, 12),
-        (LAST_RESORT_WAIT_S - 1, False, 12),
-        (LAST_RESORT_WAIT_S, False, 10),
-        (0, True, 10),
+        ([1] * 5 + [0] * 10, range(15)),
+        ([1] * 6 + [0] * 11, [*range(5), *range(6, 17)]),
+        ([2, 1] + [0] * 21, range(1, 23)),
+        ([1] + [0] * 9, []),
     ],
 )
-def test_remainder_minimum_falls_with_the_wait(
-    waited_s: float, is_closing: bool, min_size: int
-) -> None:
-    voters = create_voters(min_size)
-    assert select_remainder(voters, waited_s, is_closing) == voters
-    assert select_remainder(voters[1:], waited_s, is_closing) == []
+def test_unbalanced_set_loses_its_most_exposed_members(exposure_counts, expected):
+    assert trim_set(dict(enumerate(exposure_counts))) == (tuple(expected) or None)
 
 
-@settings(derandomize=True, deadline=None)
-@given(STANDINGS, st.booleans())
-def test_last_resort_needs_ten_fresh_voters(standings: list[Standing], is_closing: bool) -> None:
-    roster = select_remainder(map(create_voter, standings[::-1]), LAST_RESORT_WAIT_S, is_closing)
-    if standings.count(Standing.FRESH) >= MIN_SET_SIZE:
-        assert_roster_can_finish(roster, is_closing)
-    else:
-        assert roster == []
-
-
-@pytest.mark.parametrize(("is_closing", "expected_count"), [(False, 1), (True, 2)])
-def test_only_the_last_remainder_has_several_reported_voters(
-    is_closing: bool, expected_count: int
-) -> None:
-    voters = create_voters(2, Standing.REPORTED) + create_voters(20)
-    roster = select_remainder(voters, 0, is_closing)
-    assert count_standings(roster)[Standing.REPORTED] == expected_count
+def test_misordered_time_constants_are_refused():
+    with pytest.raises(InvariantError, match=r"durations_s\[2\] is 2 s, expected over 2 s"):
+        verify_ascending(1, 2, 2)
