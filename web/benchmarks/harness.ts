@@ -22,11 +22,11 @@ export async function openBallot(
     manifest,
     await verifyElectionKey(manifest, JsonProvenEntry.parse(opening)),
   );
-  device = new Device(election, await parseCode(code), null);
+  device = new Device(manifest, await parseCode(code), election);
 }
 
-export function precomputeCoefficients(): void {
-  while (election.precomputeCoefficients());
+export async function precomputeCoefficients(): Promise<void> {
+  while (await device.prepareNextPart());
 }
 
 export async function castBallot(): Promise<string> {

@@ -1,7 +1,7 @@
 /** Pedersen commitments and exponential ElGamal under the election key. */
 
 import { getItem } from "../arrays.ts";
-import { combineGenerators, getWindowTable, type Term } from "./fixed-base.ts";
+import { combineGenerators, type Term } from "./fixed-base.ts";
 import {
   BASE,
   decodeScalars,
@@ -12,11 +12,6 @@ import {
 } from "./group.ts";
 
 export type Opening = readonly [value: bigint, blinding: bigint];
-
-/** Builds the multiplication tables of all three generators. */
-export function precomputeGenerators(electionKey: Point): void {
-  for (const generator of [BASE, VALUE_GENERATOR, electionKey]) getWindowTable(generator);
-}
 
 /** Returns a commitment to each of `openings`. One call shares its field inversions among them. */
 export function commitOpenings(key: Point, openings: readonly Opening[]): Point[] {

@@ -12,7 +12,10 @@ import { election } from "../support/vectors.ts";
 test.for([10, 25, 50])(
   "each of %i shares matches the commitments, and they sum to the secret",
   (size) => {
-    const coefficients = Array.from({ length: computeThreshold(size) }, generateOpening);
+    const coefficients = Array.from(
+      { length: computeThreshold({ version: 1 }, size) },
+      generateOpening,
+    );
     const commitments = commitOpenings(election.electionKey, coefficients);
     const shares = Array.from({ length: size }, (_, index) => {
       const position = index + 1;
