@@ -8,7 +8,7 @@ import pytest
 
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import hash_ledger_leaf
-from ruvera.election.entries import Entry, decode_entry, encode_entry
+from ruvera.election.entries import Version1Entry, decode_entry, encode_entry
 from ruvera.election.manifest import load_manifest
 from ruvera.election.receipt import decode_receipt, verify_receipt
 from ruvera.errors import VerificationError
@@ -25,8 +25,8 @@ def read_ledger():
 def test_every_entry_type_keeps_its_encoding():
     payloads = [payload for payload, _ in read_ledger()]
     decoded = [decode_entry(payload) for payload in payloads]
-    assert {type(entry) for entry in decoded} == set(get_args(Entry))
-    assert [encode_entry(entry) for entry in decoded] == payloads
+    assert {type(entry) for entry in decoded} == set(get_args(Version1Entry))
+    assert [encode_entry(entry, 1) for entry in decoded] == payloads
 
 
 def test_ledger_replays_to_the_same_verdicts_and_counts():
@@ -46,5 +46,5 @@ def test_receipt_verifies_and_covers_the_ledger():
 
 def test_unknown_entry_version_is_named():
     payload, _ = read_ledger()[0]
-    with pytest.raises(VerificationError, match="unsupported ledger entry version 2; expected 1"):
-        decode_entry(b"\x02" + payload[1:])
+    with pytest.raises(VerificationError, match="unsupported ledger entry version 3; expected 1 to 2"):
+        decode_entry(b"\x03" + payload[1:])
