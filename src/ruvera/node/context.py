@@ -9,6 +9,7 @@ from ruvera.election.roll import Roll
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import ElectionState
+from ruvera.node.liveness import LivenessMonitor
 from ruvera.protocol.frames import Join
 from ruvera.protocol.join import BallotPoints
 from ruvera.runtime import Runtime, Storage
@@ -25,6 +26,7 @@ class NodeContext:
     identity: ServerIdentity
     replica: Replica
     machine: ElectionMachine
+    liveness: LivenessMonitor
     # The latest joins that this server verified as a gateway, and need not verify as an attester.
     verified_joins: dict[Join, BallotPoints] = field(default_factory=dict)
 

@@ -16,13 +16,11 @@ from ruvera.node.evidence.repair import EvidenceRepair
 from ruvera.node.evidence.store import EvidenceStore
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.gateway.receipts import build_receipt
-from ruvera.node.gateway.slow_voters import SlowVoters
-from ruvera.node.gateway.voting_period import VotingPeriod
-from ruvera.node.lifecycle.drain_clock import DrainClock
-from ruvera.node.lifecycle.majority_clock import MajorityClock
 from ruvera.node.lifecycle.services import Lifecycle
+from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.routing import RoutingRuntime
 from ruvera.runtime import Runtime, Storage
 
 
@@ -40,33 +38,29 @@ class TallyNode:
     ) -> None:
         machine = ElectionMachine(manifest)
         replica = Replica(runtime, storage, manifest, identity.signing_key, machine)
-        context = NodeContext(runtime, storage, manifest, roll, identity, replica, machine)
+        liveness = LivenessMonitor(runtime, replica)
+        runtime = RoutingRuntime(runtime, manifest, identity.signing_key, replica, liveness)
+        context = NodeContext(
+            runtime, storage, manifest, roll, identity, replica, machine, liveness
+        )
         placement = Placement(context)
         rosters = RosterCache(context)
-        slow_voters = SlowVoters(context, placement)
         self.context = context
         self.lifecycle = Lifecycle(context, closing_store)
         self.clock = self.lifecycle.clock
         self.evidence = EvidenceFetcher(context)
         self.evidence_store = EvidenceStore(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
-        self.majority_clock = MajorityClock(context)
-        self.drain_clock = DrainClock(context, self.majority_clock)
-        self.voting_period = VotingPeriod(context, self.majority_clock)
-        self.gateway = Gateway(
-            context, placement, self.evidence, rosters, self.voting_period, slow_voters
-        )
-        self.lobby = Lobby(context, placement, self.majority_clock, self.drain_clock, slow_voters)
+        self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
+        self.lobby = Lobby(context, placement, self.clock)
         self.coordinator = Coordinator(context, placement, self.evidence, rosters)
-        self.supervisor = Supervisor(context, self.majority_clock)
+        self.supervisor = Supervisor(context, self.clock)
 
     def start(self) -> None:
         """Replay the ledger, rejoin, and start the timers of every service."""
         self.context.replica.start()
+        self.context.liveness.start()
         self.evidence_repair.start()
-        self.majority_clock.start()
-        self.drain_clock.start()
-        self.voting_period.start()
         self.gateway.start()
         self.lobby.start()
         self.coordinator.start()

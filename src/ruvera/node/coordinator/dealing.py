@@ -49,7 +49,7 @@ class Dealing(Stage):
         context = cluster_round.context
         own_index = context.runtime.server_index
         self._deals = deals
-        self._roster = encode(build_roster(context.roll, message.nonce, deals.headers))
+        self._roster = encode(build_roster(context.electorate, message.nonce, deals.headers))
         self._tickets = {ticket.voter_index: ticket for ticket in message.tickets}
         self._pending_tickets = dict(self._tickets)
         self._is_last = message.is_last
