@@ -65,6 +65,7 @@ class Amender:
             return sign_at(log.next_sequence, log.index_count)
 
         amendment = self._commit_amendment(sign_addition)
+        # A later reissue needs the row, even if the code has been revoked since the addition.
         row = self._record_grant(codes, amendment, member, other_cells)
         if not amendment.public_key:
             raise InputError(f"{member.member_id!r} is a member with a revoked code; reissue it")

@@ -135,7 +135,7 @@ def describe_conduct(certificate: ResultCertificate) -> dict[str, list[str]]:
     if certificate.grace_ended_at_s is not None:
         grace = [
             f"ended {format_time(certificate.grace_ended_at_s)}, the legal deadline",
-            f"ballots admitted after the closing time: {certificate.grace_ballot_count:,}",
+            f"ballots admitted in the grace: {certificate.grace_ballot_count:,}",
         ]
         outages = _list_or_none(map(_describe_outage, certificate.outages))
     return {

@@ -5,7 +5,7 @@ from http import HTTPStatus
 
 import click
 
-from ruvera.cli.api_query import server_option
+from ruvera.cli.api_query import query_api, server_option
 from ruvera.cli.client_support import (
     format_time,
     json_option,
@@ -42,6 +42,12 @@ def show_result(
         fraction = count / max(result.ballot_count, 1)
         print_line(f"  {option:{label_width}} {count:10,} {fraction:7.1%}")
     print_line(f"Turnout: {result.ballot_count:,} of {result.member_count:,}")
+    status = query_api(manifest, server_index, ApiClient.get_status)
+    if status.grace_ended_at_s is not None:
+        print_line(
+            f"Grace: ended {format_time(status.grace_ended_at_s)}, and admitted "
+            f"{status.grace_ballot_count} of the ballots"
+        )
     print_line(result.outcome.summary)
 
 
