@@ -1,5 +1,6 @@
 /** End-to-end encryption between two devices: X25519 and AES-256-GCM. */
 
+import { x25519 } from "@noble/curves/ed25519.js";
 import { VerificationError } from "../errors.ts";
 import type { KeyPair } from "./key-pair.ts";
 
@@ -9,6 +10,9 @@ const CIPHER = { name: "AES-GCM", iv: new Uint8Array(12) };
 /** Returns the raw shared secret, which the caller must hash into a key. */
 export async function deriveSecret(key: KeyPair, peerPublicKey: Uint8Array): Promise<Uint8Array> {
   try {
+    if (key.privateKey instanceof Uint8Array) {
+      return x25519.getSharedSecret(key.privateKey, peerPublicKey);
+    }
     const peer = await crypto.subtle.importKey("raw", peerPublicKey.slice(), "X25519", true, []);
     const parameters = { name: "X25519", public: peer };
     return new Uint8Array(await crypto.subtle.deriveBits(parameters, key.privateKey, 256));

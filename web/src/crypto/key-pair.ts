@@ -1,9 +1,12 @@
+/** Ed25519 and X25519 keys. WebCrypto is faster, and noble serves the browsers that lack them. */
+
 import { ed25519, x25519 } from "@noble/curves/ed25519.js";
 import { base64urlnopad, hex } from "@scure/base";
 import { concatBytes } from "../bytes.ts";
 
 export interface KeyPair {
-  privateKey: CryptoKey;
+  /** The seed itself if WebCrypto cannot import it. */
+  privateKey: CryptoKey | Uint8Array;
   publicKey: Uint8Array;
 }
 
@@ -19,17 +22,13 @@ export async function importKeyPair(
   seed: Uint8Array,
 ): Promise<KeyPair> {
   const { header, usage, curve } = ALGORITHMS[algorithm];
-  if (seed[0] === 0) {
-    // WebKitGTK rejects such a seed in PKCS #8. It accepts a JWK, which needs the public key.
-    const publicKey = curve.getPublicKey(seed);
-    const [d, x] = [base64urlnopad.encode(seed), base64urlnopad.encode(publicKey)];
-    const jwk = { kty: "OKP", crv: algorithm, d, x };
-    const privateKey = await crypto.subtle.importKey("jwk", jwk, algorithm, true, [usage]);
-    return { privateKey, publicKey };
+  try {
+    const container = concatBytes(hex.decode(header), seed);
+    const privateKey = await crypto.subtle.importKey("pkcs8", container, algorithm, true, [usage]);
+    const { x } = await crypto.subtle.exportKey("jwk", privateKey);
+    if (x) return { privateKey, publicKey: base64urlnopad.decode(x) };
+  } catch {
+    // The browser lacks `algorithm`, or is WebKitGTK, which rejects a seed with a leading zero.
   }
-  const container = concatBytes(hex.decode(header), seed);
-  const privateKey = await crypto.subtle.importKey("pkcs8", container, algorithm, true, [usage]);
-  const { x } = await crypto.subtle.exportKey("jwk", privateKey);
-  if (x === undefined) throw new TypeError(`the exported ${algorithm} key has no public half`);
-  return { privateKey, publicKey: base64urlnopad.decode(x) };
+  return { privateKey: seed.slice(), publicKey: curve.getPublicKey(seed) };
 }
