@@ -23,7 +23,7 @@ from tests.support.ledgers import LedgerBuilder
 
 SERVER_COUNT = 200
 ROLL_SIZE = 2_000_000
-VOTER_PAGE_FILES = ("index.html", "voter.js", "style.css", "icon.svg")
+VOTER_PAGE_FILES = ("index.html", "icon.svg")
 
 
 def print_json(value: object) -> None:

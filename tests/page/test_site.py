@@ -1,7 +1,10 @@
+import gzip
+import html
 import json
 import re
 from base64 import b64decode, b64encode
 from hashlib import sha256
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -10,7 +13,7 @@ from msgspec.structs import replace
 
 from ruvera.cli.main import main
 from ruvera.page.local_server import serve_local_site
-from ruvera.page.site import build_site
+from ruvera.page.site import build_site, expand_server_urls
 from ruvera.simulator.processes import reserve_port
 from tests.support.elections import create_test_election
 
@@ -42,15 +45,22 @@ def test_page_pins_the_manifest_the_servers_and_its_assets(tmp_path):
     assert run_build(tmp_path).exit_code == 0
     page = (tmp_path / "site/index.html").read_text()
     assert b64decode(extract_site_data(page)["manifest"]["digest"]) == ELECTION.manifest.digest
-    sources = re.search(r'connect-src ([^"]*)"', page)[1].split()
-    assert sorted(sources) == [
+    policy = html.unescape(re.search(r'Content-Security-Policy" content="([^"]*)"', page)[1])
+    sources = {name: values for name, *values in map(str.split, policy.split(";"))}
+    assert sources["connect-src"] == ["'self'"] + [
         pattern.format(f"server-{index}.tally.example.org")
         for pattern in ("https://{}/v1/", "wss://{}/v1/vote")
         for index in range(3)
     ]
-    for name in ("voter.js", "style.css"):
-        digest = sha256((tmp_path / "site" / name).read_bytes()).digest()
-        assert f'integrity="sha256-{b64encode(digest).decode()}"' in page
+    for tag in ("script", "style"):
+        digest = sha256(re.search(f"<{tag}>(.*?)</{tag}>", page, re.DOTALL)[1].encode()).digest()
+        assert sources[f"{tag}-src"] == [f"'sha256-{b64encode(digest).decode()}'"]
+
+
+def test_voter_page_of_200_servers_is_under_150_kb():
+    manifest = create_test_election(200, 10).manifest
+    site = build_site(manifest, expand_server_urls(manifest, URL_TEMPLATE))
+    assert len(gzip.compress(site["index.html"], 6)) < 150_000
 
 
 def test_markup_in_the_question_stays_text():
@@ -96,6 +106,24 @@ def test_translation_may_start_with_a_byte_order_mark(tmp_path):
     assert run_build(tmp_path, "--translation", path).exit_code == 0
 
 
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_earlier_translation_keeps_its_messages_and_gets_new_ones_in_english(tmp_path, release):
+    fixture_path = Path(__file__).parents[1] / f"fixtures/release-{release}/translation.json"
+    path = tmp_path / "earlier.json"
+    path.write_text(fixture_path.read_text().replace("Cast my ballot", "Votar"))
+    warning = run_build(tmp_path, "--translation", path).stderr
+    assert "advice.outage" in warning
+    assert "review.submit" not in warning
+    [translation] = extract_site_data((tmp_path / "site/index.html").read_text())["translations"]
+    assert translation["messages"]["review.submit"] == "Votar"
+    assert translation["messages"]["conduct.add"] == "Members added"
+
+    path.write_text(CliRunner().invoke(main, ["page", "translation", str(path)]).stdout)
+    assert json.loads(path.read_text()) == translation
+    result = run_build(tmp_path / "updated", "--translation", path)
+    assert (result.exit_code, result.stderr) == (0, "")
+
+
 def test_first_translation_is_the_default(tmp_path):
     path = write_translation(tmp_path, {"site.name": "<b>"}, language="ar", direction="rtl")
     assert run_build(tmp_path, "--translation", path).exit_code == 0
@@ -107,7 +135,7 @@ def test_first_translation_is_the_default(tmp_path):
 @pytest.mark.parametrize(
     ("changes", "expected_error"),
     [
-        ({"version": 2}, "has version 2"),
+        ({"version": 3}, "has version 3"),
         ({"language": "en_US"}, "$.language"),
         ({"messages": {"code.title": None}}, "lacks the messages ['code.title']"),
         ({"messages": {"code.titel": "x"}}, "unknown messages ['code.titel']"),

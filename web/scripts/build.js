@@ -20,7 +20,10 @@ async function bundleFile(entryPoint, define = {}) {
     target: "es2020",
     define,
   });
-  return outputFiles[0].text;
+  const [{ text }] = outputFiles;
+  const markup = /<!--|<\/script|<\/style/i.exec(text);
+  if (markup) throw new Error(`${entryPoint} cannot be inlined in HTML: it contains ${markup[0]}`);
+  return text;
 }
 
 async function collectLicenses() {

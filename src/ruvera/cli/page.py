@@ -10,18 +10,37 @@ import click
 
 from ruvera.cli.client_support import manifest_option
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
-from ruvera.election.files import stage_directory
+from ruvera.election.files import encode_json_document, stage_directory
 from ruvera.election.manifest import Manifest
 from ruvera.page.local_server import serve_local_site
 from ruvera.page.site import INDEX_FILE, build_site, expand_server_urls
-from ruvera.page.translation import ENGLISH_FILE, Translation, load_translation
+from ruvera.page.translation import (
+    Translation,
+    complete_translation,
+    list_missing_keys,
+    load_english,
+    load_translation,
+)
+
+
+def _read_translation(path: Path) -> Translation:
+    translation = load_translation(path)
+    if missing_keys := list_missing_keys(translation):
+        click.echo(
+            f"Warning: {path} is from an earlier release, so these messages are in English: "
+            f"{', '.join(missing_keys)}. Translate them in the output of "
+            f"`ruvera page translation {path}`.",
+            err=True,
+        )
+    return translation
+
 
 _translation_option = click.option(
     "--translation",
     "translations",
     type=EXISTING_FILE,
     multiple=True,
-    callback=lambda _context, _parameter, paths: [load_translation(path) for path in paths],
+    callback=lambda _context, _parameter, paths: list(map(_read_translation, paths)),
     help="Translation file. Repeat it for each language, the default first. [default: English]",
 )
 
@@ -89,6 +108,11 @@ def serve_site(manifest: Manifest, port: int, translations: list[Translation]) -
 
 
 @page_group.command("translation")
-def print_translation() -> None:
-    """Print the English translation file, to copy and translate."""
-    click.echo(ENGLISH_FILE.read_bytes(), nl=False)
+@click.argument("path", metavar="[FILE]", type=EXISTING_FILE, required=False)
+def print_translation(path: Path | None) -> None:
+    """Print the English translation file, to copy and translate.
+
+    With FILE, print that translation with the messages that this release adds, in English.
+    """
+    translation = complete_translation(load_translation(path)) if path else load_english()
+    click.echo(encode_json_document(translation), nl=False)

@@ -15,9 +15,11 @@ from aiohttp import web
 from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.client.transport import VOTE_PATH, Connection, open_websocket
 from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.errors import VerificationError
 from ruvera.page.site import INDEX_FILE, build_site
 from ruvera.page.translation import Translation
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
+from ruvera.protocol.upgrade import FRAME_PARAMETER, decode_hello_header
 
 _HOST = "127.0.0.1"
 _UPSTREAM_TIMEOUT_S = 30.0
@@ -120,11 +122,13 @@ class _Handlers:
         # Browsers run one handshake at a time for each address, so waiting for an unresponsive
         # server first would block the failover to the others.
         await browser.prepare(request)
-        with suppress(OSError):
+        with suppress(OSError, VerificationError):
             async with asyncio.timeout(_UPSTREAM_TIMEOUT_S):
                 gateway = await open_websocket(server)
             downstream = asyncio.create_task(_relay_server_frames(gateway, browser))
             try:
+                if first_frame := request.query.get(FRAME_PARAMETER):
+                    await gateway.send(decode_hello_header(first_frame))
                 while (message := await browser.receive()).type is aiohttp.WSMsgType.BINARY:
                     await gateway.send(message.data)
             finally:

@@ -13,7 +13,7 @@ import msgspec
 
 from ruvera.election.manifest import MANIFEST_FILE, MajorityRule, Manifest, Rules, encode_manifest
 from ruvera.errors import InputError
-from ruvera.page.translation import Translation, load_english
+from ruvera.page.translation import Translation, complete_translation, load_english
 
 INDEX_FILE = "index.html"
 
@@ -56,7 +56,7 @@ def build_site(
     Each of `server_urls` is an HTTPS URL or is relative to the site. The first of `translations`
     is the default language; with none, the site is in English.
     """
-    translations = translations or [load_english()]
+    translations = list(map(complete_translation, translations)) or [load_english()]
     languages = [translation.language for translation in translations]
     if len(set(languages)) != len(languages):
         raise InputError(f"translations must have distinct languages, got {languages}")
@@ -66,18 +66,21 @@ def build_site(
     # Escaping "<" keeps an officer's text from closing the script element.
     site_json = json.dumps(msgspec.to_builtins(data), ensure_ascii=False).replace("<", "\\u003c")
     template = Template((_PACKAGE / "template.html").read_text(encoding="utf-8"))
+    # Inline assets save a round trip, and make one file's hash cover the whole page.
+    style = site.pop(_STYLE_FILE).decode()
     for page_name, script_name in _PAGE_SCRIPTS.items():
+        script = site.pop(script_name).decode()
         fields = {
             "language": translations[0].language,
             "direction": translations[0].direction,
             "title": translations[0].messages["site.name"],
             "no_script": translations[0].messages["site.no_script"],
-            "policy": _build_policy(server_urls),
-            **_describe_asset("style", _STYLE_FILE, site[_STYLE_FILE]),
-            **_describe_asset("script", script_name, site[script_name]),
+            "policy": _build_policy(server_urls, script, style),
         }
         escaped_fields = {name: html.escape(value) for name, value in fields.items()}
-        site[page_name] = template.substitute(escaped_fields, site_json=site_json).encode()
+        site[page_name] = template.substitute(
+            escaped_fields, site_json=site_json, script=script, style=style
+        ).encode()
     return site
 
 
@@ -117,24 +120,17 @@ def _describe_rules(rules: Rules) -> dict[str, object]:
     }
 
 
-def _describe_asset(role: str, file_name: str, content: bytes) -> dict[str, str]:
-    digest = sha256(content).digest()
-    # Without the query, a cached file of an earlier release would fail the integrity check.
-    return {
-        f"{role}_url": f"{file_name}?v={digest[:6].hex()}",
-        f"{role}_integrity": f"sha256-{b64encode(digest).decode()}",
-    }
+def _build_hash_source(content: str) -> str:
+    return f"'sha256-{b64encode(sha256(content.encode()).digest()).decode()}'"
 
 
-def _build_policy(server_urls: Sequence[str]) -> str:
-    sources = set()
+def _build_policy(server_urls: Sequence[str], script: str, style: str) -> str:
+    sources = {"'self'"}
     for url in server_urls:
         if url.startswith("https://"):
             sources.update([f"{url}/v1/", f"wss{url.removeprefix('https')}/v1/vote"])
-        else:
-            sources.add("'self'")
     return (
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
-        "worker-src blob:; base-uri 'none'; form-action 'none'; "
-        f"connect-src {' '.join(sorted(sources))}"
+        f"default-src 'none'; script-src {_build_hash_source(script)}; "
+        f"style-src {_build_hash_source(style)}; img-src 'self'; worker-src blob:; "
+        f"base-uri 'none'; form-action 'none'; connect-src {' '.join(sorted(sources))}"
     )

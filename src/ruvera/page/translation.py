@@ -10,9 +10,20 @@ import msgspec
 from ruvera.election.files import decode_versioned_json, read_bounded_file
 from ruvera.errors import InputError
 
-TRANSLATION_VERSION = 1
+TRANSLATION_VERSION = 2
 ENGLISH_FILE = files("ruvera.page") / "english.json"
 
+_VERSION_1_ONLY_KEYS = {
+    "ballot.early",
+    "ballot.late",
+    "casting.few_voters",
+    "check.invalid",
+    "failure.unreachable.text",
+    "failure.unreachable.title",
+    "result.percentages",
+    "servers.no_quorum",
+    "status.blockers",
+}
 _PLACEHOLDER_PATTERN = re.compile(r"\{\w+\}")
 # The language, script and region subtags of BCP 47. Browsers throw on a malformed tag.
 _LanguageTag = Annotated[
@@ -37,23 +48,40 @@ def load_english() -> Translation:
 
 
 def load_translation(path: Path) -> Translation:
-    """Read `path`. Raise InputError unless it has the English file's keys and placeholders."""
+    """Read `path`. Raise InputError unless it has the English file's keys and placeholders.
+
+    A file of an earlier version may lack messages, which `complete_translation` adds.
+    """
     description = f"translation {path}"
     translation = decode_versioned_json(
         read_bounded_file(path, "translation"), Translation, TRANSLATION_VERSION, description
     )
     messages, english_messages = translation.messages, load_english().messages
-    if missing_keys := sorted(english_messages.keys() - messages.keys()):
+    if translation.version < TRANSLATION_VERSION:
+        for key in _VERSION_1_ONLY_KEYS:
+            messages.pop(key, None)
+    elif missing_keys := list_missing_keys(translation):
         raise InputError(f"{description} lacks the messages {missing_keys}")
     if unknown_keys := sorted(messages.keys() - english_messages.keys()):
         raise InputError(f"{description} has the unknown messages {unknown_keys}")
-    for key, english_message in english_messages.items():
-        actual, expected = _find_placeholders(messages[key]), _find_placeholders(english_message)
+    for key, message in messages.items():
+        actual, expected = _find_placeholders(message), _find_placeholders(english_messages[key])
         if actual != expected:
             raise InputError(
                 f"{description}: message {key} has the placeholders {actual}, expected {expected}"
             )
     return translation
+
+
+def list_missing_keys(translation: Translation) -> list[str]:
+    """Return the keys of the English messages that `translation` lacks."""
+    return sorted(load_english().messages.keys() - translation.messages.keys())
+
+
+def complete_translation(translation: Translation) -> Translation:
+    """Return `translation` in the current version, with English for each missing message."""
+    messages = load_english().messages | translation.messages
+    return msgspec.structs.replace(translation, version=TRANSLATION_VERSION, messages=messages)
 
 
 def _find_placeholders(message: str) -> list[str]:
