@@ -8,7 +8,6 @@ const STORE_NAME = "devices";
 
 export interface StoredState {
   data: Uint8Array;
-  savedAtMs: number;
 }
 
 interface Row {
@@ -45,36 +44,50 @@ export class StateStore {
 
   /** Durably stores `data`, or throws SupersededError or StorageError. */
   async save(data: Uint8Array): Promise<void> {
-    const state = { data, savedAtMs: Date.now() };
+    const state = { data };
     const row = await this.#updateRow((oldRow) =>
       oldRow?.ownerId === this.#ownerId ? { ...oldRow, state } : oldRow,
     );
     if (row?.state !== state) throw new SupersededError("another tab has claimed the device state");
   }
 
-  async erase(): Promise<void> {
-    await this.#updateRow(() => undefined);
+  /** Replaces the state by the result of `minimize`, or deletes it if that is null. */
+  async shrink(minimize: (data: Uint8Array) => Uint8Array | null): Promise<void> {
+    await this.#updateRow((row) => {
+      const data = row?.state && minimize(row.state.data);
+      return data ? { ownerId: this.#ownerId, state: { data } } : undefined;
+    });
   }
 
-  async #updateRow(
-    transformRow: (row: Row | undefined) => Row | undefined,
-  ): Promise<Row | undefined> {
-    let database: IDBPDatabase<Schema> | undefined;
-    try {
-      // A browser may close a long-lived connection while the page is suspended.
-      database = await openDB<Schema>(DATABASE_NAME, DATABASE_VERSION, {
-        upgrade: (newDatabase) => newDatabase.createObjectStore(STORE_NAME),
-      });
+  #updateRow(transformRow: (row: Row | undefined) => Row | undefined): Promise<Row | undefined> {
+    return accessDatabase(async (database) => {
       const { store, done } = database.transaction(STORE_NAME, "readwrite", {
         durability: "strict",
       });
       const row = transformRow(await store.get(this.key));
       await Promise.all([row ? store.put(row, this.key) : store.delete(this.key), done]);
       return row;
-    } catch (error) {
-      throw new StorageError("cannot access the device state", { cause: error });
-    } finally {
-      database?.close();
-    }
+    });
+  }
+}
+
+export function listStateKeys(): Promise<string[]> {
+  return accessDatabase((database) => database.getAllKeys(STORE_NAME));
+}
+
+async function accessDatabase<T>(
+  operation: (database: IDBPDatabase<Schema>) => Promise<T>,
+): Promise<T> {
+  let database: IDBPDatabase<Schema> | undefined;
+  try {
+    // A browser may close a long-lived connection while the page is suspended.
+    database = await openDB<Schema>(DATABASE_NAME, DATABASE_VERSION, {
+      upgrade: (newDatabase) => newDatabase.createObjectStore(STORE_NAME),
+    });
+    return await operation(database);
+  } catch (error) {
+    throw new StorageError("cannot access the device state", { cause: error });
+  } finally {
+    database?.close();
   }
 }

@@ -37,7 +37,7 @@ export async function parseCode(text: string): Promise<Credential> {
 }
 
 /** Returns the canonical characters of the code in `text`: a code, a link or a pasted sentence. */
-function extractCode(text: string): string {
+export function extractCode(text: string): string {
   const linkValue = /^.*code=(.*)$/is.exec(text)?.[1] ?? "";
   const decodedValue = new URLSearchParams(`code=${linkValue}`).get("code") ?? "";
   const candidates = [decodedValue, text].flatMap(listCandidates);

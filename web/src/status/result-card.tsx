@@ -1,42 +1,70 @@
-import type { Server } from "../election/manifest.ts";
+import { Message } from "../ui/message.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatCount, formatPercent, translate } from "../ui/translation.ts";
-import type { Result } from "./snapshot.ts";
+import { RecordLinks } from "./record-links.tsx";
+import { computeRequiredVotes, getRuleName } from "./rules.ts";
+import type { Result } from "../client/api-types.ts";
+import type { Server } from "../election/manifest.ts";
 
-export function ResultCard({ result, server }: { result: Result; server: Server }) {
+const { options, rules } = manifest;
+
+/** `server` reported `result`. It is undefined for the result in the site's final files. */
+export function ResultCard({ result, server }: { result: Result; server: Server | undefined }) {
   const { decision, winning_option } = result.outcome;
-  const option = manifest.options[winning_option ?? -1] ?? "";
+  const { count, vote_count: total } = result.deciding_figure;
+  const uncountedOption = rules.areBlanksCounted ? null : rules.blankOption;
   return (
     <section class="card full-width">
       <h2>{translate("result.title")}</h2>
-      <div>
-        <p class="figure">{translate(`result.${decision}`, { option })}</p>
-        <p class="hint">
-          {translate(`result.rule.${manifest.majorityRule}`)} {translate("result.percentages")}
+      <div class="decision">
+        <p class="figure">
+          <Message
+            id={`result.${decision}`}
+            values={{ option: options[winning_option ?? -1] ?? "" }}
+          />
         </p>
+        {result.deciding_figure.options.map((index) => (
+          <p key={index}>
+            <Message id="result.figure" values={{ option: options[index] ?? "", count, total }} />
+          </p>
+        ))}
+        <p class="hint">{describeRule(result).join(" ")}</p>
       </div>
       <ul class="counts">
-        {result.counts.map((count, index) => (
+        {result.counts.map((optionCount, index) => (
           <li key={index}>
             <p class="row">
-              <strong dir="auto">{manifest.options[index]}</strong>
+              <strong dir="auto">{options[index]}</strong>
               <span>
-                <strong>{formatCount(count)}</strong>{" "}
-                <span class="hint">({formatPercent(count, result.ballot_count)})</span>
+                <strong>{formatCount(optionCount)}</strong>
+                {index !== uncountedOption && (
+                  <span class="hint"> ({formatPercent(optionCount, total)})</span>
+                )}
               </span>
             </p>
-            <div class="bar">
-              <div style={{ width: `${count && (100 * count) / result.ballot_count}%` }} />
-            </div>
+            {index !== uncountedOption && (
+              <div class="bar">
+                <div style={{ width: `${optionCount && (100 * optionCount) / total}%` }} />
+              </div>
+            )}
           </li>
         ))}
       </ul>
-      <div class="record">
-        <p class="hint">{translate("result.verify")}</p>
-        <a class="button" href={`${server.url}/v1/record`} download>
-          {translate("result.download")}
-        </a>
-      </div>
+      <RecordLinks server={server} />
     </section>
   );
+}
+
+function describeRule({ outcome, deciding_figure: figure }: Result): string[] {
+  const name = getRuleName(rules);
+  const sentences = [
+    translate(`result.rule.${name}`, { fraction: rules.requiredFraction?.join("/") ?? "" }),
+  ];
+  if (name === "simple" || name === "absolute")
+    sentences.push(translate(`result.tie.${rules.tie}`));
+  const count = computeRequiredVotes(rules, figure.vote_count);
+  if (count !== null && outcome.decision !== "no_quorum") {
+    sentences.push(translate(figure.is_tie ? "result.tie_decides" : "result.required", { count }));
+  }
+  return sentences;
 }

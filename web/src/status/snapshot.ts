@@ -1,63 +1,56 @@
-/** The data of the status page, all from one server. */
+/** The state of the election, all from one server or all from the site's final files. */
 
 import { bytesToHex } from "@noble/hashes/utils.js";
-import * as z from "zod/mini";
+import { type Conduct, Result, Status, Turnout } from "../client/api-types.ts";
 import { fetchResource } from "../client/api.ts";
-import type { ServerRotation } from "../client/failover.ts";
-import type { Manifest, Server } from "../election/manifest.ts";
+import { ServerRotation } from "../client/failover.ts";
+import { fetchCertificate, fetchFinalFile } from "../client/final-data.ts";
+import type { Server } from "../election/manifest.ts";
 import { VerificationError } from "../errors.ts";
-import { Index } from "../serialization.ts";
+import { manifest, siteUrl } from "../ui/site.ts";
 
 const FETCH_TIMEOUT_MS = 20_000;
+const MAX_SERVERS_PER_FETCH = 3;
 // Long enough to reach another server, so that one isolated server shows no false outage.
 const PROVISIONAL_DELAY_MS = 1000;
 
-const Region = z.object({
-  name: z.string(),
-  live_server_count: Index,
-  servers: z.array(z.object({ name: z.string(), is_live: z.boolean() })),
-});
-export type Region = z.output<typeof Region>;
-
-const Status = z.object({
-  manifest_digest: z.string(),
-  time_s: z.number(),
-  phase: z.nullable(z.enum(["key_generation", "open", "closed", "decrypted"])),
-  live_server_count: Index,
-  has_quorum: z.boolean(),
-  regions: z.array(Region),
-  blockers: z.array(z.string()),
-});
-export type Status = z.output<typeof Status>;
-
-const Turnout = z.object({
-  ballot_count: Index,
-  samples: z.array(z.object({ time_s: z.number(), ballot_count: Index })),
-});
-export type Turnout = z.output<typeof Turnout>;
-
-const Result = z.object({
-  counts: z.array(Index),
-  ballot_count: Index,
-  outcome: z.object({
-    decision: z.enum(["passed", "rejected", "decided", "tied", "no_quorum"]),
-    winning_option: z.nullable(Index),
-  }),
-});
-export type Result = z.output<typeof Result>;
-
 export interface Snapshot {
-  server: Server;
-  status: Status;
+  /** Null if the snapshot comes from the final files. */
+  live: { server: Server; status: Status } | null;
+  conduct: Conduct;
+  recoveryCount: number;
   turnout: Turnout | null;
   result: Result | null;
 }
 
-async function fetchServerSnapshot(
-  manifest: Manifest,
-  server: Server,
-  signal: AbortSignal,
-): Promise<Snapshot> {
+export type ElectionState = ReturnType<typeof getElectionState>;
+
+export function getElectionState({ live }: Snapshot) {
+  if (!live) return "final";
+  const { phase, period, has_quorum } = live.status;
+  if (phase === "decrypted") return "final";
+  if (phase === null) return "unavailable";
+  if (phase === "key_generation") return "preparing";
+  if (phase === "closed" || period === "closed") return "counting";
+  if (period === "before_opening") return "scheduled";
+  if (!has_quorum) return "paused";
+  return period === "grace" ? "grace" : "open";
+}
+
+/** Returns null unless the site has the final files of this election. */
+export async function fetchFinalSnapshot(): Promise<Snapshot | null> {
+  try {
+    const conduct = await fetchCertificate(manifest, siteUrl);
+    const turnout = await fetchFinalFile(siteUrl, "turnout", Turnout);
+    const { result, recoveries } = conduct;
+    return { live: null, conduct, recoveryCount: recoveries.length, turnout, result };
+  } catch (error) {
+    console.info("The final files are unavailable:", error);
+    return null;
+  }
+}
+
+async function fetchServerSnapshot(server: Server, signal: AbortSignal) {
   const status = await fetchResource(server, "/v1/status", Status, signal);
   if (status?.manifest_digest !== bytesToHex(manifest.digest)) {
     throw new VerificationError(`server ${server.name} runs an election with another manifest`);
@@ -66,46 +59,53 @@ async function fetchServerSnapshot(
     status.phase && fetchResource(server, "/v1/turnout", Turnout, signal),
     status.phase === "decrypted" ? fetchResource(server, "/v1/result", Result, signal) : null,
   ]);
-  return { server, status, turnout, result };
+  return {
+    live: { server, status },
+    conduct: status,
+    recoveryCount: status.recovery_count ?? 0,
+    turnout,
+    result,
+  };
 }
+
+let rotation = new ServerRotation(manifest.servers);
 
 /**
  * Prefers a server that is in contact with a majority. Returns null if no server answers.
  *
  * If that search is slow, `onProvisional` receives the snapshot of a server without a majority.
  */
-export async function fetchSnapshot(
-  manifest: Manifest,
-  rotation: ServerRotation,
+export async function fetchLiveSnapshot(
   onProvisional?: (snapshot: Snapshot | null) => void,
 ): Promise<Snapshot | null> {
   const minoritySnapshots: Snapshot[] = [];
   const selectMinoritySnapshot = () =>
-    minoritySnapshots.find(({ status }) => status.phase) ?? minoritySnapshots[0] ?? null;
-  let isSearching = true;
-  try {
-    return await rotation.runHedged(async (server, signal) => {
-      const snapshot = await fetchServerSnapshot(manifest, server, signal);
-      if (snapshot.status.has_quorum) return snapshot;
+    minoritySnapshots.find(({ live }) => live?.status.phase) ?? minoritySnapshots[0] ?? null;
+  const search = new AbortController();
+  let [requestCount, failureCount] = [0, 0];
+  const requestSnapshot = async (server: Server, signal: AbortSignal) => {
+    if (++requestCount > MAX_SERVERS_PER_FETCH) throw new Error("the request limit is reached");
+    try {
+      const snapshot = await fetchServerSnapshot(server, signal);
+      if (snapshot.live.status.has_quorum && snapshot.live.status.phase) return snapshot;
       minoritySnapshots.push(snapshot);
       setTimeout(() => {
-        if (isSearching) onProvisional?.(selectMinoritySnapshot());
+        if (!search.signal.aborted) onProvisional?.(selectMinoritySnapshot());
       }, PROVISIONAL_DELAY_MS);
       throw new Error(`server ${server.name} has no contact with a majority`);
-    }, AbortSignal.timeout(FETCH_TIMEOUT_MS));
+    } catch (error) {
+      if (++failureCount === MAX_SERVERS_PER_FETCH) search.abort();
+      throw error;
+    }
+  };
+  try {
+    const timeout = AbortSignal.timeout(FETCH_TIMEOUT_MS);
+    return await rotation.runHedged(requestSnapshot, AbortSignal.any([search.signal, timeout]));
   } catch {
+    // With a fixed order, the request limit could skip the same servers in every fetch.
+    rotation = new ServerRotation(manifest.servers);
     return selectMinoritySnapshot();
   } finally {
-    isSearching = false;
+    search.abort();
   }
-}
-
-/** Returns the state of the election by the server's clock. */
-export function getElectionState(manifest: Manifest, { phase, time_s, has_quorum }: Status) {
-  if (phase === "decrypted") return "final";
-  if (phase === null) return "unavailable";
-  if (phase === "key_generation") return "preparing";
-  if (phase === "closed" || time_s >= manifest.closesAtS) return "counting";
-  if (time_s < manifest.opensAtS) return "scheduled";
-  return has_quorum ? "open" : "paused";
 }

@@ -1,16 +1,22 @@
 import { manifest } from "../ui/site.ts";
 import { formatCount, formatDateTime, formatPercent, translate } from "../ui/translation.ts";
-import type { Turnout } from "./snapshot.ts";
+import { computeQuorum } from "./rules.ts";
+import type { Turnout } from "../client/api-types.ts";
 
-export function TurnoutCard({ turnout, nowS }: { turnout: Turnout; nowS: number }) {
+interface ChartProps {
+  turnout: Turnout;
+  endS: number;
+}
+
+export function TurnoutCard({ turnout, endS, memberCount }: ChartProps & { memberCount: number }) {
   const count = turnout.ballot_count;
-  const quorum = manifest.quorumBallotCount;
+  const quorum = computeQuorum(manifest.rules, memberCount);
   return (
     <section class="card">
       <h2>{translate("turnout.title")}</h2>
       <div>
-        <p class="figure">{formatPercent(count, manifest.rollSize)}</p>
-        <p>{translate("turnout.count", { count, total: manifest.rollSize })}</p>
+        <p class="figure">{formatPercent(count, memberCount)}</p>
+        <p>{translate("turnout.count", { count, total: memberCount })}</p>
         {quorum > 0 && (
           <p class="hint">
             {translate(count >= quorum ? "turnout.quorum_reached" : "turnout.quorum_missing", {
@@ -19,7 +25,7 @@ export function TurnoutCard({ turnout, nowS }: { turnout: Turnout; nowS: number 
           </p>
         )}
       </div>
-      {count > 0 && <TurnoutChart turnout={turnout} nowS={nowS} />}
+      {count > 0 && <TurnoutChart turnout={turnout} endS={Math.max(endS, manifest.opensAtS + 1)} />}
     </section>
   );
 }
@@ -30,10 +36,9 @@ function computeAxisMaximum(count: number): number {
   return Math.ceil(count / step) * step;
 }
 
-function TurnoutChart({ turnout, nowS }: { turnout: Turnout; nowS: number }) {
+function TurnoutChart({ turnout, endS }: ChartProps) {
   const count = turnout.ballot_count;
   const startS = manifest.opensAtS;
-  const endS = Math.max(Math.min(nowS, manifest.closesAtS), startS + 1);
   const maximum = computeAxisMaximum(count);
   // The last sample carries the end of its time bucket, which may be in the future.
   const samples = [

@@ -3,6 +3,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { type ComponentChildren, render } from "preact";
 import { Icon, type IconName } from "./icon.tsx";
+import { Message } from "./message.tsx";
 import { manifest, translations } from "./site.ts";
 import { formatDigest, translate, translation } from "./translation.ts";
 
@@ -15,10 +16,12 @@ type PageName = (typeof PAGES)[number]["name"];
 /** Only "success" is green, and the voter page uses it only for a verified receipt. */
 export type Tone = "neutral" | "warning" | "success";
 
+const root = document.body.appendChild(document.createElement("div"));
+
+/** Synchronously shows `content`, in place of that of an earlier call. */
 export function renderPage(currentPage: PageName, content: ComponentChildren): void {
   document.documentElement.lang = translation.language;
   document.documentElement.dir = translation.direction;
-  const root = document.body.appendChild(document.createElement("div"));
   root.className = `page page-${currentPage}`;
   render(
     <>
@@ -55,6 +58,11 @@ function Header({ currentPage }: { currentPage: PageName }) {
 function Footer() {
   return (
     <footer>
+      {manifest.helpContact && (
+        <p class="help">
+          <Message id="site.help" values={{ contact: manifest.helpContact }} />
+        </p>
+      )}
       {translations.length > 1 && (
         <nav aria-label={translate("site.language")}>
           {translations.map(({ language, name }) => (

@@ -14,12 +14,13 @@ const Site = z.object({ manifest: Manifest, translations: z.tuple([Translation],
 
 const site = decodeJson(Site, document.getElementById("site")?.textContent ?? "", "site data");
 
+export const siteUrl = new URL(".", location.href).href;
 export const translations = site.translations;
 export const manifest: Manifest = {
   ...site.manifest,
   // The worker cannot resolve the relative URLs of a local site.
   servers: site.manifest.servers.map((server) => ({
     ...server,
-    url: new URL(server.url, location.href).href.replace(/\/$/, ""),
+    url: new URL(server.url, siteUrl).href.replace(/\/$/, ""),
   })),
 };

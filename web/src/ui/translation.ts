@@ -28,12 +28,18 @@ const locale =
     (tag) => tag.startsWith(`${translation.language}-`) && !tag.includes("@"),
   ) ?? translation.language;
 
+export type MessageValues = Record<string, string | number>;
+
+/** Returns the parts of the message `key`. Those at odd indexes are the inserted `values`. */
+export function splitMessage(key: MessageKey, values: MessageValues): string[] {
+  return (translation.messages[key] ?? key)
+    .split(/\{(\w+)\}/)
+    .map((part, index) => (index % 2 ? (values[part]?.toLocaleString(locale) ?? part) : part));
+}
+
 /** Returns the message `key`, with each `{name}` replaced by `values[name]`. */
-export function translate(key: MessageKey, values: Record<string, string | number> = {}): string {
-  return (translation.messages[key] ?? key).replace(
-    /\{(\w+)\}/g,
-    (placeholder, name: string) => values[name]?.toLocaleString(locale) ?? placeholder,
-  );
+export function translate(key: MessageKey, values: MessageValues = {}): string {
+  return splitMessage(key, values).join("");
 }
 
 export function formatCount(count: number, notation: "standard" | "compact" = "standard"): string {

@@ -1,9 +1,11 @@
-import { useState } from "preact/hooks";
+import { useContext, useLayoutEffect, useState } from "preact/hooks";
 import { Fact, Notice } from "../ui/layout.tsx";
 import { QuestionDetails, questionHeading } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, translate } from "../ui/translation.ts";
-import { Screen } from "./screen.tsx";
+import { OtherCodeButton, QuestionFact, Screen, SessionContext } from "./screen.tsx";
+
+const REVIEW_HISTORY_STATE = "review";
 
 /** Lets the voter choose and review. The page holds the choice only while this is mounted. */
 export function BallotScreen({
@@ -15,6 +17,15 @@ export function BallotScreen({
 }) {
   const [choice, setChoice] = useState<number | null>(null);
   const [isSubmitted, setIsSubmitted] = useState(false);
+  useLayoutEffect(() => {
+    const followHistory = () => {
+      setIsSubmitted(history.state === REVIEW_HISTORY_STATE);
+    };
+    addEventListener("popstate", followHistory);
+    return () => {
+      removeEventListener("popstate", followHistory);
+    };
+  }, []);
   if (isSubmitted && choice !== null) {
     return (
       <ReviewScreen
@@ -31,6 +42,9 @@ export function BallotScreen({
   const submitChoice = (event: Event) => {
     event.preventDefault();
     setIsSubmitted(true);
+    if (choice !== null && history.state !== REVIEW_HISTORY_STATE) {
+      history.pushState(REVIEW_HISTORY_STATE, "");
+    }
   };
   const selectOption = (index: number) => {
     setIsSubmitted(false);
@@ -38,8 +52,8 @@ export function BallotScreen({
   };
   return (
     <Screen step={2} title={questionHeading}>
+      <GraceNotice />
       <QuestionDetails />
-      <ScheduleNotice />
       {/* autocomplete="off" keeps the selection out of the browser's session history. */}
       <form autocomplete="off" onSubmit={submitChoice}>
         <fieldset aria-describedby="title">
@@ -64,9 +78,7 @@ export function BallotScreen({
         </fieldset>
         <button class="primary">{translate("ballot.submit")}</button>
       </form>
-      <button class="link" onClick={onCancel}>
-        {translate("site.other_code")}
-      </button>
+      <OtherCodeButton onClick={onCancel} />
     </Screen>
   );
 }
@@ -86,8 +98,9 @@ function ReviewScreen({
   };
   return (
     <Screen step={3} title={translate("review.title")}>
+      <GraceNotice />
       <dl class="panel">
-        <Fact label={translate("site.question")}>{manifest.question}</Fact>
+        <QuestionFact />
         <Fact label={translate("review.choice")}>
           <strong class="choice">{manifest.options[choice]}</strong>
         </Fact>
@@ -105,17 +118,11 @@ function ReviewScreen({
   );
 }
 
-/** Only a warning: the device's clock may be wrong, so the servers decide. */
-function ScheduleNotice() {
-  const nowS = Date.now() / 1000;
-  if (manifest.opensAtS <= nowS && nowS < manifest.closesAtS) return null;
-  const message =
-    nowS < manifest.opensAtS
-      ? translate("ballot.early", { time: formatDateTime(manifest.opensAtS) })
-      : translate("ballot.late", { time: formatDateTime(manifest.closesAtS) });
-  return (
+function GraceNotice() {
+  const { period, closesAtS } = useContext(SessionContext).schedule;
+  return period === "grace" ? (
     <Notice tone="warning" icon="clock">
-      {message}
+      {translate("ballot.grace", { time: formatDateTime(closesAtS) })}
     </Notice>
-  );
+  ) : null;
 }

@@ -1,9 +1,10 @@
-import { useEffect, useLayoutEffect, useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import type { CastProgress } from "../client/voter.ts";
 import type { Stage } from "../protocol/device.ts";
 import { Notice } from "../ui/layout.tsx";
 import { translate } from "../ui/translation.ts";
-import { Screen } from "./screen.tsx";
+import { useUnloadConfirmation, useWakeLock } from "./cast-hooks.ts";
+import { OtherCodeButton, Screen } from "./screen.tsx";
 
 const SLOW_HINT_DELAY_MS = 10_000;
 const PHASES = ["connecting", "waiting", "sharing", "storing"] as const;
@@ -15,9 +16,14 @@ const STAGE_PHASES: Record<Stage, (typeof PHASES)[number]> = {
   released: "storing",
   saved: "storing",
 };
+const WAIT_HINTS = {
+  queued: "casting.queued",
+  lobby: "casting.lobby",
+  cluster: "casting.slow",
+  outage: "casting.outage",
+} as const;
 
-/** Shows no check mark, no green and no percentage: a voter could mistake them for success. */
-export function CastingScreen({ stage, isConnected }: CastProgress) {
+function useIsSlow(): boolean {
   const [isSlow, setIsSlow] = useState(false);
   useEffect(() => {
     const timer = setTimeout(setIsSlow, SLOW_HINT_DELAY_MS, true);
@@ -25,17 +31,17 @@ export function CastingScreen({ stage, isConnected }: CastProgress) {
       clearTimeout(timer);
     };
   }, []);
-  useLayoutEffect(() => {
-    const confirmUnload = (event: Event) => {
-      event.preventDefault();
-    };
-    addEventListener("beforeunload", confirmUnload);
-    return () => {
-      removeEventListener("beforeunload", confirmUnload);
-    };
-  }, []);
-  const currentPhase = isConnected ? STAGE_PHASES[stage] : "connecting";
-  const slowHint = currentPhase === "waiting" ? "casting.few_voters" : "casting.slow";
+  return isSlow;
+}
+
+/** Shows no check mark, no green and no percentage: a voter could mistake them for success. */
+export function CastingScreen({ stage, isConnected, waitReason }: CastProgress) {
+  useUnloadConfirmation();
+  useWakeLock();
+  const isSlow = useIsSlow();
+  const isQueued = waitReason === "queued";
+  const currentPhase = isConnected && !isQueued ? STAGE_PHASES[stage] : "connecting";
+  const hint = isSlow || isQueued ? WAIT_HINTS[waitReason ?? "cluster"] : "casting.duration";
   return (
     <Screen step={4} title={translate("casting.title")}>
       <Notice tone="warning" icon="clock">
@@ -51,19 +57,24 @@ export function CastingScreen({ stage, isConnected }: CastProgress) {
       </ol>
       <p class="hint" role="status">
         <span class="visually-hidden">{translate(`casting.${currentPhase}`)}. </span>
-        {translate(isSlow ? slowHint : "casting.duration")}
+        {translate(hint)}
       </p>
     </Screen>
   );
 }
 
-export function LoadingScreen() {
+export function LoadingScreen({ onCancel }: { onCancel: () => void }) {
+  const isSlow = useIsSlow();
   return (
     <Screen step={1} title={translate("loading.title")}>
       <p class="pending">
         <span class="spinner" />
         {translate("loading.text")}
       </p>
+      <p class="hint" role="status">
+        {isSlow && translate("loading.slow")}
+      </p>
+      {isSlow && <OtherCodeButton onClick={onCancel} />}
     </Screen>
   );
 }

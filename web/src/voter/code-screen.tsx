@@ -1,19 +1,53 @@
 import { useRef, useState } from "preact/hooks";
 import { Notice } from "../ui/layout.tsx";
-import { questionHeading } from "../ui/question.tsx";
+import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, translate } from "../ui/translation.ts";
-import type { SessionView } from "../worker/views.ts";
-import { Screen } from "./screen.tsx";
+import type { Schedule, SessionView } from "../worker/views.ts";
+import { CheckScreen, type CheckScreenProps } from "./check-screen.tsx";
+import { INITIAL_CONTEXT, Screen, SessionContext } from "./screen.tsx";
+import { usePublicSchedule } from "./use-public-schedule.ts";
 
-interface CodeScreenProps {
+interface CodeFormProps {
   initialCode: string;
   defect: Extract<SessionView, { kind: "code" }>["defect"];
+  wasSuperseded: boolean;
   onSubmit: (code: string) => void;
-  onCheckReceipt: () => void;
 }
 
-export function CodeScreen({ initialCode, defect, onSubmit, onCheckReceipt }: CodeScreenProps) {
+/** The screens without a member: the code's form, and the check of a receipt file. */
+export function CodeScreen({
+  checkReceipt,
+  ...formProps
+}: CodeFormProps & Pick<CheckScreenProps, "checkReceipt">) {
+  const schedule = usePublicSchedule() ?? INITIAL_CONTEXT.schedule;
+  const [isChecking, setIsChecking] = useState(false);
+  const toggleCheck = () => {
+    setIsChecking(!isChecking);
+  };
+  return (
+    <SessionContext.Provider value={{ member: null, schedule }}>
+      {isChecking ? (
+        <CheckScreen checkReceipt={checkReceipt} onBack={toggleCheck} />
+      ) : (
+        <CodeForm {...formProps} schedule={schedule} onCheckReceipt={toggleCheck} />
+      )}
+    </SessionContext.Provider>
+  );
+}
+
+function PeriodNotice({ period, closesAtS }: Schedule) {
+  if (period === null || period === "open") return null;
+  const time = formatDateTime(period === "before_opening" ? manifest.opensAtS : closesAtS);
+  return (
+    <Notice tone="warning" icon="clock">
+      {translate(`code.period.${period}`, { time })}
+    </Notice>
+  );
+}
+
+function CodeForm(props: CodeFormProps & { schedule: Schedule; onCheckReceipt: () => void }) {
+  const { initialCode, defect, wasSuperseded, schedule, onSubmit, onCheckReceipt } = props;
   const [code, setCode] = useState(initialCode);
   const input = useRef<HTMLInputElement>(null);
   const submitCode = (event: Event) => {
@@ -23,11 +57,15 @@ export function CodeScreen({ initialCode, defect, onSubmit, onCheckReceipt }: Co
   };
   return (
     <Screen step={1} title={translate("code.title")}>
+      <PeriodNotice {...schedule} />
+      {wasSuperseded && (
+        <Notice tone="neutral" icon="lock">
+          {translate("code.superseded")}
+        </Notice>
+      )}
       <div class="panel">
-        <p class="question">{questionHeading}</p>
-        <p class="hint">
-          {translate("site.closing_time", { time: formatDateTime(manifest.closesAtS) })}
-        </p>
+        <p class="question">{questionExcerpt}</p>
+        <QuestionDisclosure />
       </div>
       <form onSubmit={submitCode}>
         <div class="field">

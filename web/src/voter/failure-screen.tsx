@@ -1,19 +1,20 @@
+import { useContext } from "preact/hooks";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, translate } from "../ui/translation.ts";
 import type { PageFailure } from "../worker/views.ts";
-import { Screen } from "./screen.tsx";
+import { OtherCodeButton, Screen, SessionContext } from "./screen.tsx";
 
 const MESSAGE_GROUPS = {
   no_receipt: "no_receipt",
   too_few_voters: "too_few_voters",
   not_open: "not_open",
   closed: "closed",
-  unreachable: "unreachable",
+  ended: "ended",
+  exposed: "exposed",
   storage: "storage",
   unsupported: "unsupported",
   internal: "internal",
-  // The page has checked the code and built the ballot itself, so the voter can fix none of these.
-  wrong_code: "internal",
+  // The page has built the ballot itself, so the voter can fix none of these.
   invalid_ballot: "internal",
   wrong_election: "internal",
   unsupported_version: "internal",
@@ -27,14 +28,23 @@ interface FailureScreenProps {
 }
 
 export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps) {
+  const { period, closesAtS } = useContext(SessionContext).schedule;
   const group = MESSAGE_GROUPS[reason];
-  const isVoteAgain = group === "no_receipt" || group === "too_few_voters";
-  const icon = group === "closed" || group === "not_open" ? "clock" : "warning";
-  const time = formatDateTime(group === "closed" ? manifest.closesAtS : manifest.opensAtS);
+  const isVoteAgain = group === "no_receipt" || group === "too_few_voters" || group === "exposed";
+  const isOver = group === "closed" || group === "ended";
+  const icon = isOver || group === "not_open" ? "clock" : "warning";
+  const time = formatDateTime(isOver ? closesAtS : manifest.opensAtS);
+  const title = translate(`failure.${isOver ? "closed" : group}.title`);
+  const isLate = group === "too_few_voters" && (period === "grace" || period === "closed");
   return (
-    <Screen badge={{ tone: "warning", icon }} title={translate(`failure.${group}.title`)}>
-      <p>{translate(`failure.${group}.text`, { time, reason })}</p>
-      {group === "closed" ? (
+    <Screen badge={{ tone: "warning", icon }} title={title}>
+      <p>
+        {translate(isLate ? "failure.too_few_voters.grace" : `failure.${group}.text`, {
+          time,
+          reason,
+        })}
+      </p>
+      {isOver ? (
         <a class="button primary" href={`status.html${location.search}`}>
           {translate("failure.view_status")}
         </a>
@@ -45,11 +55,7 @@ export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps)
           </button>
         )
       )}
-      {onCancel && (
-        <button class="link" onClick={onCancel}>
-          {translate("site.other_code")}
-        </button>
-      )}
+      {onCancel && <OtherCodeButton onClick={onCancel} />}
     </Screen>
   );
 }

@@ -1,9 +1,56 @@
+/** Mounts one VoterApp for each member. Unmounting it discards its screens and its worker. */
+
+import "../polyfills.ts";
 import { renderPage } from "../ui/layout.tsx";
 import { VoterApp } from "./app.tsx";
+import {
+  clearTab,
+  isTabSuperseded,
+  restoreTab,
+  type TabContent,
+  takeLinkCode,
+} from "./tab-storage.ts";
+
+let mountCount = 0;
+
+function mountApp(content: TabContent | null, wasSuperseded = false): void {
+  renderPage(
+    "vote",
+    <VoterApp key={++mountCount} {...{ content, wasSuperseded }} onCleared={resetApp} />,
+  );
+}
+
+function resetApp(wasSuperseded = false): void {
+  clearTab();
+  mountApp(null, wasSuperseded);
+}
+
+function resetIfSuperseded(): void {
+  if (isTabSuperseded()) resetApp(true);
+}
+
+function isReload(): boolean {
+  const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  return (
+    navigation?.type === "reload" || ("wasDiscarded" in document && document.wasDiscarded === true)
+  );
+}
 
 // A personal link that opens in a tab that already shows this page changes only the fragment.
 addEventListener("hashchange", () => {
   location.reload();
 });
+// The back/forward cache keeps the document and the heap as they are after this event.
+addEventListener("pagehide", () => {
+  renderPage("vote", null);
+});
+addEventListener("pageshow", (event) => {
+  if (event.persisted) mountApp(restoreTab(false));
+});
+addEventListener("storage", resetIfSuperseded);
+// A frozen tab may miss the storage event.
+document.addEventListener("visibilitychange", resetIfSuperseded);
 
-renderPage("vote", <VoterApp />);
+const linkCode = takeLinkCode();
+if (linkCode !== null) clearTab();
+mountApp(linkCode === null ? restoreTab(isReload()) : { code: linkCode, isCasting: false });

@@ -1,10 +1,20 @@
-import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef } from "preact/hooks";
+import { type ComponentChildren, createContext } from "preact";
+import { useContext, useLayoutEffect, useRef } from "preact/hooks";
 import { Icon, type IconName } from "../ui/icon.tsx";
-import type { Tone } from "../ui/layout.tsx";
-import { translate } from "../ui/translation.ts";
+import { Fact, type Tone } from "../ui/layout.tsx";
+import { Message } from "../ui/message.tsx";
+import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
+import { manifest } from "../ui/site.ts";
+import { formatDateTime, translate } from "../ui/translation.ts";
+import type { SessionState } from "../worker/views.ts";
 
 const STEP_COUNT = 4;
+
+export const INITIAL_CONTEXT: Omit<SessionState, "view"> = {
+  member: null,
+  schedule: { period: null, closesAtS: manifest.closesAtS },
+};
+export const SessionContext = createContext(INITIAL_CONTEXT);
 
 interface ScreenProps {
   title: string;
@@ -15,14 +25,26 @@ interface ScreenProps {
 
 /** One state of the voter page. Its heading takes the focus, so a screen reader announces it. */
 export function Screen({ title, step, badge, children }: ScreenProps) {
+  const { member, schedule } = useContext(SessionContext);
   const heading = useRef<HTMLHeadingElement>(null);
   useLayoutEffect(() => {
     document.title = `${title} · ${translate("site.name")}`;
     heading.current?.focus({ preventScroll: true });
     scrollTo(0, 0);
+    return () => {
+      document.title = translate("site.name");
+    };
   }, [title]);
   return (
     <section class="card">
+      <div class="context hint">
+        <p>{translate("site.closing_time", { time: formatDateTime(schedule.closesAtS) })}</p>
+        {member && (
+          <p class="screen-only">
+            <Message id="site.member" values={{ suffix: member.codeSuffix }} />
+          </p>
+        )}
+      </div>
       {badge && (
         <div class={`badge ${badge.tone}`}>
           <Icon name={badge.icon} />
@@ -36,5 +58,22 @@ export function Screen({ title, step, badge, children }: ScreenProps) {
       </div>
       {children}
     </section>
+  );
+}
+
+export function QuestionFact() {
+  return (
+    <Fact label={translate("site.question")}>
+      {questionExcerpt}
+      <QuestionDisclosure />
+    </Fact>
+  );
+}
+
+export function OtherCodeButton({ onClick }: { onClick: () => void }) {
+  return (
+    <button class="link" onClick={onClick}>
+      {translate("site.other_code")}
+    </button>
   );
 }

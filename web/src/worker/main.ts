@@ -1,3 +1,4 @@
+import "../polyfills.ts";
 import { expose } from "comlink";
 import { VoterSession } from "./session.ts";
 

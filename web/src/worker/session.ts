@@ -1,170 +1,146 @@
 /** Everything that the voter page does with a code, a choice or a receipt. It runs in a worker. */
 
 import { bytesToHex } from "../bytes.ts";
-import { ServerRotation, UnreachableError } from "../client/failover.ts";
+import { ServerRotation } from "../client/failover.ts";
+import { fetchFinalStatus } from "../client/final-lookup.ts";
 import { Lookup } from "../client/lookup.ts";
-import { StateStore, StorageError, SupersededError } from "../client/state-store.ts";
-import { TabLock } from "../client/tab-lock.ts";
 import { sleep } from "../client/timers.ts";
-import { CAST_TIMEOUT_MS, VoterClient } from "../client/voter.ts";
-import { importKeyPair } from "../crypto/key-pair.ts";
-import { type Credential, InvalidCodeError, parseCode } from "../election/credentials.ts";
+import { hashFields } from "../crypto/hashing.ts";
+import { extractCode, parseCode } from "../election/credentials.ts";
 import type { Manifest } from "../election/manifest.ts";
-import { decodeReceipt, type Receipt, verifyReceipt } from "../election/receipt.ts";
-import { VerificationError } from "../errors.ts";
-import { ElectionContext } from "../protocol/context.ts";
-import { Device } from "../protocol/device.ts";
-import { describeReceipt, describeResult, type ReceiptView, type SessionView } from "./views.ts";
+import type { BallotStatus } from "../protocol/welcome.ts";
+import { checkReceiptFile, type ReceiptCheck } from "./receipt-check.ts";
+import { describeError, describeRefusal, type SessionState, type SessionView } from "./views.ts";
+import { minimizeStates, VoterRunner } from "./voter-runner.ts";
 
-interface Voter {
-  election: ElectionContext;
-  credential: Credential;
-  storageKey: string;
-  lock: TabLock;
-}
+const CODE_SUFFIX_LENGTH = 4;
+const FINAL_LOOKUP_INTERVAL_MS = 15_000;
 
-type Task = (client: VoterClient, stateAgeMs: number) => Promise<SessionView>;
-
-/** `open` and `cast` report their progress and their outcome to `showView`. */
+/** `open` and `cast` report their progress and their outcome to `updateState`. */
 export class VoterSession {
   readonly #lookup: Lookup;
-  #voter: Voter | null = null;
+  #runner: VoterRunner | undefined;
+  #memberTag: string | undefined;
+  #lastView: SessionView | undefined;
+  #finalLookup = new AbortController();
 
   constructor(
     private readonly manifest: Manifest,
-    private readonly showView: (view: SessionView) => void,
+    private readonly siteUrl: string,
+    private readonly updateState: (changes: Partial<SessionState>) => void,
   ) {
     this.#lookup = new Lookup(manifest, new ServerRotation(manifest.servers));
   }
 
-  /** Returns whether this browser has every API that a cast needs. */
-  async isSupported(): Promise<boolean> {
-    try {
-      await importKeyPair("Ed25519", new Uint8Array(32).fill(1));
-      await importKeyPair("X25519", new Uint8Array(32).fill(1));
-      return "locks" in navigator && "any" in AbortSignal;
-    } catch {
-      return false;
-    }
+  /** Returns whether this browser has every API that a cast needs and that has no fallback. */
+  isSupported(): boolean {
+    return "subtle" in crypto && "locks" in navigator && "throwIfAborted" in AbortSignal.prototype;
   }
 
   /** Checks `code`, then shows its receipt, resumes its unfinished cast or shows the ballot. */
   open(code: string): Promise<void> {
-    return this.#showOutcome(async () => {
-      const credential = await parseCode(code);
-      this.showView({ kind: "loading" });
-      if (!(await this.#lookup.isOnRoll(credential))) return { kind: "code", defect: "unknown" };
-      const electionKey = await this.#lookup.fetchElectionKey();
-      if (!electionKey) return { kind: "failure", reason: "not_open" };
-      // Without a majority no server can deny that a receipt exists. A cast finds it later.
-      const receipt = await this.#lookup.fetchReceipt(credential.voterIndex).catch(() => null);
-      const election = new ElectionContext(this.manifest, electionKey);
-      const storageKey = [this.manifest.digest, credential.signingKey.publicKey]
-        .map((part) => bytesToHex(part))
-        .join("/");
-      this.#voter = { election, credential, storageKey, lock: new TabLock(storageKey) };
-      if (!receipt) void precomputeCoefficients(election);
-      return this.#runDevice(createResumeTask(receipt, { kind: "ballot" }));
+    return this.#reportErrors(async () => {
+      const runner = await this.#selectMember(code);
+      const outcome = await runner.resume();
+      minimizeStates(runner.storageKey).catch(console.error);
+      await this.#showIdleView(runner, outcome);
     });
   }
 
   cast(choice: number): Promise<void> {
-    return this.#showOutcome(() =>
-      this.#runDevice(async (client) => describeResult(await client.cast(choice))),
-    );
+    return this.#reportErrors(async () => {
+      const runner = this.#runner;
+      if (!runner) throw new Error("no voting code has been opened");
+      await this.#showIdleView(runner, await runner.cast(choice));
+    });
   }
 
   /** Continues in this tab a cast that another tab is running. */
   takeOver(): void {
-    this.#voter?.lock.takeOver();
+    this.#runner?.lock.takeOver();
   }
 
-  /** Deletes the stored state. Call it only after a receipt: until then it protects the ballot. */
-  async eraseState(): Promise<void> {
-    if (this.#voter) await new StateStore(this.#voter.storageKey).erase();
+  /** Deletes from this device what it no longer needs of any member. */
+  finish(): Promise<void> {
+    return minimizeStates().catch(console.error);
   }
 
-  /** Returns what the receipt file `text` proves, or null if it is invalid for this election. */
-  async checkReceipt(text: string): Promise<ReceiptView | null> {
-    try {
-      const receipt = decodeReceipt(text);
-      return describeReceipt(receipt, await verifyReceipt(this.manifest, receipt));
-    } catch (error) {
-      if (error instanceof VerificationError) return null;
-      throw error;
+  checkReceipt(file: Blob): Promise<ReceiptCheck> {
+    return checkReceiptFile(this.manifest, file);
+  }
+
+  async #selectMember(code: string): Promise<VoterRunner> {
+    const credential = await parseCode(code);
+    const tag = bytesToHex(hashFields("member-tag", credential.stateSecret));
+    // A refusal is stale once the member asks again.
+    if (tag !== this.#memberTag || this.#runner?.client.device.status?.refusal) {
+      this.#runner?.client.close();
     }
-  }
-
-  async #runDevice(task: Task): Promise<SessionView> {
-    if (!this.#voter) throw new Error("no voting code has been opened");
-    const { election, credential, storageKey, lock } = this.#voter;
-    let device: Device | undefined;
-    const runTask = async (signal: AbortSignal) => {
-      const store = new StateStore(storageKey);
-      const state = await store.claim();
-      device = new Device(election, credential, state?.data ?? null);
-      const client = new VoterClient(device, store, this.#lookup, signal, (progress) => {
-        if (!signal.aborted) this.showView({ kind: "casting", ...progress });
+    if (tag !== this.#memberTag || !this.#runner) {
+      this.#memberTag = tag;
+      this.#runner = new VoterRunner(this.#lookup, credential, (view) => {
+        this.#showView(view);
       });
-      return task(client, Date.now() - (state?.savedAtMs ?? 0));
-    };
-    try {
-      return await lock.runExclusive(runTask, () => {
-        this.showView({ kind: "other_tab" });
+    }
+    this.#showView(
+      { kind: "loading" },
+      { member: { tag, codeSuffix: extractCode(code).slice(-CODE_SUFFIX_LENGTH) } },
+    );
+    return this.#runner;
+  }
+
+  /** Shows `outcome`, or else the ballot, for as long as the servers still allow a cast. */
+  async #showIdleView(runner: VoterRunner, outcome: SessionView | null): Promise<void> {
+    if (outcome) this.#showView(outcome);
+    if (outcome && (outcome.kind !== "failure" || outcome.reason === "closed")) return;
+    const idleView = outcome ?? { kind: "ballot" };
+    const showStatus = ({ period, closesAtS, receipt, refusal }: BallotStatus) =>
+      void this.#reportErrors(async () => {
+        const view = receipt ? await runner.resume(receipt) : refusal && describeRefusal(refusal);
+        this.#showView(view ?? idleView, { schedule: { period, closesAtS } });
       });
+    this.#finalLookup.abort();
+    const controller = (this.#finalLookup = new AbortController());
+    const finalStatus = this.#waitForFinalStatus(runner, controller.signal);
+    const status = await Promise.race([runner.client.open(showStatus), finalStatus]);
+    controller.abort();
+    if (status) showStatus(status);
+    if (await finalStatus) runner.client.close();
+  }
+
+  /** Polls the site's final files, since the servers may be gone. Returns null once `signal` aborts. */
+  async #waitForFinalStatus(
+    { client }: VoterRunner,
+    signal: AbortSignal,
+  ): Promise<BallotStatus | null> {
+    if (Date.now() < 1000 * this.manifest.closesAtS) await sleep(FINAL_LOOKUP_INTERVAL_MS, signal);
+    while (!signal.aborted) {
+      try {
+        return await fetchFinalStatus(this.manifest, this.siteUrl, client.device.credential);
+      } catch (error) {
+        console.info("The final files are unavailable:", error);
+      }
+      await sleep(FINAL_LOOKUP_INTERVAL_MS, signal);
+    }
+    return null;
+  }
+
+  #showView(view: SessionView, changes: Partial<SessionState> = {}): void {
+    const status = this.#runner?.client.device.status;
+    this.updateState({
+      // The page leaves the ballot before `cast` arrives here, and must not be sent back to it.
+      ...(view !== this.#lastView && { view }),
+      ...(status && { schedule: { period: status.period, closesAtS: status.closesAtS } }),
+      ...changes,
+    });
+    this.#lastView = view;
+  }
+
+  async #reportErrors(runOperation: () => Promise<void>): Promise<void> {
+    try {
+      await runOperation();
     } catch (error) {
-      if (!(error instanceof SupersededError)) throw error;
-      return this.#followSuccessor(device?.castDigests ?? []);
+      this.#showView(describeError(error));
     }
   }
-
-  /** Waits for the tab that took over, which may have cast another choice than this one. */
-  async #followSuccessor(ownDigests: readonly Uint8Array[]): Promise<SessionView> {
-    const view = await this.#runDevice(
-      createResumeTask(null, { kind: "failure", reason: "no_receipt" }),
-    );
-    if (view.kind !== "saved") return view;
-    const isOwnBallot = ownDigests.some(
-      (digest) => bytesToHex(digest) === view.receipt.fingerprint,
-    );
-    return isOwnBallot ? view : { ...view, kind: "already_voted" };
-  }
-
-  async #showOutcome(runOperation: () => Promise<SessionView>): Promise<void> {
-    this.showView(await runOperation().catch(describeError));
-  }
-}
-
-/** Returns a task that finishes what the stored state has begun, or else shows `idleView`. */
-function createResumeTask(fetchedReceipt: Receipt | null, idleView: SessionView): Task {
-  return async (client, stateAgeMs) => {
-    const { device } = client;
-    const receipt = device.storedReceipt ?? fetchedReceipt;
-    if (receipt) {
-      const step = await client.persistStep(await device.handleReceipt(receipt));
-      return describeResult(step.result);
-    }
-    if (!device.isCasting) return idleView;
-    if (stateAgeMs < CAST_TIMEOUT_MS) return describeResult(await client.resume());
-    // The voter was last told that this ballot is not saved, and may since have decided otherwise.
-    return describeResult((await client.persistStep(device.giveUp())).result);
-  };
-}
-
-/** Computes the commitments of the deal while the voter reads, since clustermates wait for it. */
-async function precomputeCoefficients(election: ElectionContext): Promise<void> {
-  do await sleep(0);
-  while (election.precomputeCoefficients());
-}
-
-function describeError(error: unknown): SessionView {
-  if (error instanceof InvalidCodeError) return { kind: "code", defect: error.defect };
-  if (error instanceof UnreachableError) return { kind: "failure", reason: "unreachable" };
-  console.error(error);
-  // A browser that blocks site data refuses the Web Lock with a SecurityError.
-  const isBlocked = error instanceof DOMException && error.name === "SecurityError";
-  return {
-    kind: "failure",
-    reason: isBlocked || error instanceof StorageError ? "storage" : "internal",
-  };
 }

@@ -1,10 +1,13 @@
 /** What the worker tells the page to show. */
 
 import { bytesToHex } from "../bytes.ts";
+import { StorageError } from "../client/state-store.ts";
 import type { CastProgress } from "../client/voter.ts";
-import type { CodeDefect } from "../election/credentials.ts";
+import { type CodeDefect, InvalidCodeError } from "../election/credentials.ts";
 import { encodeReceipt, type Receipt, type ReceiptDetails } from "../election/receipt.ts";
 import type { CastResult, FailureReason } from "../protocol/device.ts";
+import type { RefusalReason } from "../protocol/frames.ts";
+import type { BallotStatus } from "../protocol/welcome.ts";
 
 /** A verified receipt. `fingerprint` is the hexadecimal digest of the ballot commitment. */
 export interface ReceiptView {
@@ -12,10 +15,18 @@ export interface ReceiptView {
   fingerprint: string;
   ledgerIndex: number;
   ballotCount: number;
+  verifiedAtS: number;
   fileContent: string;
 }
 
-export type PageFailure = FailureReason | "unreachable" | "storage" | "unsupported" | "internal";
+/** "closed" ends a cast, whereas "ended" is what a member without a cast sees. */
+export type PageFailure =
+  Exclude<FailureReason, "wrong_code"> | "ended" | "storage" | "unsupported" | "internal";
+
+export interface OutcomeView {
+  kind: "saved" | "already_voted";
+  receipt: ReceiptView;
+}
 
 export type SessionView =
   | { kind: "code"; defect?: CodeDefect | "unknown" }
@@ -23,8 +34,22 @@ export type SessionView =
   | { kind: "ballot" }
   | ({ kind: "casting" } & CastProgress)
   | { kind: "other_tab" }
-  | { kind: "saved" | "already_voted"; receipt: ReceiptView }
+  | OutcomeView
   | { kind: "failure"; reason: PageFailure };
+
+/** `tag` identifies the code only to those who have it. `codeSuffix` is its checksum. */
+export interface Member {
+  tag: string;
+  codeSuffix: string;
+}
+
+export type Schedule = Pick<BallotStatus, "period" | "closesAtS">;
+
+export interface SessionState {
+  view: SessionView;
+  member: Member | null;
+  schedule: Schedule;
+}
 
 export function describeReceipt(receipt: Receipt, details: ReceiptDetails): ReceiptView {
   return {
@@ -32,11 +57,30 @@ export function describeReceipt(receipt: Receipt, details: ReceiptDetails): Rece
     fingerprint: bytesToHex(details.commitmentDigest),
     ledgerIndex: details.ledgerIndex,
     ballotCount: details.ballotCount,
+    verifiedAtS: Date.now() / 1000,
     fileContent: encodeReceipt(receipt),
   };
 }
 
 export function describeResult(result: CastResult): SessionView {
+  if (result.reason === "wrong_code") return describeRefusal(result.reason);
   if (!("receipt" in result)) return { kind: "failure", reason: result.reason };
   return { kind: result.reason, receipt: describeReceipt(result.receipt, result.details) };
+}
+
+/** Returns the view of a member who is refused before a cast. */
+export function describeRefusal(refusal: RefusalReason): SessionView {
+  if (refusal === "wrong_code") return { kind: "code", defect: "unknown" };
+  return { kind: "failure", reason: refusal === "closed" ? "ended" : refusal };
+}
+
+export function describeError(error: unknown): SessionView {
+  if (error instanceof InvalidCodeError) return { kind: "code", defect: error.defect };
+  console.error(error);
+  // A browser that blocks site data refuses the Web Lock with a SecurityError.
+  const isBlocked = error instanceof DOMException && error.name === "SecurityError";
+  return {
+    kind: "failure",
+    reason: isBlocked || error instanceof StorageError ? "storage" : "internal",
+  };
 }

@@ -1,0 +1,65 @@
+/** The fields that the pages read of the HTTP API's responses and of the certificate. */
+
+import * as z from "zod/mini";
+import { Index } from "../serialization.ts";
+
+const Region = z.object({
+  name: z.string(),
+  servers: z.array(
+    z.object({ name: z.string(), is_live: z.boolean(), is_certificate_expired: z.boolean() }),
+  ),
+});
+export type Region = z.output<typeof Region>;
+
+/** The fields that /v1/status and the certificate share. */
+const Conduct = z.object({
+  closes_at_s: z.number(),
+  grace_ended_at_s: z.nullable(z.number()),
+  grace_ballot_count: z.nullable(Index),
+  amendment_counts: z.record(z.string(), Index),
+});
+export type Conduct = z.output<typeof Conduct>;
+
+export const Status = z.extend(Conduct, {
+  manifest_digest: z.string(),
+  time_s: z.number(),
+  phase: z.nullable(z.enum(["key_generation", "open", "closed", "decrypted"])),
+  period: z.nullable(z.enum(["before_opening", "open", "grace", "closed"])),
+  remaining_grace_s: z.nullable(z.number()),
+  electorate_size: z.nullable(Index),
+  recovery_count: z.nullable(Index),
+  queued_device_count: Index,
+  has_quorum: z.boolean(),
+  regions: z.array(Region),
+  blocker_details: z.array(
+    z.object({ code: z.string(), required_server_count: z.nullable(Index) }),
+  ),
+  refresh_after_s: z.number(),
+});
+export type Status = z.output<typeof Status>;
+
+export const Turnout = z.object({
+  ballot_count: Index,
+  samples: z.array(z.object({ time_s: z.number(), ballot_count: Index })),
+});
+export type Turnout = z.output<typeof Turnout>;
+
+export const Result = z.object({
+  manifest_digest: z.string(),
+  counts: z.array(Index),
+  member_count: Index,
+  outcome: z.object({
+    decision: z.enum(["passed", "rejected", "decided", "tied", "no_quorum"]),
+    winning_option: z.nullable(Index),
+  }),
+  deciding_figure: z.object({
+    options: z.array(Index),
+    count: Index,
+    vote_count: Index,
+    is_tie: z.boolean(),
+  }),
+});
+export type Result = z.output<typeof Result>;
+
+export const Certificate = z.extend(Conduct, { result: Result, recoveries: z.array(z.unknown()) });
+export type Certificate = z.output<typeof Certificate>;

@@ -1,0 +1,33 @@
+/** The files that `ruvera certificate` adds to the site, which outlive the tally servers. */
+
+import type * as z from "zod/mini";
+import { bytesToHex } from "../bytes.ts";
+import type { Manifest } from "../election/manifest.ts";
+import { decodeJson } from "../serialization.ts";
+import { Certificate } from "./api-types.ts";
+
+const FETCH_TIMEOUT_MS = 20_000;
+
+/** Returns the content of final/`name`.json. Throws if it is missing or malformed. */
+export async function fetchFinalFile<T>(
+  siteUrl: string,
+  name: string,
+  schema: z.ZodMiniType<T>,
+): Promise<T> {
+  const path = `final/${name}.json`;
+  const response = await fetch(siteUrl + path, {
+    signal: AbortSignal.timeout(FETCH_TIMEOUT_MS),
+    cache: "no-cache",
+  });
+  if (!response.ok) throw new Error(`${path} has the HTTP status ${response.status}`);
+  return decodeJson(schema, await response.text(), path);
+}
+
+/** Throws unless the site has the certificate of the election of `manifest`. */
+export async function fetchCertificate(manifest: Manifest, siteUrl: string): Promise<Certificate> {
+  const certificate = await fetchFinalFile(siteUrl, "certificate", Certificate);
+  if (certificate.result.manifest_digest !== bytesToHex(manifest.digest)) {
+    throw new Error("the site's final files belong to another election");
+  }
+  return certificate;
+}

@@ -1,0 +1,65 @@
+/** The receipt look-up in the site's final files. */
+
+import * as z from "zod/mini";
+import { equalBytes } from "../bytes.ts";
+import { JsonAmended, verifyMemberKeys } from "../election/amendments.ts";
+import { JsonProvenEntry } from "../election/checkpoint.ts";
+import type { Credential } from "../election/credentials.ts";
+import type { Manifest } from "../election/manifest.ts";
+import { type Receipt, verifyReceipt } from "../election/receipt.ts";
+import { Base64Bytes, Index } from "../serialization.ts";
+import type { BallotStatus } from "../protocol/welcome.ts";
+import { fetchCertificate, fetchFinalFile } from "./final-data.ts";
+
+const VOTERS_PER_FILE = 256;
+const ENTRIES_PER_FILE = 64;
+
+const VoterFile = z.object({
+  voters: z.array(z.object({ public_key: Base64Bytes, ledger_index: z.nullable(Index) })),
+  proof: Base64Bytes,
+  grants: z.array(JsonAmended),
+});
+const StoredEntry = z.object({ payload: Base64Bytes, verdict: Base64Bytes, proof: Base64Bytes });
+
+/** Returns the final status of `credential`. Throws if a file is missing or invalid. */
+export async function fetchFinalStatus(
+  manifest: Manifest,
+  siteUrl: string,
+  { voterIndex, signingKey }: Credential,
+): Promise<BallotStatus> {
+  const certificate = await fetchCertificate(manifest, siteUrl);
+  const status = { period: "closed", closesAtS: certificate.closes_at_s, receipt: null } as const;
+  if (voterIndex >= manifest.rollSize + (certificate.amendment_counts.add ?? 0)) {
+    return { ...status, refusal: "wrong_code" };
+  }
+  const fileNumber = Math.floor(voterIndex / VOTERS_PER_FILE);
+  const { voters, proof, grants } = await fetchFinalFile(
+    siteUrl,
+    `voters/${fileNumber}`,
+    VoterFile,
+  );
+  const keys = voters.map(
+    (item, offset) => [fileNumber * VOTERS_PER_FILE + offset, item.public_key] as const,
+  );
+  await verifyMemberKeys(manifest, new Map(keys.filter(([, key]) => key.length)), proof, grants);
+  const voter = voters[voterIndex % VOTERS_PER_FILE];
+  if (!voter || !equalBytes(voter.public_key, signingKey.publicKey)) {
+    return { ...status, refusal: "wrong_code" };
+  }
+  if (voter.ledger_index === null) return { ...status, refusal: "closed" };
+  const entry = await fetchProvenEntry(siteUrl, voter.ledger_index);
+  const receipt = { version: 1, manifest_digest: manifest.digest, voter_index: voterIndex, entry };
+  await verifyReceipt(manifest, receipt);
+  return { ...status, receipt, refusal: null };
+}
+
+async function fetchProvenEntry(siteUrl: string, index: number): Promise<Receipt["entry"]> {
+  const name = `entries/${Math.floor(index / ENTRIES_PER_FILE)}`;
+  const [entries, checkpoint] = await Promise.all([
+    fetchFinalFile(siteUrl, name, z.record(z.string(), StoredEntry)),
+    fetchFinalFile(siteUrl, "checkpoint", JsonProvenEntry.shape.checkpoint),
+  ]);
+  const entry = entries[index];
+  if (!entry) throw new Error(`the final file ${name} lacks ledger entry ${index}`);
+  return { index, ...entry, checkpoint };
+}

@@ -1,0 +1,39 @@
+import { Fact } from "../ui/layout.tsx";
+import { formatCount, formatDateTime, translate } from "../ui/translation.ts";
+import type { Conduct } from "../client/api-types.ts";
+
+const EVENT_KINDS = ["extend", "revoke", "reissue", "add", "remove", "recovery"] as const;
+
+/** The officer's amendments, the operators' recoveries and the grace, if there were any. */
+export function ConductCard({
+  conduct,
+  recoveryCount,
+}: {
+  conduct: Conduct;
+  recoveryCount: number;
+}) {
+  const counts: Record<string, number> = { ...conduct.amendment_counts, recovery: recoveryCount };
+  const kinds = EVENT_KINDS.filter((kind) => counts[kind]);
+  const { grace_ended_at_s, grace_ballot_count } = conduct;
+  if (kinds.length === 0 && grace_ended_at_s === null) return null;
+  return (
+    <section class="card">
+      <h2>{translate("conduct.title")}</h2>
+      <dl class="conduct">
+        {kinds.map((kind) => (
+          <Fact key={kind} label={translate(`conduct.${kind}`)}>
+            {formatCount(counts[kind] ?? 0)}
+          </Fact>
+        ))}
+        {grace_ended_at_s !== null && (
+          <>
+            <Fact label={translate("conduct.grace_end")}>{formatDateTime(grace_ended_at_s)}</Fact>
+            <Fact label={translate("conduct.grace_ballots")}>
+              {formatCount(grace_ballot_count ?? 0)}
+            </Fact>
+          </>
+        )}
+      </dl>
+    </section>
+  );
+}

@@ -1,0 +1,34 @@
+/** What keeps the page running during a cast. */
+
+import { useLayoutEffect } from "preact/hooks";
+
+/** Asks the member before the page closes, while the component is mounted. */
+export function useUnloadConfirmation(): void {
+  useLayoutEffect(() => {
+    const confirmUnload = (event: Event) => {
+      event.preventDefault();
+    };
+    addEventListener("beforeunload", confirmUnload);
+    return () => {
+      removeEventListener("beforeunload", confirmUnload);
+    };
+  }, []);
+}
+
+/** Keeps the screen on while the component is mounted, since a locked phone suspends the page. */
+export function useWakeLock(): void {
+  useLayoutEffect(() => {
+    const locks: Promise<WakeLockSentinel | null>[] = [];
+    // The browser releases the lock whenever the page is hidden, and may refuse it to save power.
+    const requestLock = () => {
+      if (document.hidden || !("wakeLock" in navigator)) return;
+      locks.push(navigator.wakeLock.request("screen").catch(() => null));
+    };
+    requestLock();
+    document.addEventListener("visibilitychange", requestLock);
+    return () => {
+      document.removeEventListener("visibilitychange", requestLock);
+      for (const lock of locks) void lock.then((sentinel) => sentinel?.release());
+    };
+  }, []);
+}
