@@ -1,11 +1,6 @@
-"""A real local election that the browser tests in web/ control through stdin and stdout.
-
-Each input line is the JSON array [method of Controller, *arguments], and each output line is
-the JSON result. The election ends with stdin.
-"""
+"""A real local election with an officer and injectable faults, for the browser tests in web/."""
 
 import asyncio
-import json
 import sys
 import tempfile
 import time
@@ -14,44 +9,67 @@ from unittest.mock import patch
 
 import msgspec
 
-from ruvera.client.api import ApiClient
+from ruvera.client.amendments import AmendmentSubmission
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.transport import Connection, open_websocket
 from ruvera.client.voter import VoterClient
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
 from ruvera.election.credentials import format_code
-from ruvera.election.manifest import ServerInfo
+from ruvera.election.manifest import ServerInfo, encode_manifest, load_manifest
 from ruvera.page import local_server
+from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.local_cluster import LocalCluster
+from tests.page.election_controller import ElectionController, cast_ballots
 
+OFFICER_KEY = SigningKey(bytes(32))
+HELP_CONTACT = "Call 555 0100, or write to <help@example.org>."
+GRACE_S = 30
+AMENDMENT_TIMEOUT_S = 60
 ROLL_SIZE = 400
 
 
-class Controller:
+class Controller(ElectionController):
     def __init__(self, cluster: LocalCluster) -> None:
-        self._cluster = cluster
+        super().__init__(cluster)
         self._replacements: dict[str, list | None] = {}
+        self._open_clients: list[VoterClient] = []
 
     async def cast_ballots(self, voter_indexes: list[int], choice: int) -> list[str]:
-        """Vote with Python devices, and return the reason of each result."""
-        manifest = self._cluster.manifest
-        async with ApiClient(manifest) as api:
-            key = await api.get_election_key()
-        clients = [
-            VoterClient(manifest, key, self._cluster.get_credential(index), MemoryStateStore())
-            for index in voter_indexes
+        credentials = list(map(self.cluster.get_credential, voter_indexes))
+        return await cast_ballots(self.cluster.manifest, credentials, choice)
+
+    async def open_ballots(self, voter_indexes: list[int]) -> None:
+        self._open_clients = [
+            VoterClient(self.cluster.manifest, None, credential, MemoryStateStore())
+            for credential in map(self.cluster.get_credential, voter_indexes)
         ]
-        results = await asyncio.gather(*(client.cast(choice) for client in clients))
+        await asyncio.gather(*(client.open() for client in self._open_clients))
+
+    async def cast_open_ballots(self) -> list[str]:
+        results = await asyncio.gather(*(client.cast(0) for client in self._open_clients))
         return [result.reason for result in results]
 
-    async def list_subtotals(self) -> list[list[int]]:
-        async with ApiClient(self._cluster.manifest) as api:
-            return [subtotal.voter_indexes async for subtotal in api.iterate_subtotals()]
+    async def commit_amendment(self, kind: str, fields: dict) -> None:
+        def sign_next(log: AmendmentLog):
+            return sign_amendment(
+                log.manifest, OFFICER_KEY, log.next_sequence, AmendmentKind(kind), **fields
+            )
+
+        submission = AmendmentSubmission(AmendmentLog(self.cluster.manifest), sign_next)
+        await submission.wait_for_commit(AMENDMENT_TIMEOUT_S, sys.stderr.write)
+
+    async def grant_code(self, kind: str, voter_index: int) -> str:
+        credential = derive_credential(1, voter_index)
+        public_key = credential.derive_signing_key().public_key
+        await self.commit_amendment(kind, {"voter_index": voter_index, "public_key": public_key})
+        return format_code(credential)
 
     async def kill_server(self, server_index: int) -> None:
-        await self._cluster.servers[server_index].kill()
+        await self.cluster.servers[server_index].kill()
 
     async def set_paused(self, server_index: int, is_paused: bool) -> None:
-        self._cluster.servers[server_index].set_paused(is_paused)
+        self.cluster.servers[server_index].set_paused(is_paused)
 
     async def replace_frames(self, replacements: dict[str, list | None]) -> None:
         """Make the local site send `replacements[tag]` instead of each server frame with `tag`.
@@ -81,22 +99,19 @@ async def run_election(
     directory: Path, server_count: int, option_count: int, duration_s: int
 ) -> None:
     async with LocalCluster(directory, server_count, ROLL_SIZE, option_count) as cluster:
-        await cluster.start(int(time.time()), int(time.time()) + duration_s)
+        template_path = directory / "prepared/manifest-template.json"
+        template = msgspec.structs.replace(
+            load_manifest(template_path),
+            officer_key=OFFICER_KEY.public_key,
+            help_contact=HELP_CONTACT,
+        )
+        template_path.write_bytes(encode_manifest(template))
+        await cluster.start(int(time.time()), int(time.time()) + duration_s, GRACE_S)
         await cluster.wait_until_open()
         controller = Controller(cluster)
         with patch.object(local_server, "open_websocket", controller.open_intercepted_websocket):
             async with local_server.serve_local_site(cluster.manifest) as site_url:
-                description = {
-                    "siteUrl": site_url,
-                    "directory": str(directory),
-                    "electionDirectory": str(cluster.election_directory),
-                    "codes": [format_code(cluster.get_credential(i)) for i in range(ROLL_SIZE)],
-                }
-                print(json.dumps(description), flush=True)
-                while line := await asyncio.to_thread(sys.stdin.readline):
-                    method, *arguments = json.loads(line)
-                    print(json.dumps(await getattr(controller, method)(*arguments)), flush=True)
-        assert [server.describe_crash() for server in cluster.servers] == [None] * server_count
+                await controller.serve_commands(site_url)
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ import { expect, onTestFinished, test } from "vitest";
 import { getItem } from "../src/arrays.ts";
 import { launchBrowser } from "../tests/support/browser.ts";
 import { startPythonModule } from "../tests/support/python.ts";
+import { computeMedian } from "./statistics.ts";
 
 const REPEAT_COUNT = 5;
 const THROTTLING_RATES = [1, 4];
@@ -80,10 +81,8 @@ async function measureBallot(
 /** Returns "median (maximum)" of each step, in milliseconds. */
 function summarizeRuns(runs: Timings[]): string {
   const steps = Object.keys(getItem(runs, 0)).map((step) => {
-    const values = runs
-      .map((run) => Math.round(run[step] ?? NaN))
-      .sort((left, right) => left - right);
-    return `${step} ${getItem(values, values.length >> 1)} (${Math.max(...values)})`;
+    const values = runs.map((run) => Math.round(run[step] ?? NaN));
+    return `${step} ${computeMedian(values)} (${Math.max(...values)})`;
   });
   return steps.join(", ");
 }

@@ -22,14 +22,13 @@ const DURATION_S = 100;
 test("browsers vote alone and with Python devices, survive a killed server, and the record verifies", async () => {
   const browser = await launchBrowser();
   onTestFinished(() => browser.close());
-  // The test servers have no certificate from a public authority.
-  const openTab = () => openDevice(browser, { ignoreHTTPSErrors: true });
+  const openTab = () => openDevice(browser);
   // Profiles are slow to start, so they start before the election's clock does.
   const pages = await Promise.all(Array.from({ length: CLUSTER_SIZE }, openTab));
   const [mixedPage, latePage, statusPage] = await Promise.all([openTab(), openTab(), openTab()]);
-  const election = await startElection(12, 2, DURATION_S);
+  const election = await startElection({ serverCount: 12, durationS: DURATION_S });
   onTestFinished(election.stop);
-  const siteUrl = await election.publishSite();
+  const { url: siteUrl } = await election.publishSite();
 
   for (const [index, page] of pages.entries()) {
     await reviewChoice(page, election.allocateVoter(siteUrl).link, index < 3 ? 0 : 1);
@@ -63,10 +62,9 @@ test("browsers vote alone and with Python devices, survive a killed server, and 
   ]);
   await checkScreen(statusPage, "status-result");
   const recordPath = await downloadFile(statusPage, "Download the election record");
-  expect(await runRuvera("verify", recordPath)).toContain('"Yes" has 18 of 41 votes');
+  expect(await runRuvera(["verify", recordPath])).toContain('"Yes" has 18 of 41 votes');
 
-  await reviewChoice(latePage, election.allocateVoter(siteUrl).link, 1);
-  await clickButton(latePage, "Cast my ballot");
+  await latePage.goto(election.allocateVoter(siteUrl).link);
   await waitForHeading(latePage, "Voting has closed");
   await checkScreen(latePage, "closed");
 }, 300_000);

@@ -1,57 +1,32 @@
-/** What members see and can do on both pages. Each screen is checked with axe-core. */
+/** What members see and can do on the voter page. Each screen is checked with axe-core. */
 
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { decode } from "@msgpack/msgpack";
 import { base32crockford } from "@scure/base";
-import type { Browser, Page } from "playwright-core";
-import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import type { Page } from "playwright-core";
+import { describe, expect, onTestFinished, test } from "vitest";
 import { getItem } from "../../src/arrays.ts";
 import {
   checkScreen,
   clickButton,
   downloadFile,
   joinLobby,
-  launchBrowser,
   openDevice,
+  overrideSiteData,
+  prependWorkerSource,
+  readStoredStates,
   reviewChoice,
-  waitForGateway,
   waitForHeading,
+  waitForPhase,
 } from "../support/browser.ts";
-import { startElection, type TestElection } from "../support/election.ts";
+import { QUESTION, startSuite } from "../support/election.ts";
 import { runRuvera } from "../support/python.ts";
 import { vectors } from "../support/vectors.ts";
 
-const QUESTION = "Should the federation install solar panels on its buildings?";
-
-let browser: Browser;
-let election: TestElection;
-
-beforeAll(async () => {
-  [browser, election] = await Promise.all([launchBrowser(), startElection(5, 2, 86_400)]);
-});
-afterAll(() => Promise.all([browser.close(), election.stop()]));
+const { browser, election } = await startSuite();
 
 async function pressKeys(page: Page, ...keys: string[]): Promise<void> {
   for (const key of keys) await page.keyboard.press(key);
-}
-
-/** Returns each decoded device state in the IndexedDB of `page`. */
-async function readStoredStates(page: Page): Promise<unknown[]> {
-  const states = await page.evaluate(async () => {
-    const awaitRequest = <T>(request: IDBRequest<T>) =>
-      new Promise<T>((resolve) => {
-        request.onsuccess = () => {
-          resolve(request.result);
-        };
-      });
-    const database = await awaitRequest(indexedDB.open("ruvera"));
-    const rows = await awaitRequest(
-      database.transaction("devices").objectStore("devices").getAll(),
-    );
-    return rows.map((row: { state: { data: Uint8Array } }) => [...row.state.data]);
-  });
-  return states.map((state) => decode(state));
 }
 
 describe("voter page", () => {
@@ -68,11 +43,15 @@ describe("voter page", () => {
     await page.getByText("Choose an answer to continue.").waitFor();
     await checkScreen(page, "ballot-error");
     await pressKeys(page, "Shift+Tab", "Space");
+    expect(await page.locator(".page").innerText()).toMatch(
+      /Closing time: .*20\d\d[^]*Need help\? Call 555 0100, or write to <help@example.org>/,
+    );
     await checkScreen(page, "ballot");
     await pressKeys(page, "Tab", "Enter");
     await waitForHeading(page, "Review your choice");
     await checkScreen(page, "review");
-    await Promise.all([waitForGateway(page), pressKeys(page, "Tab", "Enter")]);
+    await pressKeys(page, "Tab", "Enter");
+    await waitForPhase(page, "Waiting for other voters");
     await waitForHeading(page, "Your ballot is not saved yet");
     expect(await page.locator(".success").count()).toBe(0);
     await checkScreen(page, "casting");
@@ -83,12 +62,15 @@ describe("voter page", () => {
     const facts = await page.locator(".receipt").textContent();
     const receiptPath = await downloadFile(page, "Save receipt");
     expect(
-      await runRuvera("receipt", "--election", election.electionDirectory, receiptPath),
+      await runRuvera(["receipt", "--election", election.electionDirectory, receiptPath]),
     ).toMatch(/valid/);
     await page.emulateMedia({ media: "print" });
     expect(await page.getByRole("button").count()).toBe(0);
     await checkScreen(page, "print");
     expect(await page.locator(".receipt").isVisible()).toBe(true);
+    const printout = await page.locator("main").innerText();
+    expect(printout).toMatch(/Receipt verified on .*20\d\d/);
+    expect(printout).toContain(`open ${election.siteUrl} and enter your voting code`);
 
     const otherDevice = await openDevice(browser);
     await otherDevice.goto(voter.link);
@@ -100,13 +82,18 @@ describe("voter page", () => {
     await otherDevice.getByLabel("Receipt file").setInputFiles(receiptPath);
     await otherDevice.getByText("This receipt is valid.").waitFor();
     await checkScreen(otherDevice, "check-valid");
-    const forgery = (await readFile(receiptPath, "utf8")).replace('"term": ', '"term": 9');
-    await otherDevice.getByLabel("Receipt file").setInputFiles({
-      name: "receipt.json",
-      mimeType: "application/json",
-      buffer: Buffer.from(forgery),
-    });
-    await otherDevice.getByText("not a valid receipt").waitFor();
+    const receipt = await readFile(receiptPath, "utf8");
+    for (const [content, message] of [
+      [receipt.replace('"term": ', '"term": 9'), "damaged or was changed"],
+      [getItem(vectors.receipts, 0).file, "belongs to another election"],
+      [receipt.slice(0, 300), "damaged or was changed"],
+      ['{"name": "invoice"}', "is not a receipt"],
+    ] as const) {
+      expect(await otherDevice.getByLabel("Receipt file").inputValue()).toBe("");
+      await writeFile(receiptPath, content);
+      await otherDevice.getByLabel("Receipt file").setInputFiles(receiptPath);
+      await otherDevice.getByText(message).waitFor();
+    }
     await checkScreen(otherDevice, "check-invalid");
   });
 
@@ -128,10 +115,12 @@ describe("voter page", () => {
       "manifest_digest",
       "voter_index",
       "attempt_count",
-      "is_exposed",
       "cast_digests",
-      "attempt",
       "receipt",
+      "exposure_count",
+      "began_at_s",
+      "cast_at_s",
+      "attempt",
     ];
     expect(Object.keys(getItem(await readStoredStates(page), 0) as object)).toEqual(fieldNames);
     await election.castPythonBallots();
@@ -144,7 +133,7 @@ describe("voter page", () => {
     expect([voter.code, characters, secret].filter((form) => sentBytes.includes(form))).toEqual([]);
     expect(page.url()).toBe(election.siteUrl);
     expect(await page.locator("body").innerHTML()).not.toMatch(/\bYes\b/);
-    expect(await readStoredStates(page)).toMatchObject([{ attempt: null }]);
+    await expect.poll(() => readStoredStates(page)).toEqual([]);
 
     await clickButton(page, "Finish and clear this page");
     await waitForHeading(page, "Enter your voting code");
@@ -153,6 +142,66 @@ describe("voter page", () => {
     expect(
       await page.evaluate(() => [localStorage.length, sessionStorage.length, document.cookie]),
     ).toEqual([0, 0, ""]);
+  });
+
+  test("a pasted line opens the ballot, by one connection that also carries the cast", async () => {
+    const page = await openDevice(browser);
+    await page.goto(election.siteUrl);
+    const urls: string[] = [];
+    page.context().on("request", (request) => urls.push(request.url()));
+    page.on("websocket", (socket) => urls.push(socket.url()));
+    await page
+      .getByLabel("Voting code")
+      .fill(`Your voting code: \u200e${election.allocateVoter().code}.`);
+    await clickButton(page, "Continue");
+    await page.getByRole("radio").first().check();
+    await clickButton(page, "Review my choice");
+    await page.goBack();
+    await waitForHeading(page, QUESTION);
+    expect(await page.getByRole("radio").first().isChecked()).toBe(true);
+    await clickButton(page, "Review my choice");
+    const requestCount = urls.length;
+    await clickButton(page, "Cast my ballot");
+    await waitForPhase(page, "Waiting for other voters");
+    expect(urls).toHaveLength(requestCount);
+    expect(urls.filter((url) => !/^blob:|icon\.svg$|\/v1\/vote\?/.test(url))).toEqual([]);
+  });
+
+  test("a queued voter is told so", async () => {
+    await election.callController("replace_frames", {
+      waiting: ["waiting", 2000, false, "queued"],
+    });
+    onTestFinished(() => election.callController("replace_frames", {}));
+    const page = await openDevice(browser);
+    await joinLobby(page, election.allocateVoter().link);
+    await page.getByText("You are in the queue").waitFor();
+    await checkScreen(page, "casting-queued");
+  });
+
+  test("a browser without the curves and AbortSignal.any votes, and holds a wake lock", async () => {
+    const page = await openDevice(browser);
+    const removeStatics = "delete AbortSignal.any; delete AbortSignal.timeout;";
+    await page.addInitScript(`${removeStatics}
+      window.lockCount = 0;
+      navigator.wakeLock.request = async () => (lockCount++, { release: () => lockCount-- });`);
+    await prependWorkerSource(
+      page,
+      `${removeStatics}
+      SubtleCrypto.prototype.importKey = new Proxy(SubtleCrypto.prototype.importKey, {
+        apply: (importKey, subtle, parameters) => /25519/.test(parameters[2])
+          ? Promise.reject(new DOMException("", "NotSupportedError"))
+          : importKey.apply(subtle, parameters),
+      });`,
+    );
+    await joinLobby(page, election.allocateVoter().link);
+    expect(await page.evaluate("lockCount")).toBe(1);
+    await page.evaluate('document.dispatchEvent(new Event("visibilitychange"))');
+    expect(await page.evaluate("lockCount")).toBe(2);
+    await election.castPythonBallots();
+    await waitForHeading(page, "Your ballot is saved");
+    expect(await page.evaluate("lockCount")).toBe(0);
+    await page.getByRole("link", { name: "Status" }).click();
+    await page.getByText("Voting is open").waitFor();
   });
 
   test("a typing error and a code of another election each get their own message", async () => {
@@ -185,11 +234,8 @@ describe("voter page", () => {
 
   test("a cast that was abandoned long ago is not resumed", async () => {
     const page = await openDevice(browser);
-    await reviewChoice(page, election.allocateVoter().link, 0);
-    await getItem(page.workers(), 0).evaluate(() => {
-      Date.now = () => 0;
-    });
-    await Promise.all([waitForGateway(page), clickButton(page, "Cast my ballot")]);
+    await joinLobby(page, election.allocateVoter().link);
+    await prependWorkerSource(page, "Date.now = () => new Date().getTime() + 600_000;");
     await page.reload();
     await waitForHeading(page, "No receipt: please vote again");
     await checkScreen(page, "no_receipt");
@@ -217,23 +263,15 @@ describe("voter page", () => {
   });
 
   test.for([
-    { api: "Ed25519", heading: "This browser cannot encrypt a ballot" },
-    { api: "X25519", heading: "This browser cannot encrypt a ballot" },
     { api: "subtle", heading: "This browser cannot encrypt a ballot" },
     { api: "locks", heading: "This browser cannot encrypt a ballot" },
     { api: "indexedDB", heading: "This browser cannot store data" },
   ])("a browser without $api is told so before the ballot", async ({ api, heading }) => {
-    const workerPrefix = `
-      for (const owner of [WorkerGlobalScope, Crypto, WorkerNavigator]) delete owner.prototype.${api};
-      SubtleCrypto.prototype.importKey = new Proxy(SubtleCrypto.prototype.importKey, {
-        apply: (importKey, subtle, parameters) => parameters[2] === "${api}"
-          ? Promise.reject(new DOMException("", "NotSupportedError"))
-          : importKey.apply(subtle, parameters),
-      });`;
     const page = await openDevice(browser);
-    await page.addInitScript(`Blob = class extends Blob {
-      constructor(parts, options) { super([${JSON.stringify(workerPrefix)}, ...parts], options); }
-    }`);
+    await prependWorkerSource(
+      page,
+      `for (const owner of [WorkerGlobalScope, Crypto, WorkerNavigator]) delete owner.prototype.${api};`,
+    );
     await page.goto(election.allocateVoter().link);
     await waitForHeading(page, heading);
   });
@@ -241,47 +279,49 @@ describe("voter page", () => {
   test("a long question keeps its paragraphs, and long options with markup fit as text", async () => {
     const heading = "¿Amend <b>article 7</b>?";
     const details = "The amendment:\n1. Fees rise by 5 € & stay fixed.\n\n2. هل توافق على التعديل؟";
-    const options = ["<img src=x> Yes", `No, see https://example.org/${"a".repeat(80)}`];
+    const options = ["<img src=x> Enthaltung", `No, see https://example.org/${"a".repeat(80)}`];
     const page = await openDevice(browser);
-    await page.route(/\/(status\.html)?$/, async (route) => {
-      const response = await route.fetch();
-      const body = (await response.text())
-        .replace(JSON.stringify(QUESTION), JSON.stringify(`${heading}\n\n${details}\n`))
-        .replace('["No", "Yes"]', JSON.stringify(options));
-      await route.fulfill({ response, body });
-    });
-    await page.route("**/v1/**", async (route) => route.fulfill({ response: await route.fetch() }));
+    await overrideSiteData(page, { question: `${heading}\n\n${details}\n`, options });
     await page.goto(election.allocateVoter().link);
     await page.getByRole("radio").last().check();
     await checkScreen(page, "long-ballot");
     expect(await page.locator(".option").allInnerTexts()).toEqual(options);
     expect(await page.locator("h1, .details").allInnerTexts()).toEqual([heading, details]);
+    await page.evaluate('document.documentElement.style.fontSize = "200%"');
+    const wordLineCount = await page
+      .locator(".option bdi")
+      .first()
+      .evaluate(({ firstChild }) => {
+        const range = new Range();
+        range.selectNodeContents(firstChild as Node);
+        range.setStart(range.endContainer, "<img src=x> ".length);
+        return range.getClientRects().length;
+      });
+    expect(wordLineCount).toBe(1);
     await clickButton(page, "Review my choice");
+    await page.getByText("Read the whole question").click();
     expect(await page.locator("dd").first().innerText()).toContain(details);
     await checkScreen(page, "long-review");
     await page.goto(`${election.siteUrl}status.html`);
     await page.getByText("Voting is open").waitFor();
+    await page.getByText("Read the whole question").click();
     expect(await page.locator("h1, .details").allInnerTexts()).toEqual([heading, details]);
     await checkScreen(page, "long-status");
-    await page.unrouteAll({ behavior: "ignoreErrors" });
   });
 
-  test("unreachable servers are reported, and a retry keeps the code", async () => {
+  test("silent servers are reported, and the ballot opens by itself once one answers", async () => {
+    await election.callController("replace_frames", { welcome: null });
+    onTestFinished(() => election.callController("replace_frames", {}));
     const page = await openDevice(browser);
-    const loadingChecked = waitForHeading(page, "Opening your ballot").then(() =>
-      checkScreen(page, "loading"),
-    );
-    await page.context().route("**/v1/**", (route) => loadingChecked.then(() => route.abort()));
     await page.goto(election.allocateVoter().link);
-    await waitForHeading(page, "The tally servers cannot be reached");
-    await checkScreen(page, "unreachable");
-    await page.context().unrouteAll();
-    await clickButton(page, "Try again");
+    await page.getByText("The tally servers are busy or cannot be reached").waitFor();
+    await checkScreen(page, "loading");
+    await election.callController("replace_frames", {});
     await waitForHeading(page, QUESTION);
   });
 
   test("the page follows the browser's language, and shows markup in a translation as text", async () => {
-    const english = await runRuvera("page", "translation");
+    const english = await runRuvera(["page", "translation"]);
     const spanish = english
       .replace('"en"', '"es"')
       .replace("English", "Español")
@@ -292,68 +332,11 @@ describe("voter page", () => {
       options.push("--translation", join(election.directory, name));
     }
     const page = await openDevice(browser, { locale: "es-MX" });
-    await page.goto(await election.publishSite(...options));
+    await page.goto((await election.publishSite(...options)).url);
     await waitForHeading(page, "<b>Su código</b>");
     expect(await page.locator("html").getAttribute("lang")).toBe("es");
     await page.getByRole("link", { name: "English" }).click();
     await waitForHeading(page, "Enter your voting code");
     await checkScreen(page, "languages");
-  });
-});
-
-describe("status page", () => {
-  test("shows the turnout and the servers, and keeps them when the connection is lost", async () => {
-    await election.castPythonBallots();
-    const ballotCount = (await election.callController<number[][]>("list_subtotals")).flat().length;
-    const page = await openDevice(browser);
-    await page.goto(`${election.siteUrl}status.html`);
-    await page.getByText(`${ballotCount} of 400 members have voted.`).waitFor();
-    await page.getByText("5 of 5 online").waitFor();
-    expect(await page.getByRole("status").textContent()).toBe("Voting is open");
-    expect(await page.getByRole("heading", { name: "Result" }).count()).toBe(0);
-    await checkScreen(page, "status-open");
-    await page.route("**/v1/**", (route) => route.abort());
-    await page.getByText("No tally server answers.").waitFor();
-    expect(await page.getByRole("img", { name: "Turnout over time" }).count()).toBe(1);
-    await checkScreen(page, "status-unreachable");
-  });
-
-  test("shows a minority's status while it still searches for a server with a quorum", async () => {
-    const response = await fetch(`${election.siteUrl}servers/0/v1/status`);
-    const json = { ...((await response.json()) as object), has_quorum: false };
-    const page = await openDevice(browser);
-    const minorityShown = page.getByText("Voting is interrupted").waitFor();
-    await page.route("**/v1/status", (route) => minorityShown.then(() => route.continue()));
-    await page.route("**/v1/status", (route) => route.fulfill({ json }), { times: 1 });
-    await page.addInitScript("AbortSignal.timeout = () => new AbortController().signal");
-    await page.goto(`${election.siteUrl}status.html`);
-    await minorityShown;
-    await page.getByText("Voting is open").waitFor();
-  });
-
-  test.for([
-    {
-      name: "preparing",
-      label: "Preparing the election key",
-      changes: { phase: "key_generation" },
-    },
-    { name: "scheduled", label: "Voting has not opened yet", changes: { time_s: 0 } },
-    { name: "paused", label: "Voting is interrupted", changes: { has_quorum: false } },
-    {
-      name: "starting",
-      label: "Servers are starting",
-      changes: { phase: null, has_quorum: false },
-    },
-    { name: "counting", label: "Voting has closed; counting", changes: { phase: "closed" } },
-  ])("shows the state $name with its blocker", async ({ name, label, changes }) => {
-    const blocker = "2 of the 3 required servers have answered; start server-2 or server-3";
-    const response = await fetch(`${election.siteUrl}servers/0/v1/status`);
-    const json = { ...((await response.json()) as object), ...changes, blockers: [blocker] };
-    const page = await openDevice(browser);
-    await page.route("**/v1/status", (route) => route.fulfill({ json }));
-    await page.goto(`${election.siteUrl}status.html`);
-    await page.getByText(blocker).waitFor();
-    expect(await page.getByRole("status").textContent()).toBe(label);
-    await checkScreen(page, `status-${name}`);
   });
 });

@@ -1,28 +1,22 @@
 /** A cast survives a reload, a second tab, a suspended page and an unresponsive server. */
 
-import type { Browser, Page } from "playwright-core";
-import { afterAll, afterEach, beforeAll, expect, test } from "vitest";
+import type { Page } from "playwright-core";
+import { afterEach, expect, test } from "vitest";
 import {
   checkScreen,
   clickButton,
   joinLobby,
-  launchBrowser,
   openDevice,
   reviewChoice,
   waitForGateway,
   waitForHeading,
   waitForPhase,
 } from "../support/browser.ts";
-import { startElection, type TestElection } from "../support/election.ts";
+import { startSuite } from "../support/election.ts";
 
-let browser: Browser;
-let election: TestElection;
+const { browser, election } = await startSuite({ optionCount: 3 });
 
-beforeAll(async () => {
-  [browser, election] = await Promise.all([launchBrowser(), startElection(5, 3, 3600)]);
-});
 afterEach(() => election.callController("replace_frames", {}));
-afterAll(() => Promise.all([browser.close(), election.stop()]));
 
 async function startCast() {
   const page = await openDevice(browser);
@@ -32,8 +26,7 @@ async function startCast() {
 
 async function expectCountedOnce(page: Page, voterIndex: number): Promise<void> {
   await waitForHeading(page, "Your ballot is saved");
-  const subtotals = await election.callController<number[][]>("list_subtotals");
-  expect(subtotals.flat().filter((index) => index === voterIndex)).toHaveLength(1);
+  expect(await election.countBallots(voterIndex)).toBe(1);
 }
 
 test("a reload in the lobby resumes the cast", async () => {
@@ -86,10 +79,11 @@ test("a tab whose choice another tab replaced does not call the ballot its own",
   const page = await openDevice(browser);
   const secondTab = await page.context().newPage();
   const voter = election.allocateVoter();
+  const secondGateway = waitForGateway(secondTab);
   await reviewChoice(secondTab, voter.link, 2);
   await joinLobby(page, voter.link);
   await clickButton(secondTab, "Cast my ballot");
-  await Promise.all([waitForGateway(secondTab), clickButton(secondTab, "Continue in this tab")]);
+  await Promise.all([secondGateway, clickButton(secondTab, "Continue in this tab")]);
   await election.castPythonBallots();
   await expectCountedOnce(secondTab, voter.index);
   await page.getByRole("link", { name: "Save receipt" }).waitFor();
@@ -108,7 +102,7 @@ test("a page that is suspended while its cluster runs votes in the next one", as
     for (const { id } of renderers) process.kill(id, "SIGCONT");
   }
   await waitForHeading(page, "Your ballot is not saved yet");
-  await page.getByText("Few members are voting right now").waitFor();
+  await page.getByText("waiting for a group of at least ten").waitFor();
   await checkScreen(page, "casting-slow");
   await election.castPythonBallots();
   await expectCountedOnce(page, voter.index);

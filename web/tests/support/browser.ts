@@ -2,6 +2,7 @@
 
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
+import { decode } from "@msgpack/msgpack";
 import axe from "axe-core";
 import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
 import { expect, onTestFinished } from "vitest";
@@ -9,14 +10,22 @@ import { expect, onTestFinished } from "vitest";
 const VIEWPORTS = { desktop: { width: 1280, height: 800 }, phone: { width: 360, height: 740 } };
 const ACTION_TIMEOUT_MS = 120_000;
 
+/** Returns the value of the environment variable `variableName`, or the path of `name` on PATH. */
+export function findExecutable(variableName: string, name: string): string | undefined {
+  const candidates = (process.env.PATH ?? "").split(delimiter).map((path) => join(path, name));
+  return process.env[variableName] ?? candidates.find(existsSync);
+}
+
 export function launchBrowser(): Promise<Browser> {
-  const candidates = (process.env.PATH ?? "")
-    .split(delimiter)
-    .map((path) => join(path, "chromium"));
-  const executablePath = process.env.RUVERA_CHROMIUM ?? candidates.find(existsSync);
+  const executablePath = findExecutable("RUVERA_CHROMIUM", "chromium");
   if (!executablePath)
     throw new Error("chromium is not on PATH; install it or set RUVERA_CHROMIUM");
-  return chromium.launch({ executablePath, args: ["--disable-gpu"] });
+  return chromium.launch({
+    executablePath,
+    // The test servers have no certificate from a public authority.
+    args: ["--disable-gpu", "--ignore-certificate-errors"],
+    ignoreDefaultArgs: ["--disable-back-forward-cache"],
+  });
 }
 
 /** Returns a tab of a new phone-sized profile. An uncaught error or CSP violation fails the test. */
@@ -63,12 +72,12 @@ export async function reviewChoice(page: Page, link: string, choice: number): Pr
   await clickButton(page, "Review my choice");
 }
 
-/** Returns the URL of the next WebSocket of `page` that receives a heartbeat. */
+/** Returns the URL of the next WebSocket of `page` that receives a heartbeat for a cast. */
 export function waitForGateway(page: Page): Promise<string> {
   return new Promise<string>((resolve) => {
     page.on("websocket", (socket) =>
       socket.on("framereceived", ({ payload }) => {
-        if (payload.includes("waiting")) resolve(socket.url());
+        if (payload.includes("waiting") && !payload.includes("idle")) resolve(socket.url());
       }),
     );
   });
@@ -82,6 +91,51 @@ export async function joinLobby(page: Page, link: string): Promise<string> {
   return gatewayUrl;
 }
 
+/** Returns each decoded device state in the IndexedDB of `page`. */
+export async function readStoredStates(page: Page): Promise<unknown[]> {
+  const states = await page.evaluate(async () => {
+    const awaitRequest = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve) => {
+        request.onsuccess = () => {
+          resolve(request.result);
+        };
+      });
+    const database = await awaitRequest(indexedDB.open("ruvera"));
+    const rows = await awaitRequest(
+      database.transaction("devices").objectStore("devices").getAll(),
+    );
+    return rows.map(
+      (row: { state: { data: Uint8Array } | null }) => row.state && [...row.state.data],
+    );
+  });
+  return states.map((state) => state && decode(state));
+}
+
+/** Runs `source` at the start of every worker of `page`. */
+export async function prependWorkerSource(page: Page, source: string): Promise<void> {
+  await page.addInitScript(`Blob = class extends Blob {
+    constructor(parts, options) { super([${JSON.stringify(source)}, ...parts], options); }
+  }`);
+}
+
+/** Merges `changes` into the manifest, and `translationChanges` into the translation of each page. */
+export async function overrideSiteData(
+  page: Page,
+  changes: object,
+  translationChanges: object = {},
+): Promise<void> {
+  await page.addInitScript(`JSON.parse = new Proxy(JSON.parse, {
+    apply(parse, json, parameters) {
+      const value = parse.apply(json, parameters);
+      if (value?.translations) {
+        Object.assign(value.manifest, ${JSON.stringify(changes)});
+        Object.assign(value.translations[0], ${JSON.stringify(translationChanges)});
+      }
+      return value;
+    },
+  })`);
+}
+
 /** Clicks the link `name`, and returns the path of the downloaded file. */
 export async function downloadFile(page: Page, name: string): Promise<string> {
   const [download] = await Promise.all([
@@ -92,20 +146,21 @@ export async function downloadFile(page: Page, name: string): Promise<string> {
 }
 
 /**
- * Requires that the current screen passes axe-core in both colour schemes and fits both widths.
- * Saves screenshots to $RUVERA_SCREENSHOT_DIRECTORY if it is set.
+ * Requires that the current screen passes axe-core in both colour schemes and fits both widths,
+ * also at 200% text size. Saves screenshots to $RUVERA_SCREENSHOT_DIRECTORY if it is set.
  */
 export async function checkScreen(page: Page, name: string): Promise<void> {
   await page.evaluate(axe.source);
   const variants = [
-    ["desktop", "light"],
-    ["phone", "dark"],
-    ["phone", "light"],
+    ["desktop", "light", 100],
+    ["phone", "dark", 200],
+    ["phone", "light", 100],
   ] as const;
-  for (const [viewport, colorScheme] of variants) {
+  for (const [viewport, colorScheme, textPercent] of variants) {
     const label = `${viewport}-${colorScheme}-${name}`;
     await page.setViewportSize(VIEWPORTS[viewport]);
     await page.emulateMedia({ colorScheme });
+    await page.evaluate(`document.documentElement.style.fontSize = "${textPercent}%"`);
     const directory = process.env.RUVERA_SCREENSHOT_DIRECTORY;
     if (directory)
       await page.screenshot({

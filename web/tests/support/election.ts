@@ -1,39 +1,39 @@
 /** A local election with real server processes. See tests/page/browser_election.py. */
 
-import { once } from "node:events";
-import { mkdtemp, readFile } from "node:fs/promises";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
-import { basename, extname, join } from "node:path";
-import { expect, onTestFinished } from "vitest";
+import { mkdtemp } from "node:fs/promises";
+import { join } from "node:path";
+import { afterAll, expect } from "vitest";
 import { getItem } from "../../src/arrays.ts";
-import { runRuvera, startPythonModule } from "./python.ts";
+import { launchBrowser } from "./browser.ts";
+import { REPOSITORY_DIRECTORY, runRuvera, startPythonModule } from "./python.ts";
+import { serveDirectory } from "./static-host.ts";
 
-/** The smallest lobby that is sealed without a long wait. */
+export const QUESTION = "Should the federation install solar panels on its buildings?";
+/** The smallest lobby that forms a roster without a long wait. */
 export const CLUSTER_SIZE = 20;
-
-const CONTENT_TYPES: Record<string, string> = {
-  ".html": "text/html",
-  ".js": "text/javascript",
-  ".css": "text/css",
-  ".svg": "image/svg+xml",
-};
 
 interface Description {
   siteUrl: string;
   directory: string;
   electionDirectory: string;
+  closesAtS: number;
   codes: string[];
 }
 
 export type TestElection = Awaited<ReturnType<typeof startElection>>;
 
-export async function startElection(serverCount: number, optionCount: number, durationS: number) {
-  const python = startPythonModule("tests.page.browser_election", [
-    serverCount,
-    optionCount,
-    durationS,
-  ]);
+export async function startElection({
+  serverCount = 5,
+  optionCount = 2,
+  durationS = 86_400,
+  moduleName = "tests.page.browser_election",
+  checkoutDirectory = REPOSITORY_DIRECTORY,
+} = {}) {
+  const python = startPythonModule(
+    moduleName,
+    [serverCount, optionCount, durationS],
+    checkoutDirectory,
+  );
   const { codes, ...description } = await python.receiveValue<Description>();
   let nextVoterIndex = 0;
 
@@ -49,18 +49,27 @@ export async function startElection(serverCount: number, optionCount: number, du
     return { index, code, link: `${siteUrl}#code=${code}` };
   }
 
-  /** Fills one cluster with Python devices that vote for option 0. */
-  async function castPythonBallots(): Promise<void> {
-    const indexes = Array.from({ length: CLUSTER_SIZE }, () => allocateVoter().index);
+  /** Votes for option 0 with `count` Python devices. */
+  async function castPythonBallots(count = CLUSTER_SIZE): Promise<void> {
+    const indexes = Array.from({ length: count }, () => allocateVoter().index);
     expect(await callController("cast_ballots", indexes, 0)).toEqual(indexes.map(() => "saved"));
   }
 
-  /** Builds the production site, serves it until the test ends, and returns its URL. */
-  async function publishSite(...options: string[]): Promise<string> {
-    const outputDirectory = await mkdtemp(join(description.directory, "site-"));
-    const paths = ["--election", description.electionDirectory, "--output", outputDirectory];
-    await runRuvera("page", "build", ...paths, "--server-url", "https://{host}:{port}", ...options);
-    return serveDirectory(outputDirectory);
+  /** Returns in how many stored subtotals `voterIndex` is. */
+  async function countBallots(voterIndex: number): Promise<number> {
+    const subtotals = await callController<number[][]>("list_subtotals");
+    return subtotals.flat().filter((index) => index === voterIndex).length;
+  }
+
+  /** Builds the production site, and serves it until the test ends. */
+  async function publishSite(...options: string[]) {
+    const directory = await mkdtemp(join(description.directory, "site-"));
+    const paths = ["--election", description.electionDirectory, "--output", directory];
+    await runRuvera(
+      ["page", "build", ...paths, "--server-url", "https://{host}:{port}", ...options],
+      checkoutDirectory,
+    );
+    return { directory, url: await serveDirectory(directory) };
   }
 
   return {
@@ -68,24 +77,15 @@ export async function startElection(serverCount: number, optionCount: number, du
     callController,
     allocateVoter,
     castPythonBallots,
+    countBallots,
     publishSite,
     stop: () => python.stop(),
   };
 }
 
-/** Serves the files of `directory` on loopback until the test ends, and returns the URL. */
-export async function serveDirectory(directory: string): Promise<string> {
-  const server = createServer((request, response) => {
-    const name = basename(request.url?.replace(/\?.*/, "") ?? "") || "index.html";
-    readFile(join(directory, name)).then(
-      (content) =>
-        response
-          .setHeader("Content-Type", CONTENT_TYPES[extname(name)] ?? "text/plain")
-          .end(content),
-      () => response.writeHead(404).end(),
-    );
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  onTestFinished(() => void server.close());
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+/** Starts the browser and the election that the tests of one file share. */
+export async function startSuite(options?: Parameters<typeof startElection>[0]) {
+  const [browser, election] = await Promise.all([launchBrowser(), startElection(options)]);
+  afterAll(() => Promise.all([browser.close(), election.stop()]));
+  return { browser, election };
 }

@@ -6,18 +6,33 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 
-const REPOSITORY_DIRECTORY = join(import.meta.dirname, "../../..");
+export const REPOSITORY_DIRECTORY = join(import.meta.dirname, "../../..");
 const PYTHON = process.env.RUVERA_PYTHON ?? join(REPOSITORY_DIRECTORY, ".venv/bin/python");
 
+function getProcessOptions(checkoutDirectory: string) {
+  return {
+    cwd: REPOSITORY_DIRECTORY,
+    env: { ...process.env, PYTHONPATH: join(checkoutDirectory, "src") },
+  };
+}
+
 /** Returns the output of the `ruvera` command, or throws if it exits with an error. */
-export async function runRuvera(...commandArguments: string[]): Promise<string> {
-  return (await promisify(execFile)(PYTHON, ["-m", "ruvera", ...commandArguments])).stdout;
+export async function runRuvera(
+  commandArguments: string[],
+  checkoutDirectory = REPOSITORY_DIRECTORY,
+): Promise<string> {
+  const options = getProcessOptions(checkoutDirectory);
+  return (await promisify(execFile)(PYTHON, ["-m", "ruvera", ...commandArguments], options)).stdout;
 }
 
 /** Starts a Python module that exchanges one JSON value on each line of stdin and stdout. */
-export function startPythonModule(name: string, moduleArguments: number[]) {
+export function startPythonModule(
+  name: string,
+  moduleArguments: number[],
+  checkoutDirectory = REPOSITORY_DIRECTORY,
+) {
   const child = spawn(PYTHON, ["-m", name, ...moduleArguments.map(String)], {
-    cwd: REPOSITORY_DIRECTORY,
+    ...getProcessOptions(checkoutDirectory),
     stdio: ["pipe", "pipe", "inherit"],
   });
   const exit = once(child, "exit");

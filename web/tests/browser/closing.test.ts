@@ -1,0 +1,91 @@
+/** The pages through amendments, the closing time, the grace and the end of the servers. */
+
+import { join } from "node:path";
+import { expect, onTestFinished, test } from "vitest";
+import {
+  checkScreen,
+  clickButton,
+  downloadFile,
+  launchBrowser,
+  openDevice,
+  reviewChoice,
+  waitForHeading,
+} from "../support/browser.ts";
+import { startElection } from "../support/election.ts";
+import { runRuvera } from "../support/python.ts";
+
+const DURATION_S = 20;
+const EXTENSION_S = 60;
+const ADDED_VOTER_INDEX = 400;
+
+test("an added member votes in the grace, and finds the receipt after the servers stop", async () => {
+  const browser = await launchBrowser();
+  onTestFinished(() => browser.close());
+  const openTab = () => openDevice(browser, { timezoneId: "UTC" });
+  const [page, latePage, statusPage] = await Promise.all([openTab(), openTab(), openTab()]);
+  const election = await startElection({ durationS: DURATION_S });
+  onTestFinished(election.stop);
+  const closesAtS = election.closesAtS + EXTENSION_S;
+  await election.callController("commit_amendment", "extend", { closes_at_s: closesAtS });
+  const site = await election.publishSite();
+  const grantLink = async (kind: string, voterIndex: number) =>
+    `${site.url}#code=${await election.callController<string>("grant_code", kind, voterIndex)}`;
+  const addedLink = await grantLink("add", ADDED_VOTER_INDEX);
+  const replacedVoter = election.allocateVoter(site.url);
+  const lateLink = await grantLink("reissue", replacedVoter.index);
+  const clustermates = Array.from({ length: 20 }, () => election.allocateVoter().index);
+  await election.callController("open_ballots", clustermates);
+
+  await latePage.goto(replacedVoter.link);
+  await latePage.getByText("It may have been replaced").waitFor();
+  await reviewChoice(page, addedLink, 1);
+  const closingTime = new Date(1000 * closesAtS).toISOString().slice(11, 16);
+  expect(await page.getByText("Closing time").textContent()).toContain(closingTime);
+  await statusPage.goto(`${site.url}status.html`);
+  await statusPage.getByText("0 of 401 members have voted.").waitFor();
+
+  await page.getByText("You began in time").waitFor();
+  await latePage.goto(lateLink);
+  await waitForHeading(latePage, "Voting has closed");
+  await clickButton(page, "Cast my ballot");
+  expect(await election.callController("cast_open_ballots")).toEqual(
+    clustermates.map(() => "saved"),
+  );
+  await waitForHeading(page, "Your ballot is saved");
+  const facts = await page.locator(".receipt").textContent();
+
+  const recordPath = await downloadFile(statusPage, "Download the election record");
+  const outputDirectory = join(election.directory, "certificate");
+  await runRuvera([
+    "certificate",
+    recordPath,
+    "--output",
+    outputDirectory,
+    "--site",
+    site.directory,
+  ]);
+  for (const index of [0, 1, 2, 3, 4]) await election.callController("kill_server", index);
+
+  await statusPage.reload();
+  await statusPage.getByText("“Yes” has 1 of 21 votes.").waitFor();
+  expect(await statusPage.locator(".conduct > div").allTextContents()).toEqual([
+    "Extensions of the closing time1",
+    "Codes reissued1",
+    "Members added1",
+    expect.stringContaining("End of the grace period"),
+    "Ballots admitted in the grace period21",
+  ]);
+  await checkScreen(statusPage, "status-static");
+  await statusPage.getByRole("link", { name: "View the certificate" }).click();
+  await statusPage.getByText("The motion was rejected").waitFor();
+
+  await latePage.goto(addedLink);
+  await waitForHeading(latePage, "You have already voted");
+  expect(await latePage.locator(".receipt").textContent()).toBe(facts);
+  await latePage.goto(lateLink);
+  await latePage.getByText("No ballot has been saved with this code.").waitFor();
+  await latePage.goto(replacedVoter.link);
+  await latePage.getByText("It may have been replaced").waitFor();
+  await latePage.getByText(new RegExp(`Voting closed on .*${closingTime}`)).waitFor();
+  await checkScreen(latePage, "code-closed");
+}, 400_000);

@@ -1,0 +1,147 @@
+/** What one member leaves for the next, on the built site over HTTPS with the back/forward cache. */
+
+import { encode } from "@msgpack/msgpack";
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import {
+  checkScreen,
+  clickButton,
+  joinLobby,
+  openDevice,
+  readStoredStates,
+  reviewChoice,
+  waitForHeading,
+  waitForPhase,
+} from "../support/browser.ts";
+import { QUESTION, startSuite } from "../support/election.ts";
+
+const { browser, election } = await startSuite();
+
+async function openSite() {
+  const [page, { url }] = await Promise.all([openDevice(browser), election.publishSite()]);
+  return {
+    page,
+    firstVoter: election.allocateVoter(url),
+    secondVoter: election.allocateVoter(url),
+  };
+}
+
+async function followLink(page: Page, name: string): Promise<void> {
+  await page.getByRole("link", { name, exact: true }).click();
+  await page.locator("[aria-current=page]", { hasText: name }).waitFor();
+}
+
+async function completeCast(page: Page): Promise<void> {
+  await election.castPythonBallots();
+  await waitForHeading(page, "Your ballot is saved");
+}
+
+test("no history entry shows anything of a member who has finished", async () => {
+  const { page, firstVoter } = await openSite();
+  await page.addInitScript(
+    'addEventListener("pageshow", (event) => (window.isRestored = event.persisted))',
+  );
+  await reviewChoice(page, firstVoter.link, 1);
+  await followLink(page, "Status");
+  await followLink(page, "Vote");
+  await page.getByRole("radio").last().check();
+  await clickButton(page, "Review my choice");
+  await clickButton(page, "Cast my ballot");
+  await completeCast(page);
+  await clickButton(page, "Finish and clear this page");
+  await waitForHeading(page, "Enter your voting code");
+
+  // Playwright loses a page that the back/forward cache restores, so DevTools drives the rest.
+  const session = await page.context().newCDPSession(page);
+  const evaluate = async (expression: string): Promise<unknown> =>
+    (await session.send("Runtime.evaluate", { expression })).result.value;
+  const { entries } = await session.send("Page.getNavigationHistory");
+  const restorations: unknown[] = [];
+  for (const [index, { url }] of [...entries.slice(1, -1).entries()].reverse()) {
+    await evaluate("history.back()");
+    await expect.poll(() => evaluate("navigation.currentEntry.index")).toBe(index);
+    if (url.endsWith("status.html")) continue;
+    await expect
+      .poll(() => evaluate('document.querySelector("h1")?.innerText'))
+      .toBe("Enter your voting code");
+    expect(await evaluate('document.querySelector("input").value')).toBe("");
+    restorations.push(await evaluate("window.isRestored"));
+  }
+  expect(restorations).toContain(true);
+});
+
+test("the next member who taps Vote sees no receipt, even if the first did not finish", async () => {
+  const { page, firstVoter } = await openSite();
+  await joinLobby(page, firstVoter.link);
+  await completeCast(page);
+  await expect.poll(() => readStoredStates(page)).toEqual([]);
+  expect(await page.evaluate("JSON.stringify([sessionStorage, localStorage])")).not.toContain(
+    firstVoter.code,
+  );
+  await followLink(page, "Vote");
+  await waitForHeading(page, "Enter your voting code");
+  await page.reload();
+  await waitForHeading(page, "Enter your voting code");
+});
+
+test("finishing clears the choice and the code in other tabs", async () => {
+  const { page, firstVoter } = await openSite();
+  const [reviewTab, statusTab] = [await page.context().newPage(), await page.context().newPage()];
+  await reviewChoice(reviewTab, firstVoter.link, 1);
+  await reviewChoice(statusTab, firstVoter.link, 1);
+  await followLink(statusTab, "Status");
+  await joinLobby(page, firstVoter.link);
+  await completeCast(page);
+  await clickButton(page, "Finish and clear this page");
+  await waitForHeading(page, "Enter your voting code");
+  await followLink(statusTab, "Vote");
+  for (const tab of [reviewTab, statusTab]) {
+    await waitForHeading(tab, "Enter your voting code");
+    expect(await tab.evaluate("sessionStorage.length + localStorage.length")).toBe(0);
+  }
+  await checkScreen(reviewTab, "code-superseded");
+});
+
+test("the next member's code clears the tab and the record of one who did not cast", async () => {
+  const { page, firstVoter, secondVoter } = await openSite();
+  await reviewChoice(page, firstVoter.link, 1);
+  await reviewChoice(await page.context().newPage(), secondVoter.link, 0);
+  await waitForHeading(page, "Enter your voting code");
+  await expect
+    .poll(() => readStoredStates(page))
+    .toMatchObject([{ voter_index: secondVoter.index }]);
+});
+
+test("the next member's code leaves a running cast alone", async () => {
+  const { page, firstVoter, secondVoter } = await openSite();
+  await joinLobby(page, firstVoter.link);
+  const secondTab = await page.context().newPage();
+  await secondTab.goto(secondVoter.link);
+  await waitForHeading(secondTab, QUESTION);
+  await clickButton(secondTab, "Use a different code");
+  await waitForHeading(secondTab, "Enter your voting code");
+  await page.reload();
+  await waitForPhase(page, "Waiting for other voters");
+  await completeCast(page);
+});
+
+test("an uncounted member's exposure count survives the next member", async () => {
+  const { page, firstVoter, secondVoter } = await openSite();
+  await reviewChoice(page, firstVoter.link, 1);
+  const [state] = await readStoredStates(page);
+  await page.evaluate(`new Promise((resolve) => {
+    indexedDB.open("ruvera").onsuccess = ({ target }) => {
+      const transaction = target.result.transaction("devices", "readwrite");
+      const data = Uint8Array.of(${encode({ ...(state as object), exposure_count: 2 }).join()});
+      transaction.objectStore("devices").openCursor().onsuccess = (event) => event.target.result.update({ state: { data } });
+      transaction.oncomplete = () => resolve();
+    };
+  })`);
+  await page.goto(secondVoter.link);
+  await page.getByText(`Code ending in ${secondVoter.code.slice(-4)}`).waitFor();
+  await clickButton(page, "Use a different code");
+  await waitForHeading(page, "Enter your voting code");
+  expect(await readStoredStates(page)).toMatchObject([
+    { voter_index: firstVoter.index, exposure_count: 2 },
+  ]);
+});

@@ -1,0 +1,204 @@
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import { checkScreen, openDevice, overrideSiteData } from "../support/browser.ts";
+import { startSuite } from "../support/election.ts";
+import { manifest } from "../support/vectors.ts";
+
+const { browser, election } = await startSuite();
+const statusUrl = `${election.siteUrl}status.html`;
+const liveStatus = (await (await fetch(`${election.siteUrl}servers/0/v1/status`)).json()) as {
+  manifest_digest: string;
+};
+
+async function openStatus(page: Page, changes: object): Promise<void> {
+  await page.route("**/v1/status", (route) =>
+    route.fulfill({ json: { ...liveStatus, ...changes } }),
+  );
+  await page.goto(statusUrl);
+}
+
+/** Shows `counts` of three options. Option 1 is the motion or the winner, and option 2 is blank. */
+async function openResult(
+  page: Page,
+  decision: string,
+  counts: readonly [number, number, number],
+  rules: object,
+) {
+  await overrideSiteData(page, {
+    options: ["No", "Yes", "Blank"],
+    rules: { ...manifest.rules, blankOption: 2, ...rules },
+  });
+  const [noCount, count] = counts;
+  const json = {
+    manifest_digest: liveStatus.manifest_digest,
+    counts,
+    member_count: 400,
+    outcome: { decision, winning_option: decision === "rejected" ? null : 1 },
+    deciding_figure: {
+      options: [1],
+      count,
+      vote_count: count + noCount,
+      is_tie: count === noCount,
+    },
+  };
+  await page.route("**/v1/result", (route) => route.fulfill({ json }));
+  await openStatus(page, { phase: "decrypted" });
+}
+
+test("shows the turnout and the servers, and claims no server when the connection is lost", async () => {
+  await election.castPythonBallots();
+  const page = await openDevice(browser);
+  await page.goto(statusUrl);
+  await page.getByText("20 of 400 members have voted.").waitFor();
+  await page.getByText("5 of 5 online").waitFor();
+  expect(await page.getByRole("status").textContent()).toBe("Voting is open");
+  expect(await page.getByRole("heading", { name: "Result" }).count()).toBe(0);
+  await checkScreen(page, "status-open");
+  await page.route("**/v1/**", (route) => route.abort());
+  await page.getByText("No tally server answers.").waitFor();
+  expect(await page.getByRole("img", { name: "Turnout over time" }).count()).toBe(1);
+  expect(await page.getByText("online").count()).toBe(0);
+  await checkScreen(page, "status-unreachable");
+});
+
+test("shows a minority's status while it still searches for a server with a quorum", async () => {
+  const page = await openDevice(browser);
+  const minorityShown = page.getByText("Voting is interrupted").waitFor();
+  await page.route("**/v1/status", (route) => minorityShown.then(() => route.continue()));
+  const json = { ...liveStatus, has_quorum: false };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }), { times: 1 });
+  await page.addInitScript("AbortSignal.timeout = () => new AbortController().signal");
+  await page.goto(statusUrl);
+  await minorityShown;
+  await page.getByText("Voting is open").waitFor();
+});
+
+const blocker_details = [
+  { code: "no_majority", message: "start server-2", required_server_count: 4 },
+];
+
+test.for([
+  [
+    "preparing",
+    "Preparing the election key",
+    "Your code remains valid",
+    { phase: "key_generation" },
+  ],
+  ["scheduled", "Voting has not opened yet", "5 of 5 online", { period: "before_opening" }],
+  ["paused", "Voting is interrupted", "If you have a receipt", { has_quorum: false }],
+  ["starting", "Servers are starting", "once 4 of the 5", { phase: null, has_quorum: false }],
+  ["counting", "Voting has closed; counting", "Saved ballots are safe", { phase: "closed" }],
+  [
+    "grace",
+    "Voting has closed; last ballots are being saved",
+    "during a grace period",
+    { period: "grace" },
+  ],
+  ["queue", "Voting is open", "wait in a queue", { blocker_details: [], queued_device_count: 9 }],
+] as const)(
+  "shows the state %s with advice for members",
+  async ([name, label, advice, changes]) => {
+    const page = await openDevice(browser);
+    await openStatus(page, { blocker_details, ...changes });
+    await page.getByText(advice).waitFor();
+    expect(await page.getByRole("status").textContent()).toBe(label);
+    expect(await page.locator("main").innerText()).not.toMatch(/start server|No quorum/i);
+    await checkScreen(page, `status-${name}`);
+  },
+);
+
+test("a server with an expired certificate is not online", async () => {
+  const page = await openDevice(browser);
+  const servers = [0, 1, 2, 3, 4].map((index) => ({
+    name: `${index}`,
+    is_live: true,
+    is_certificate_expired: index < 2,
+  }));
+  await openStatus(page, { regions: [{ name: "north", servers }] });
+  expect(await page.getByText("of 5 online").first().textContent()).toBe("3 of 5 online");
+});
+
+test("a long question leaves the state and the decision on the first screen", async () => {
+  const page = await openDevice(browser);
+  await overrideSiteData(page, {
+    question: "Whereas the roofs are flat, and the sun shines, ".repeat(100),
+  });
+  await openResult(page, "passed", [1, 20, 0], {});
+  const box = await page.getByText("The motion passed").boundingBox();
+  expect(box?.y).toBeLessThan(600);
+  await checkScreen(page, "status-long-question");
+});
+
+test.for([
+  [
+    "passed",
+    [15, 15, 0],
+    ["1", "2"],
+    /has 15 of 30 votes.*On a tie, it passes. The vote is tied.*50.0%/,
+  ],
+  [
+    "passed",
+    [7, 14, 9],
+    ["2", "3"],
+    /has 14 of 21 votes.*two thirds.*needed: 14.*Yes14 \(66.7%\)Blank9A/,
+  ],
+  ["rejected", [5, 19, 0], ["4", "5"], /has 19 of 24 votes.*needs 4\/5 of the votes.*needed: 20/],
+] as const)(
+  "explains the decision %s for %j",
+  async ([decision, counts, requiredFraction, pattern]) => {
+    const page = await openDevice(browser);
+    await openResult(page, decision, counts, { requiredFraction, tie: "pass" });
+    expect(await page.locator(".card:has(.counts)").textContent()).toMatch(pattern);
+    await checkScreen(page, `status-result-${counts.join("-")}`);
+  },
+);
+
+test("the winning option keeps its direction in a right-to-left page", async () => {
+  const page = await openDevice(browser);
+  await overrideSiteData(page, {}, { direction: "rtl" });
+  await openResult(page, "decided", [1, 20, 0], { requiredFraction: null });
+  expect(await page.locator(".figure:dir(rtl) > bdi:dir(ltr)").textContent()).toBe("Yes");
+  await checkScreen(page, "status-rtl");
+});
+
+test("the record download skips a dead and a busy server", async () => {
+  const page = await openDevice(browser);
+  const urls: string[] = [];
+  await page.route("**/v1/record", (route) => {
+    const requestCount = urls.push(route.request().url());
+    return requestCount === 1
+      ? route.abort()
+      : route.fulfill({ status: requestCount === 2 ? 503 : 200 });
+  });
+  await openResult(page, "passed", [1, 20, 0], {});
+  const download = page.waitForEvent("download");
+  await page.getByText("Download the election record").click();
+  expect((await download).url()).toBe(urls[2]);
+  expect(new Set(urls).size).toBe(3);
+});
+
+test("polls as rarely as the server asks, backs off in an outage, and pauses while hidden", async () => {
+  const page = await openDevice(browser);
+  // Holds each wait between polls until the test ends it.
+  await page.addInitScript(`window.waits = [];
+    setTimeout = new Proxy(setTimeout, {
+      apply: (start, _, [finish, delayMs]) => delayMs > 5000 ? -waits.push({ finish, delayMs }) : start(finish, delayMs),
+    })`);
+  let requestCount = 0;
+  const finishWait = async (minimumS: number) => {
+    await expect.poll(() => page.evaluate("waits.length")).toBe(1);
+    expect(await page.evaluate("waits[0].delayMs")).toBeGreaterThanOrEqual(1000 * minimumS);
+    await page.evaluate("waits.pop().finish()");
+  };
+  await openStatus(page, { refresh_after_s: 300 });
+  await page.getByText("Voting is open").waitFor();
+  await page.route("**/v1/**", (route) => {
+    requestCount += 1;
+    return route.abort();
+  });
+  for (const minimumS of [300, 5, 10]) await finishWait(minimumS);
+  await page.evaluate('void Object.defineProperty(document, "hidden", { value: true })');
+  await finishWait(20);
+  await page.waitForTimeout(500);
+  expect(requestCount).toBe(9);
+});

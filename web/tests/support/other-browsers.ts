@@ -1,0 +1,67 @@
+/** Drives stock Firefox by WebDriver BiDi, and WebKitGTK by classic WebDriver. */
+
+import { spawn } from "node:child_process";
+import { createServer } from "node:net";
+import { launch } from "puppeteer-core";
+import { onTestFinished, vi } from "vitest";
+import { findExecutable } from "./browser.ts";
+import { listenOnLoopback } from "./static-host.ts";
+
+const START_TIMEOUT_MS = 60_000;
+
+/** One tab, which closes when the test ends. */
+export interface Tab {
+  goto(url: string): Promise<unknown>;
+  reload(): Promise<unknown>;
+  evaluate(expression: string): Promise<unknown>;
+}
+
+async function openFirefox(executablePath: string): Promise<Tab> {
+  const browser = await launch({ browser: "firefox", executablePath, acceptInsecureCerts: true });
+  onTestFinished(() => browser.close());
+  const page = await browser.newPage();
+  return page.on("dialog", (dialog) => void dialog.accept());
+}
+
+async function openWebKit(executablePath: string): Promise<Tab> {
+  const reservation = createServer();
+  const port = await listenOnLoopback(reservation);
+  reservation.close();
+  const { pid } = spawn("xvfb-run", ["-a", executablePath, `--port=${port}`], {
+    detached: true,
+    stdio: "ignore",
+  });
+  if (!pid) throw new Error("xvfb-run is not on PATH");
+  onTestFinished(() => void process.kill(-pid));
+  const sendCommand = async (path: string, parameters: object) => {
+    const response = await fetch(`http://127.0.0.1:${port}/session${path}`, {
+      method: "POST",
+      body: JSON.stringify(parameters),
+    });
+    if (!response.ok) throw new Error(`WebDriver command ${path} failed: ${await response.text()}`);
+    return ((await response.json()) as { value: unknown }).value;
+  };
+  await vi.waitFor(() => fetch(`http://127.0.0.1:${port}/status`), START_TIMEOUT_MS);
+  const capabilities = { alwaysMatch: { acceptInsecureCerts: true } };
+  const { sessionId } = (await sendCommand("", { capabilities })) as { sessionId: string };
+  return {
+    goto: (url) => sendCommand(`/${sessionId}/url`, { url }),
+    reload: () => sendCommand(`/${sessionId}/refresh`, {}),
+    evaluate: (expression) =>
+      sendCommand(`/${sessionId}/execute/sync`, { script: `return ${expression}`, args: [] }),
+  };
+}
+
+/** `executablePath` is undefined for a browser that is not installed. */
+export const OTHER_BROWSERS = [
+  {
+    name: "Firefox",
+    executablePath: findExecutable("RUVERA_FIREFOX", "firefox-esr"),
+    openTab: openFirefox,
+  },
+  {
+    name: "WebKit",
+    executablePath: findExecutable("RUVERA_WEBKIT_DRIVER", "WebKitWebDriver"),
+    openTab: openWebKit,
+  },
+];
