@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from functools import cached_property
 from math import inf
 
 from ruvera.election.cluster import (
@@ -11,7 +12,7 @@ from ruvera.election.cluster import (
     compute_dissolve_digest,
     verify_member_signatures,
 )
-from ruvera.election.entries import ClusterAborted, SubtotalCommitted, encode_entry
+from ruvera.election.entries import AbortRequested, ClusterAborted, SubtotalCommitted, encode_entry
 from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
@@ -20,7 +21,7 @@ from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.messages import Ticket
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.submission import RetryingSubmitter
+from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.node.timing import PROBE_DELAY_S, ROUND_TIMEOUT_S
 from ruvera.protocol.frames import ClusterReply, Dissolve
 
@@ -79,7 +80,6 @@ class Ending(Stage):
 
     def __init__(self, cluster_round: "Round", entry: SubtotalCommitted | ClusterAborted) -> None:
         super().__init__(cluster_round)
-        self.is_abort = isinstance(entry, ClusterAborted)
         self._payload = encode_entry(entry)
         self._submitter = RetryingSubmitter(cluster_round.context)
 
@@ -113,6 +113,7 @@ class Round:
         self._has_roster = bool(self._routes)
         self._silent_voters: set[int] = set()
         self._handled_replies: set[tuple[int, int, type[ClusterReply]]] = set()
+        self._abort_submitter = RetryingSubmitter(context)
         self._deadline_s = clock.get_time_s() + ROUND_TIMEOUT_S
 
     def enter_stage(self, stage: Stage) -> None:
@@ -150,16 +151,14 @@ class Round:
         self.stage.advance()
 
     def check_timers(self) -> None:
-        """Advance the stage, or abort the cluster if it is stalled or past its deadline."""
+        """Advance the stage. An overdue one continues until the requested abort is committed."""
         if self.stage.get_age_s() >= PROBE_DELAY_S:
             for voter in self._silent_voters:
                 self.context.liveness.probe_server(next(reversed(self._routes[voter])))
-        is_aborting = isinstance(self.stage, Ending) and self.stage.is_abort
         is_overdue = self.clock.get_time_s() >= self._deadline_s or self.stage.is_stalled()
-        if is_overdue and not is_aborting:
-            self._abort_cluster(None)
-        else:
-            self.stage.advance()
+        if is_overdue and self.cluster_id not in self.context.state.abort_requests:
+            self._abort_submitter.submit_if_due(self._abort_request)
+        self.stage.advance()
 
     def send_request(self, voter: int) -> None:
         """Send `voter` its pending request of the current stage."""
@@ -188,8 +187,12 @@ class Round:
         if len(signatures) >= compute_dissolve_quorum(
             self.context.manifest, len(frame.keys.signing_keys)
         ):
-            self._abort_cluster(DissolveProof(frame.keys, tuple(signatures.values())))
+            proof = DissolveProof(frame.keys, tuple(signatures.values()))
+            entry = ClusterAborted(self.cluster_id, proof, self.absent_voters, self.reported_voters)
+            self.enter_stage(Ending(self, entry))
 
-    def _abort_cluster(self, proof: DissolveProof | None) -> None:
-        entry = ClusterAborted(self.cluster_id, proof, self.absent_voters, self.reported_voters)
-        self.enter_stage(Ending(self, entry))
+    @cached_property
+    def _abort_request(self) -> bytes:
+        own_index = self.context.runtime.server_index
+        entry = AbortRequested(self.cluster_id, own_index, self.absent_voters, self.reported_voters)
+        return encode_entry(sign_entry(self.context, entry))

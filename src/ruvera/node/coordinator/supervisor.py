@@ -2,13 +2,14 @@
 
 from collections import Counter
 
-from ruvera.election.entries import ClusterAborted, ClusterReassigned, Entry, encode_entry
+from ruvera.election.entries import AbortRequested, ClusterReassigned, encode_entry
 from ruvera.ledger.state import OpenCluster
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AdoptionRequest
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import LiveClock
+from ruvera.node.submission import sign_entry
 from ruvera.runtime import call_periodically
 
 # An honest coordinator ends its round sooner, so one that stays live for longer is replaced.
@@ -58,11 +59,9 @@ class Supervisor:
             or self._adoption_counts[sender] >= MAX_RECENT_ADOPTIONS_PER_SERVER
         ):
             return
-        now_s = self._clock.get_time_s()
-        self._submitted_s[cluster_id] = now_s
-        self._adoptions[request.voter_index] = now_s, sender
+        self._adoptions[request.voter_index] = self._clock.get_time_s(), sender
         self._adoption_counts[sender] += 1
-        replica.submit(encode_entry(ClusterReassigned(cluster_id, sender, epoch=1)))
+        self._submit_entry(ClusterReassigned(cluster_id, sender, epoch=1))
 
     def _handle_tick(self) -> None:
         replica, open_clusters = self._context.replica, self._context.state.open_clusters
@@ -86,20 +85,19 @@ class Supervisor:
         is_past_close = self._election_clock.get_time_until_close_s() <= 0
         timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_past_close else CLUSTER_TIMEOUT_S
         for cluster_id, cluster in list(open_clusters.items()):
-            entry: Entry
             if cluster_id in self._submitted_s:
                 continue
             age_s = now_s - self._first_seen_s[cluster_id]
             is_overdue = age_s >= (cluster.epoch + 1) * COORDINATOR_TIMEOUT_S
-            if age_s >= timeout_s:
-                entry = ClusterAborted(cluster_id, None, (), ())
+            if age_s >= timeout_s and cluster_id not in self._context.state.abort_requests:
+                self._submit_entry(AbortRequested(cluster_id, self._context.runtime.server_index))
             elif is_overdue or cluster.coordinator not in live_servers:
                 successor = self._select_successor(cluster)
-                entry = ClusterReassigned(cluster_id, successor, cluster.epoch + 1)
-            else:
-                continue
-            self._submitted_s[cluster_id] = now_s
-            replica.submit(encode_entry(entry))
+                self._submit_entry(ClusterReassigned(cluster_id, successor, cluster.epoch + 1))
+
+    def _submit_entry(self, entry: AbortRequested | ClusterReassigned) -> None:
+        self._submitted_s[entry.cluster_id] = self._clock.get_time_s()
+        self._context.replica.submit(encode_entry(sign_entry(self._context, entry)))
 
     def _select_successor(self, cluster: OpenCluster) -> int:
         context = self._context

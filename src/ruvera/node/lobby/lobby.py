@@ -93,6 +93,7 @@ class Lobby:
         if has_backlog := context.liveness.detect_backlog():
             self._pool.voters.clear()
         self._pool.remove_stale_tickets(now_s)
+        self._pool.expire_penalties(now_s)
         self._watch_clusters(now_s)
         if has_backlog or not context.replica.is_live:
             self._reserve.record_arrival(now_s)
@@ -194,4 +195,4 @@ class Lobby:
 def _compute_backoff_s(voter: WaitingVoter) -> float:
     """Return a delay that also separates a reported voter from its accusers."""
     failure_count = voter.report_count + max(0, voter.absence_count - MAX_ABSENCE_COUNT)
-    return min(timing.DEVICE_TIMEOUT_S * failure_count**2, timing.MIN_ROSTER_WAIT_S)
+    return timing.DEVICE_TIMEOUT_S * failure_count**2

@@ -7,11 +7,13 @@ from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket, WithdrawTicket
 from ruvera.node.lobby.seating import WaitingVoter
-from ruvera.node.timing import TICKET_LIFETIME_S
+from ruvera.node.timing import ROUND_TIMEOUT_S, TICKET_LIFETIME_S
 from ruvera.protocol.frames import JoinHeader
 from ruvera.protocol.join import verify_header
 
 MAX_TICKET_COUNT = 10_000
+# Reports and absences cannot be verified, so they delay a voter by at most this time.
+MAX_PENALTY_S = 2 * ROUND_TIMEOUT_S
 
 
 def get_exposure_count(state: ElectionState, header: JoinHeader) -> int:
@@ -77,6 +79,12 @@ class TicketPool:
             for voter_index, voter in self.voters.items()
             if voter.expires_s > now_s and self._is_seatable(voter_index)
         }
+
+    def expire_penalties(self, now_s: float) -> None:
+        """Disregard the reports and absences of voters who have waited for MAX_PENALTY_S."""
+        for voter in self.voters.values():
+            if now_s - voter.arrived_s >= MAX_PENALTY_S:
+                voter.report_count = voter.absence_count = 0
 
     def forget_departed_voters(self) -> None:
         """Forget the first arrival of each voter who is not waiting."""
