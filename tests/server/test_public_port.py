@@ -1,13 +1,20 @@
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import WSCloseCode, WSMsgType, WSServerHandshakeError
 
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
-from ruvera.protocol.upgrade import HELLO_HEADER, MAX_HELLO_BYTES, encode_hello_header
+from ruvera.protocol.upgrade import (
+    FRAME_PARAMETER,
+    HELLO_HEADER,
+    MAX_HELLO_BYTES,
+    encode_hello_header,
+)
 from ruvera.server import admission, device_socket, public_port, sockets
+from ruvera.server.connection_pool import ConnectionPool
 from tests.server.support import wait_for_disconnect, wait_until
 from tests.support.elections import HOST
 
@@ -69,6 +76,13 @@ async def test_hello_header_up_to_the_limit_is_the_first_message(deployment, ses
         await wait_until(lambda: sessions[0].frames == [hello, b"deal"])
 
 
+async def test_frame_in_the_query_is_the_first_message(deployment, sessions):
+    frame = bytes(range(256))
+    url, query = deployment.build_url("/v1/vote"), {FRAME_PARAMETER: encode_hello_header(frame)}
+    async with deployment.session.ws_connect(url, params=query):
+        await wait_until(lambda: sessions[0].frames == [frame])
+
+
 @pytest.mark.parametrize(
     "value",
     ["not base64", "é", encode_hello_header(bytes(MAX_HELLO_BYTES + 1))],
@@ -76,9 +90,10 @@ async def test_hello_header_up_to_the_limit_is_the_first_message(deployment, ses
 )
 async def test_invalid_hello_header_is_refused_without_a_session(deployment, sessions, value):
     url = deployment.build_url("/v1/vote")
-    with pytest.raises(WSServerHandshakeError) as error:
-        await deployment.session.ws_connect(url, headers={HELLO_HEADER: value})
-    assert (error.value.status, sessions) == (400, [])
+    for options in ({"headers": {HELLO_HEADER: value}}, {"params": {FRAME_PARAMETER: value}}):
+        with pytest.raises(WSServerHandshakeError) as error:
+            await deployment.session.ws_connect(url, **options)
+        assert (error.value.status, sessions) == (400, [])
 
 
 async def test_messages_up_to_the_limit_pass_and_the_last_precedes_the_close(deployment, sessions):
@@ -182,12 +197,19 @@ async def test_silent_tls_handshake_times_out(deployment, sessions, monkeypatch)
     assert sessions == []
 
 
-async def test_overload_refuses_new_connections_and_keeps_sessions(deployment, sessions):
+async def test_overloaded_gateway_accepts_devices_and_readers(deployment, sessions, monkeypatch):
+    monkeypatch.setattr(Gateway, "is_overloaded", True)
+    for _ in range(30):
+        _, writer = await open_raw_websocket(deployment)
+        writer.transport.abort()
+    assert len(sessions) == 30
+    assert b"connections_refused_total 0.0" in (await deployment.send_request("/metrics")).body
+
+
+async def test_full_process_refuses_new_connections_and_keeps_sessions(deployment, sessions):
     _, writer = await open_raw_websocket(deployment)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Gateway, "is_overloaded", True)
-        patch.setattr(admission, "OVERLOAD_HANDSHAKES_PER_S", 0)
-        await asyncio.sleep(2 * admission.LAG_SAMPLE_INTERVAL_S)
+        patch.setattr(admission, "PUBLIC_DESCRIPTOR_SHARE", 0)
         with pytest.raises(OSError):
             await deployment.open_stream()
         writer.write(encode_frame(WSMsgType.BINARY, b"data"))
@@ -196,19 +218,67 @@ async def test_overload_refuses_new_connections_and_keeps_sessions(deployment, s
     assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body
 
 
-def test_admission_keeps_a_handshake_budget_and_reserves_descriptors():
-    gateway = SimpleNamespace(is_overloaded=False, should_prioritize_replay=False)
+@pytest.fixture
+def small_pools(monkeypatch):
+    for name in ("MAX_HANDSHAKE_COUNT", "MAX_UNROUTED_COUNT", "MAX_READER_COUNT"):
+        monkeypatch.setattr(public_port, name, 3)
+
+
+@pytest.mark.parametrize("stage", ["handshake", "unrouted", "reader"])
+async def test_idle_connections_evict_each_other_and_no_device(
+    small_pools, deployment, sessions, stage
+):
+    async def open_idle_connection():
+        if stage == "handshake":
+            return await asyncio.open_connection(HOST, deployment.manifest.servers[0].port)
+        reader, writer = await deployment.open_stream()
+        if stage == "reader":
+            writer.write(b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
+            assert b"200 OK" in await reader.readuntil(b"}")
+        return reader, writer
+
+    _, device_writer = await open_raw_websocket(deployment)
+    streams = []
+    for _ in range(8):
+        streams.append(await open_idle_connection())
+        await asyncio.sleep(0.01)
+    async with asyncio.timeout(public_port.REQUEST_TIMEOUT_S / 2):
+        for stream in streams[:5]:
+            await wait_for_disconnect(*stream)
+    assert not any(reader.at_eof() or reader.exception() for reader, _ in streams[5:])
+    _, second_writer = await open_raw_websocket(deployment)
+    assert (await deployment.send_request("/healthz")).status == 200
+    assert [session.is_disconnected for session in sessions] == [False, False]
+    for writer in (device_writer, second_writer, *(writer for _, writer in streams)):
+        writer.transport.abort()
+
+
+def test_pool_evicts_a_closed_then_an_idle_then_the_latest_busy_transport():
+    pool = ConnectionPool(3)
+    download, idle, closed, first, second, third = (
+        Mock(is_closing=lambda index=index: index == 2) for index in range(6)
+    )
+    pool.add_transport(download)
+    with pool.mark_busy(download):
+        for transport in (idle, closed, first):
+            pool.add_transport(transport)
+        assert not idle.abort.called
+        pool.add_transport(second)
+        assert idle.abort.called
+        with pool.mark_busy(first), pool.mark_busy(second):
+            pool.add_transport(third)
+    assert [item.abort.called for item in (download, first, second)] == [False, False, True]
+
+
+def test_admission_reserves_descriptors_for_peers_and_files():
+    gateway = SimpleNamespace(should_prioritize_replay=False)
     control = admission.AdmissionControl(SimpleNamespace(call_later=lambda *_: None), gateway, 100)
     assert not control.should_admit(SimpleNamespace(fileno=lambda: 75))
-    tcp_socket = SimpleNamespace(fileno=lambda: 74)
-    assert all(control.should_admit(tcp_socket) for _ in range(1000))
-    gateway.is_overloaded = True
-    admitted_count = sum(control.should_admit(tcp_socket) for _ in range(1000))
-    assert admitted_count == admission.OVERLOAD_HANDSHAKES_PER_S
+    assert all(control.should_admit(SimpleNamespace(fileno=lambda: 74)) for _ in range(1000))
 
 
 def test_admission_limits_handshakes_during_the_replay():
-    gateway = SimpleNamespace(is_overloaded=False, should_prioritize_replay=True)
+    gateway = SimpleNamespace(should_prioritize_replay=True)
     control = admission.AdmissionControl(SimpleNamespace(call_later=lambda *_: None), gateway, 100)
     tcp_socket = SimpleNamespace(fileno=lambda: 10)
     admitted_count = sum(control.should_admit(tcp_socket) for _ in range(1000))

@@ -1,4 +1,4 @@
-"""Measures event loop lag, and refuses connections before their TLS handshake under overload."""
+"""Measures event loop lag, and refuses the connections that the process cannot afford."""
 
 import resource
 import socket
@@ -7,16 +7,14 @@ import time
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.runtime import Runtime, call_periodically
 
-MAX_FILE_DESCRIPTORS = 8192
-# Under overload this many connections a second still get a handshake, so that the API stays
-# reachable and some devices get an explicit retry-after, at about 2% of a core.
-OVERLOAD_HANDSHAKES_PER_S = 10
+MAX_FILE_DESCRIPTORS = 10_240
+# The other descriptors stay free for peer connections and files.
+PUBLIC_DESCRIPTOR_SHARE = 0.75
 # After a cold start, the retries of all waiting devices would take most of the replay's CPU time.
 REPLAY_HANDSHAKES_PER_S = 100
 LAG_SAMPLE_INTERVAL_S = 0.05
 LAG_SMOOTHING_FACTOR = 0.25
-# One long stall, such as a paused process, is not sustained overload: one sample of this size
-# stays below the gateway's limit after smoothing.
+# One long stall, such as a paused process, is not sustained overload.
 MAX_LAG_SAMPLE_S = 0.6
 
 
@@ -33,35 +31,29 @@ def raise_descriptor_limit() -> int:
 class AdmissionControl:
     """Decides which connections to the public port get a TLS handshake.
 
+    Overload refuses none: the gateway queues casts, and each class of connections has a bound.
     There is no limit per address, because many voters share one behind a carrier's NAT.
     """
 
     def __init__(self, runtime: Runtime, gateway: Gateway, descriptor_limit: int) -> None:
         self.refused_count = 0
         self._gateway = gateway
-        # The highest quarter of the descriptors stays free for peer connections and files.
-        self._max_descriptor = descriptor_limit * 3 // 4
+        self._descriptor_limit = descriptor_limit
         self._last_sample_s = time.monotonic()
-        self._handshake_tokens = float(OVERLOAD_HANDSHAKES_PER_S)
+        self._handshake_tokens = float(REPLAY_HANDSHAKES_PER_S)
         call_periodically(runtime, LAG_SAMPLE_INTERVAL_S, self._sample_lag)
 
     def should_admit(self, tcp_socket: socket.socket) -> bool:
         """Return whether to serve the newly accepted `tcp_socket`."""
         # POSIX assigns the lowest free descriptor, so its number is a count of open ones.
-        is_at_capacity = tcp_socket.fileno() >= self._max_descriptor
-        required_tokens = self._get_required_tokens()
-        if is_at_capacity or self._handshake_tokens < required_tokens:
+        is_at_capacity = tcp_socket.fileno() >= PUBLIC_DESCRIPTOR_SHARE * self._descriptor_limit
+        is_replaying = self._gateway.should_prioritize_replay
+        if is_at_capacity or (is_replaying and self._handshake_tokens < 1):
             self.refused_count += 1
             return False
-        self._handshake_tokens -= required_tokens
+        if is_replaying:
+            self._handshake_tokens -= 1
         return True
-
-    def _get_required_tokens(self) -> float:
-        if self._gateway.is_overloaded:
-            return 1.0
-        if self._gateway.should_prioritize_replay:
-            return OVERLOAD_HANDSHAKES_PER_S / REPLAY_HANDSHAKES_PER_S
-        return 0.0
 
     def _sample_lag(self) -> None:
         elapsed_s = time.monotonic() - self._last_sample_s
@@ -70,6 +62,6 @@ class AdmissionControl:
         gateway = self._gateway
         gateway.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - gateway.event_loop_lag_s)
         self._handshake_tokens = min(
-            self._handshake_tokens + elapsed_s * OVERLOAD_HANDSHAKES_PER_S,
-            OVERLOAD_HANDSHAKES_PER_S,
+            self._handshake_tokens + elapsed_s * REPLAY_HANDSHAKES_PER_S,
+            REPLAY_HANDSHAKES_PER_S,
         )

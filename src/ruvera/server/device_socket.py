@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 from http import HTTPStatus
+from urllib.parse import parse_qsl
 
 from picows import (
     WSCloseCode,
@@ -18,7 +19,7 @@ from picows import (
 from ruvera.errors import VerificationError
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
-from ruvera.protocol.upgrade import HELLO_HEADER, decode_hello_header
+from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
 from ruvera.server.fatal import call_or_abort
 from ruvera.websocket import WebSocketProtocol
 
@@ -43,9 +44,10 @@ def _accept_request(
     # Firefox sends "keep-alive, Upgrade", and picows accepts only the single token.
     if "upgrade" in request.headers.get("Connection", "").lower():
         request.headers["Connection"] = "Upgrade"
-    header = request.headers.get(HELLO_HEADER)
+    query = dict(parse_qsl(request.path.partition(b"?")[2].decode("latin-1")))
+    text = request.headers.get(HELLO_HEADER, query.get(FRAME_PARAMETER))
     try:
-        return DeviceConnection(gateway, None if header is None else decode_hello_header(header))
+        return DeviceConnection(gateway, None if text is None else decode_hello_header(text))
     except VerificationError as error:
         body = str(error).encode()
         response = WSUpgradeResponse.create_error_response(HTTPStatus.BAD_REQUEST, body)
@@ -55,12 +57,12 @@ def _accept_request(
 class DeviceConnection(WSListener):
     """Passes each binary message to a session, which calls `send` and `close`.
 
-    `hello` is the first message, if the upgrade request carried it.
+    `first_frame` is the first message, if the upgrade request carried it.
     """
 
-    def __init__(self, gateway: Gateway, hello: bytes | None) -> None:
+    def __init__(self, gateway: Gateway, first_frame: bytes | None) -> None:
         self._gateway = gateway
-        self._hello = hello
+        self._first_frame = first_frame
         self._fragments: bytes | None = None
         self._frame_count = 0
         self._close_timer: asyncio.TimerHandle | None = None
@@ -84,8 +86,8 @@ class DeviceConnection(WSListener):
     def on_ws_connected(self, transport: WSTransport) -> None:
         self._websocket = transport
         self._session = call_or_abort(self._gateway.open_session, self)
-        if self._hello is not None:
-            call_or_abort(self._session.handle_frame, self._hello)
+        if self._first_frame is not None:
+            call_or_abort(self._session.handle_frame, self._first_frame)
 
     def on_ws_disconnected(self, transport: WSTransport) -> None:
         if self._close_timer is not None:

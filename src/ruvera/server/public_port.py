@@ -11,10 +11,12 @@ from typing import cast
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
+from aiohttp.typedefs import Handler
 
 from ruvera.errors import InvariantError
 from ruvera.node.gateway.gateway import Gateway
-from ruvera.server.admission import MAX_FILE_DESCRIPTORS, AdmissionControl
+from ruvera.server.admission import AdmissionControl
+from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.device_socket import create_device_protocol
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
 
@@ -23,8 +25,12 @@ UNACKNOWLEDGED_TIMEOUT_MS = 60_000
 SHUTDOWN_TIMEOUT_S = 0.2
 REQUEST_TIMEOUT_S = 20.0
 MAX_REQUEST_BYTES = 16 * 2**10
+# Each class of connections has its own bound. The gateway bounds those of devices.
+MAX_HANDSHAKE_COUNT = 512
+MAX_UNROUTED_COUNT = 512
+MAX_READER_COUNT = 512
 
-_VOTE_REQUEST_PREFIX = b"GET /v1/vote "
+_VOTE_REQUEST_PREFIXES = (b"GET /v1/vote ", b"GET /v1/vote?")
 
 
 class RequestRouter(asyncio.Protocol):
@@ -34,19 +40,26 @@ class RequestRouter(asyncio.Protocol):
     """
 
     def __init__(
-        self, gateway: Gateway, create_http_protocol: Callable[[], asyncio.Protocol]
+        self,
+        gateway: Gateway,
+        create_http_protocol: Callable[[], asyncio.Protocol],
+        unrouted: ConnectionPool,
+        readers: ConnectionPool,
     ) -> None:
         self._gateway = gateway
         self._create_http_protocol = create_http_protocol
+        self._unrouted = unrouted
+        self._readers = readers
         self._request = b""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         loop = asyncio.get_running_loop()
         self._request_timer = loop.call_later(REQUEST_TIMEOUT_S, self._transport.abort)
+        self._unrouted.add_transport(self._transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._request_timer.cancel()
+        self._release_transport()
 
     def data_received(self, data: bytes) -> None:
         self._request += data
@@ -54,7 +67,7 @@ class RequestRouter(asyncio.Protocol):
             self._transport.abort()
         elif b"\r\n\r\n" not in self._request:
             return
-        elif self._request.startswith(_VOTE_REQUEST_PREFIX):
+        elif self._request.startswith(_VOTE_REQUEST_PREFIXES):
             device_protocol = create_device_protocol(self._gateway)
             self._attach_protocol(device_protocol)
             try:
@@ -63,12 +76,17 @@ class RequestRouter(asyncio.Protocol):
                 # picows cannot encode its error response if it quotes a header that is not UTF-8.
                 self._transport.abort()
         else:
+            self._readers.add_transport(self._transport)
             http_protocol = self._create_http_protocol()
             self._attach_protocol(http_protocol)
             http_protocol.data_received(self._request)
 
-    def _attach_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+    def _release_transport(self) -> None:
         self._request_timer.cancel()
+        self._unrouted.remove_transport(self._transport)
+
+    def _attach_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        self._release_transport()
         self._transport.set_protocol(protocol)
         protocol.connection_made(self._transport)
 
@@ -97,6 +115,14 @@ async def serve_public_port(
 ) -> AsyncIterator[None]:
     """Accept connections on `listening_socket` for the duration of the context."""
     logging.getLogger("aiohttp.server").addFilter(_is_server_fault)
+    unrouted, readers = ConnectionPool(MAX_UNROUTED_COUNT), ConnectionPool(MAX_READER_COUNT)
+
+    @web.middleware
+    async def track_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        with readers.mark_busy(request.transport):
+            return await handler(request)
+
+    application.middlewares.append(track_request)
     runner = web.AppRunner(
         application,
         access_log=None,  # It would link a voter's address to the index in a receipt look-up.
@@ -109,9 +135,9 @@ async def serve_public_port(
     if runner.server is None:
         raise InvariantError("the HTTP runner has no server after setup")
     set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
-    create_router = partial(RequestRouter, gateway, runner.server)
+    create_router = partial(RequestRouter, gateway, runner.server, unrouted, readers)
     listener = TlsListener(
-        listening_socket, context, create_router, admission.should_admit, MAX_FILE_DESCRIPTORS
+        listening_socket, context, create_router, admission.should_admit, MAX_HANDSHAKE_COUNT
     )
     try:
         yield
