@@ -6,7 +6,7 @@ from ruvera.node.gateway.concurrency_limit import MAX_LIMIT, MIN_LIMIT, Concurre
 
 
 def get_capacity(limit: ConcurrencyLimit) -> int:
-    return next(voter_count for voter_count in count() if not limit.admits_connection(voter_count))
+    return next(voter_count for voter_count in count() if not limit.admits_voter(voter_count))
 
 
 def record_samples(
@@ -25,12 +25,10 @@ def test_short_congestion_does_not_lower_the_limit() -> None:
     assert get_capacity(limit) == MAX_LIMIT
 
 
-def test_sustained_congestion_refuses_connections_before_connected_voters() -> None:
+def test_sustained_congestion_lowers_the_limit_below_the_voter_count() -> None:
     limit = ConcurrencyLimit()
     record_samples(limit, 3, is_congested=True)
     assert 150 < get_capacity(limit) < 200
-    assert limit.admits_voter(200)
-    assert not limit.admits_voter(400)
 
 
 def test_congestion_with_few_voters_does_not_lower_the_limit() -> None:

@@ -1,43 +1,71 @@
-"""The checks that a gateway applies to a Hello before the voter may take a seat."""
+"""The checks that a gateway applies to a device before its voter may take a seat."""
 
 from ruvera.crypto.channel import verify_exchange_key
 from ruvera.errors import VerificationError
+from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.protocol.digests import compute_ballot_digest
-from ruvera.protocol.frames import PROTOCOL_VERSION, Hello, RefusalReason
+from ruvera.protocol.frames import PROTOCOL_VERSION, Hello, Open, RefusalReason, Refused
 from ruvera.protocol.join import verify_header, verify_sealed_ballot
-from ruvera.protocol.roster import get_voter_key
 
 MAX_VERIFIED_JOIN_COUNT = 1024
 
 
 class UndecidedError(Exception):
-    """This server's clock or ledger cannot decide on a join, but another server's may."""
+    """This server's ledger cannot decide on a join, but another server's may."""
 
 
 class RefusalError(VerificationError):
-    """A join is refused for `reason`."""
+    """A device is refused for `reason`."""
 
     def __init__(self, reason: RefusalReason) -> None:
         super().__init__(reason.value)
         self.reason = reason
 
 
-def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
-    """Verify that a voter of this election signed the join, and return the join ID."""
-    if hello.version != PROTOCOL_VERSION:
+def get_final_index(state: ElectionState) -> int | None:
+    """Return the index of an entry after which no cluster can open, if the ledger has one."""
+    return state.closed_index or state.grace_ended_index
+
+
+def build_refusal(context: NodeContext, reason: RefusalReason) -> Refused:
+    """Return the frame for `reason`, with proof that voting is over if it is."""
+    index = get_final_index(context.state) if context.replica.is_ready else None
+    return Refused(reason, None if index is None else context.replica.prove_entry(index))
+
+
+def verify_election(context: NodeContext, frame: Open | Hello) -> None:
+    """Verify that `frame` is for this protocol version and this election."""
+    if frame.version != PROTOCOL_VERSION:
         raise RefusalError(RefusalReason.UNSUPPORTED_VERSION)
-    if hello.manifest_digest != context.manifest.digest:
+    if frame.manifest_digest != context.manifest.digest:
         raise RefusalError(RefusalReason.WRONG_ELECTION)
+
+
+def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
+    """Verify that the voter's current key signed the join, and return the join ID."""
+    verify_election(context, hello)
     header = hello.join.header
     # Clustermates see the header but not the ballot, so this keeps them from resuming as the voter.
     if compute_ballot_digest(hello.join.ballot) != header.ballot_digest:
         raise RefusalError(RefusalReason.INVALID_BALLOT)
     try:
-        voter_key = get_voter_key(context.roll, header.voter_index)
+        voter_key = context.electorate.get_public_key(header.voter_index)
         return verify_header(context.manifest, header, voter_key)
     except VerificationError as error:
+        if not context.replica.is_live:
+            raise UndecidedError from error  # This server may lack the grant of a new code.
         raise RefusalError(RefusalReason.WRONG_CODE) from error
+
+
+def verify_period(clock: ElectionClock) -> None:
+    """Verify that voting is open or in its grace, during which any voter is admitted."""
+    period = clock.period
+    if period is Period.CLOSED:
+        raise RefusalError(RefusalReason.CLOSED)
+    if period is Period.BEFORE_OPENING:
+        raise RefusalError(RefusalReason.NOT_OPEN) if clock.is_opening_ahead() else UndecidedError
 
 
 def verify_new_join(context: NodeContext, hello: Hello) -> None:

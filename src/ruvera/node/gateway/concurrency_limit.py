@@ -1,6 +1,6 @@
 """An adaptive limit on the voters that one gateway serves at once.
 
-A voter's work arrives over the seconds after its admission, so refusing voters only while the
+A voter's work arrives over the seconds after its admission, so queueing voters only while the
 server lags reacts too late and oscillates. A limit on concurrency admits one voter for each that
 finishes, whichever resource is the bottleneck. See journal/overload-control.md.
 """
@@ -10,12 +10,10 @@ MIN_LIMIT = 60
 MAX_LIMIT = 3000
 DECREASE_FACTOR = 0.93
 INCREASE_FACTOR = 1.03
-# A queue that drains within 0.6 s costs its voters less than a retry would.
+# A backlog that drains within 0.6 s is a burst, not overload.
 MIN_CONGESTED_SAMPLE_COUNT = 3
 FAST_RECOVERY_SAMPLE_COUNT = 15
 FAST_INCREASE_FACTOR = 1.15
-# Devices that were in their handshake when the limit was reached have already cost their set-up.
-HANDSHAKE_ALLOWANCE_FACTOR = 2.0
 
 
 class ConcurrencyLimit:
@@ -39,10 +37,6 @@ class ConcurrencyLimit:
         elif not is_congested:
             self._limit = min(MAX_LIMIT, INCREASE_FACTOR * self._limit + 1)
 
-    def admits_connection(self, voter_count: int) -> bool:
-        """Return whether to start a handshake while `voter_count` voters are being served."""
-        return voter_count < self._limit
-
     def admits_voter(self, voter_count: int) -> bool:
         """Return whether to serve a connected device beside `voter_count` others."""
-        return voter_count < HANDSHAKE_ALLOWANCE_FACTOR * self._limit
+        return voter_count < self._limit

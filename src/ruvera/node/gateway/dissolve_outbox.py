@@ -4,13 +4,15 @@ Devices give up after five minutes. Without their statements, every cluster that
 interrupted would be aborted with all of its members exposed.
 """
 
-from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.node.coordinator.supervisor import request_adoption
+from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S
 from ruvera.runtime import call_periodically
 
-DELIVERY_INTERVAL_S = 2.0
+# A cluster of this age has ended unless the ledger is down for all, and not only for this server.
+MIN_CLUSTER_AGE_S = 2 * ROUND_TIMEOUT_S
+DELIVERY_INTERVAL_S = 2 * PEER_TIMEOUT_S
 MAX_STATEMENT_COUNT = 20_000
 
 
@@ -38,7 +40,7 @@ class DissolveOutbox:
         for voter, (cluster_id, frame) in list(self._statements.items()):
             if cluster := state.open_clusters.get(cluster_id):
                 context.runtime.send(cluster.coordinator, ForwardReply(voter, frame))
-            elif state.phase is Phase.OPEN and state.get_cluster_end_index(cluster_id) is None:
+            elif state.closed_index is None and state.get_cluster_end_index(cluster_id) is None:
                 unknown_clusters[cluster_id] = voter
             else:
                 del self._statements[voter]

@@ -1,67 +1,51 @@
-"""The gateway: it admits devices, relays their frames, and reads their outcome from its ledger."""
+"""The gateway: the order in which it serves its devices, and evicts them.
 
-from dataclasses import dataclass
+Seated members are served at once, other casts in the order in which they began, and open pages
+last. A full gateway evicts in the opposite order.
+"""
 
-from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from ruvera.election.amendments import Amended, AmendmentKind
+from ruvera.election.entries import Entry, SubtotalCommitted, Verdict
 from ruvera.node.context import NodeContext
-from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.evidence.fetcher import EvidenceFetcher
-from ruvera.node.gateway.admission import (
-    RefusalError,
-    UndecidedError,
-    authenticate_hello,
-    verify_new_join,
-)
+from ruvera.node.gateway import admission
+from ruvera.node.gateway.admission_queue import AdmissionQueue
+from ruvera.node.gateway.admitted_casts import AdmittedCasts
+from ruvera.node.gateway.availability import Availability
+from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.concurrency_limit import ConcurrencyLimit
-from ruvera.node.gateway.dissolve_outbox import DissolveOutbox
-from ruvera.node.gateway.expected_voters import ExpectedVoters
-from ruvera.node.gateway.member_relay import MemberRelay
+from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S, DissolveOutbox
+from ruvera.node.gateway.idle_sessions import IdleSessions
+from ruvera.node.gateway.queue_balancer import QueueBalancer
 from ruvera.node.gateway.receipts import build_receipt
-from ruvera.node.gateway.redirector import Redirector
-from ruvera.node.gateway.session import MIN_HEARTBEAT_INTERVAL_S, Connection, Session
-from ruvera.node.gateway.slow_voters import SlowVoters
-from ruvera.node.gateway.ticket_sender import TicketSender
-from ruvera.node.gateway.voting_period import TOKEN_WINDOW_S, VotingPeriod
-from ruvera.node.live_clock import LiveClock
+from ruvera.node.gateway.session import SESSION_TICK_INTERVAL_S, Connection, GatewayFrame, Session
+from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.timing import ROUND_TIMEOUT_S
 from ruvera.protocol import frames
-from ruvera.protocol.evidence import extract_certificate
+from ruvera.protocol.frames import RefusalReason, WaitReason
 from ruvera.runtime import call_periodically
 from ruvera.serialization import encode
 
-TICK_INTERVAL_S = 0.2
-# Long enough for a leader election. After that, a server in another region may do better.
-OUTAGE_TOLERANCE_S = 1.5
-OUTAGE_DISSOLVE_S = 120.0
-LOBBY_TIMEOUT_S = 240.0
-# Most voters are soon reserved, and then need no arrival token. It is therefore sent at once only
-# this shortly before close, and otherwise in place of the first heartbeat or with a redirect.
-IMMEDIATE_TOKEN_WINDOW_S = 20.0
-TOKEN_DELAY_S = MIN_HEARTBEAT_INTERVAL_S - TICK_INTERVAL_S
-
-MAX_SESSION_COUNT = 4000
-MAX_SESSIONS_PER_VOTER = 3
+# Casts and open pages together. journal/admission-queue.md has the memory of each.
+MAX_SESSION_COUNT = 5000
+# Sessions whose next frame must be an Open or a Hello.
+MAX_PENDING_COUNT = 512
+MAX_CASTS_PER_VOTER = 3
+# An admission verifies proofs for over 1 ms, which must not delay the seated members for long.
+MAX_ADMISSIONS_PER_ITERATION = 8
+MAX_RETRY_DELAY_S = ROUND_TIMEOUT_S
 CONGESTED_LAG_S = 0.08
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
-LEADER_CONGESTED_LAG_S = 0.02
-MAX_EVENT_LOOP_LAG_S = 0.2
-
-
-@dataclass(slots=True, eq=False)
-class AdmittedJoin:
-    """The join that a session serves."""
-
-    session: Session
-    hello: frames.Hello
-    relay: MemberRelay
-    tickets: TicketSender
-    admitted_s: float
-    is_ending: bool = False
+LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
 
 
 class Gateway:
-    """The devices that are connected to this server."""
+    """The devices that are connected to this server. The driver sets `event_loop_lag_s`."""
 
     def __init__(
         self,
@@ -69,217 +53,272 @@ class Gateway:
         placement: Placement,
         evidence: EvidenceFetcher,
         rosters: RosterCache,
-        period: VotingPeriod,
-        slow_voters: SlowVoters,
+        clock: ElectionClock,
     ) -> None:
         self.event_loop_lag_s = 0.0
+        self.evicted_count = 0
         self._context = context
+        self._runtime = context.runtime
         self._placement = placement
-        self._evidence = evidence
-        self._rosters = rosters
-        self._clock = LiveClock(context)
-        self._period = period
-        self._slow_voters = slow_voters
-        self._expected_voters = ExpectedVoters(context, placement, period)
-        self._redirector = Redirector(context.runtime, period, self._expected_voters)
+        self._clock = clock
+        self._availability = Availability(context)
         self._limit = ConcurrencyLimit()
         self._outbox = DissolveOutbox(context)
-        self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
-        self._sessions: dict[Session, AdmittedJoin | None] = {}
-        self._dissolving_hellos: dict[Session, frames.Hello] = {}
-        self._joins_by_id: dict[bytes, AdmittedJoin] = {}
-        self._joins_by_voter: dict[int, list[AdmittedJoin]] = {}
-        context.runtime.subscribe(ForwardRequest, self._handle_request)
+        self._pending_sessions: dict[Session, None] = {}
+        self._idle = IdleSessions(context, clock)
+        self._queue = AdmissionQueue()
+        self._balancer = QueueBalancer(context, self._queue)
+        self._admitted = AdmittedCasts(
+            context, placement, evidence, rosters, self._handle_exclusion
+        )
+        self._casts: dict[Session, Cast] = {}
+        self._casts_by_voter: dict[int, list[Cast]] = {}
+        self._is_admission_scheduled = False
         context.machine.subscribe(self._handle_entry)
 
     @property
     def session_count(self) -> int:
         """The number of connected devices."""
-        return len(self._sessions)
+        return len(self._pending_sessions) + self.idle_count + len(self._casts)
+
+    @property
+    def idle_count(self) -> int:
+        """The number of open pages that have not cast yet."""
+        return len(self._idle.voter_indexes)
+
+    @property
+    def queued_count(self) -> int:
+        """The number of casts that wait for admission."""
+        return len(self._queue)
 
     @property
     def is_overloaded(self) -> bool:
-        """Whether the driver should refuse connections, so that admitted voters can finish."""
-        return (
-            self.event_loop_lag_s > MAX_EVENT_LOOP_LAG_S
-            or self.session_count > MAX_SESSION_COUNT
-            or not self._limit.admits_connection(len(self._joins_by_id))
-        )
+        """Whether a new cast would be queued."""
+        return bool(self._queue) or not self._limit.admits_voter(len(self._admitted))
 
     @property
     def should_prioritize_replay(self) -> bool:
-        """Whether a device can only be redirected, and needs no arrival token."""
-        is_near_close = self._period.is_close_within(TOKEN_WINDOW_S)
-        return self._context.replica.is_replaying and not is_near_close
+        """Whether a device could only be redirected, at the expense of the ledger's replay."""
+        return self._context.replica.is_replaying
+
+    def get_queue_wait_s(self) -> float:
+        """Return how long the first queued cast has waited, or 0."""
+        return self._queue.get_wait_s(self._runtime.get_monotonic_s())
 
     def start(self) -> None:
         """Start the timers."""
         self._outbox.start()
-        self._expected_voters.start()
-        call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+        call_periodically(self._runtime, SESSION_TICK_INTERVAL_S, self._handle_tick)
 
     def open_session(self, connection: Connection) -> Session:
         """Return the session that the driver feeds with the frames of `connection`."""
-        session = Session(self._context.runtime, connection, self._handle_frame, self._end_session)
-        self._sessions[session] = None
+        session = Session(self._runtime, connection, self._handle_frame, self._release_session)
+        self._add_pending_session(session)
         return session
 
-    def _get_outage_s(self) -> float:
-        now_s = self._context.runtime.get_monotonic_s()
-        if self._context.replica.is_live:
-            self._last_live_s = now_s
-        return now_s - self._last_live_s
+    def _add_pending_session(self, session: Session) -> None:
+        self._pending_sessions[session] = None
+        if len(self._pending_sessions) > MAX_PENDING_COUNT:
+            self._evict_session(next(iter(self._pending_sessions)), 0.0)
 
-    def _is_unavailable(self) -> bool:
-        return not self._context.replica.is_ready or self._get_outage_s() >= OUTAGE_TOLERANCE_S
+    def _handle_frame(self, session: Session, frame: GatewayFrame, data: bytes) -> None:
+        if isinstance(frame, frames.Open | frames.Hello):
+            self._release_session(session)
+            with self._end_on_refusal(session):
+                if isinstance(frame, frames.Open):
+                    self._handle_open(session, frame)
+                else:
+                    self._handle_hello(session, frame)
+            self._enforce_session_limit()
+        elif cast := self._casts.get(session):
+            if isinstance(frame, frames.Dissolve) and self._should_dissolve(cast):
+                self._outbox.add_statement(cast.voter_index, frame.cluster_id, data)
+            else:
+                self._admitted.forward_reply(cast, frame.cluster_id, data)
 
-    def _handle_frame(
-        self, session: Session, frame: frames.Hello | frames.ClusterReply, data: bytes
-    ) -> None:
-        if isinstance(frame, frames.Hello):
-            try:
-                self._handle_hello(session, frame)
-            except RefusalError as error:
-                session.finish(frames.Refused(error.reason))
-            except UndecidedError:
-                self._redirector.redirect_session(session, frame)
-        elif join := self._sessions[session]:
-            if frame.cluster_id == join.relay.cluster_id:
-                join.relay.forward_reply(data)
-        elif hello := self._dissolving_hellos.get(session):
-            if isinstance(frame, frames.Dissolve):
-                self._outbox.add_statement(hello.join.header.voter_index, frame.cluster_id, data)
-            self._redirector.redirect_in_outage(session, hello, self._get_outage_s())
+    @contextmanager
+    def _end_on_refusal(self, session: Session) -> Iterator[None]:
+        try:
+            yield
+        except admission.RefusalError as error:
+            session.finish(admission.build_refusal(self._context, error.reason))
+        except admission.UndecidedError:
+            session.redirect()
+
+    def _handle_open(self, session: Session, frame: frames.Open) -> None:
+        context = self._context
+        admission.verify_election(context, frame)
+        has_key = context.replica.is_ready and context.state.amendments.has_key(frame.voter_index)
+        if not has_key and not context.replica.is_live:
+            raise admission.UndecidedError
+        self._idle.add_session(session, frame.voter_index)
+        if not self._availability.is_available():
+            session.redirect()
 
     def _handle_hello(self, session: Session, hello: frames.Hello) -> None:
-        context, voter = self._context, hello.join.header.voter_index
-        join_id = authenticate_hello(context, hello)
-        if self._is_unavailable():
-            if hello.cluster_id is not None and self._get_outage_s() >= OUTAGE_DISSOLVE_S:
-                self._dissolving_hellos[session] = hello
-                session.send_frame(encode(frames.DissolveRequest(hello.cluster_id)))
-            else:
-                self._redirector.redirect_in_outage(session, hello, self._get_outage_s())
-            return
-        if receipt := build_receipt(context, voter):
+        context, now_s = self._context, self._runtime.get_monotonic_s()
+        cast = Cast(session, hello, admission.authenticate_hello(context, hello), now_s)
+        if context.replica.is_ready and (receipt := build_receipt(context, cast.voter_index)):
             session.finish(frames.Counted(receipt))
-            return
-        if previous := self._joins_by_id.get(join_id):
-            previous.session.finish(frames.RetryAfter(0))
-        is_new_voter = hello.cluster_id is None and not context.state.was_reserved(voter)
-        voter_session_count = len(self._joins_by_voter.get(voter, ()))
-        is_full = is_new_voter and not self._limit.admits_voter(len(self._joins_by_id))
-        if is_full or voter_session_count >= MAX_SESSIONS_PER_VOTER:
-            self._redirector.redirect_in_overload(session, hello)
-            return
-        if hello.cluster_id is None:
-            self._period.verify_admission(hello)
-            verify_new_join(context, hello)
-        self._admit_join(session, hello, join_id)
-
-    def _admit_join(self, session: Session, hello: frames.Hello, join_id: bytes) -> None:
-        context, voter = self._context, hello.join.header.voter_index
-        now_s = self._clock.get_time_s()
-        hello = self._period.issue_token(session, hello, IMMEDIATE_TOKEN_WINDOW_S)
-        relay = MemberRelay(context, self._clock, voter, join_id, hello.cluster_id)
-        tickets = TicketSender(context, self._placement, hello, join_id)
-        join = AdmittedJoin(session, hello, relay, tickets, now_s)
-        self._sessions[session] = self._joins_by_id[join_id] = join
-        self._joins_by_voter.setdefault(voter, []).append(join)
-        if context.replica.is_live:
-            self._advance_join(join, now_s)
-
-    def _advance_join(self, join: AdmittedJoin, now_s: float) -> None:
-        """Act on the ledger's state of a voter who is not counted."""
-        state, relay = self._context.state, join.relay
-        if relay.cluster_id is not None:
-            end_index = state.get_cluster_end_index(relay.cluster_id) or state.closed_index
-            if end_index is None:
-                relay.follow_cluster(relay.cluster_id, now_s)
-            elif not join.is_ending:
-                self._exclude_join(join, relay.cluster_id, end_index)
-        elif reserving_cluster := state.get_reserving_cluster(relay.voter_index):
-            join.tickets.reset()
-            relay.follow_cluster(reserving_cluster, now_s)
-        elif state.closed_index is not None or now_s - join.admitted_s >= LOBBY_TIMEOUT_S:
-            join.session.finish(frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS))
+        elif not self._register_cast(cast):
+            session.redirect(frames.MAX_BACKOFF_S)
+        elif not self._availability.is_available():
+            self._hold_or_redirect(cast)
+        elif self._has_seat(cast) or not self.is_overloaded:
+            self._admit_cast(cast)
+        elif self._is_shedding_leader():
+            session.redirect()
         else:
-            join.tickets.send_if_due()
+            self._queue.add_cast(cast)
+            session.announce_wait(WaitReason.QUEUED, self._queue.estimate_drain_s(now_s))
 
-    def _exclude_join(self, join: AdmittedJoin, cluster_id: bytes, end_index: int) -> None:
-        join.is_ending = True
-        self._expected_voters.add_voter(join.hello, round_trip_count=1)
-        proven = self._context.replica.prove_entry(end_index)
+    def _register_cast(self, cast: Cast) -> bool:
+        """Replace any earlier connection of the join. Return False if the voter has too many."""
+        for other in list(self._casts_by_voter.get(cast.voter_index, ())):
+            if other.join_id == cast.join_id:
+                other.session.redirect()
+        voter_casts = self._casts_by_voter.setdefault(cast.voter_index, [])
+        if len(voter_casts) >= MAX_CASTS_PER_VOTER:
+            return False
+        voter_casts.append(cast)
+        self._casts[cast.session] = cast
+        return True
 
-        def send_exclusion(evidence: bytes | None) -> None:
-            if self._sessions.get(join.session) is not join:
+    def _has_seat(self, cast: Cast) -> bool:
+        state = self._context.state
+        return bool(cast.hello.cluster_id or state.get_reserving_cluster(cast.voter_index))
+
+    def _is_shedding_leader(self) -> bool:
+        return self._context.replica.is_leader and self._placement.is_exempt()
+
+    def _should_dissolve(self, cast: Cast) -> bool:
+        stalled_s = min(self._availability.get_outage_s(), cast.hello.seated_ms / 1000)
+        return stalled_s >= MIN_CLUSTER_AGE_S
+
+    def _hold_or_redirect(self, cast: Cast) -> None:
+        if cast.hello.cluster_id is not None and self._should_dissolve(cast):
+            cast.session.send_frame(encode(frames.DissolveRequest(cast.hello.cluster_id)))
+        elif not self._availability.should_hold_arrival(cast):
+            cast.session.redirect()
+            return
+        self._queue.add_cast(cast)
+        cast.session.announce_wait(WaitReason.OUTAGE, cast.arrived_s - cast.started_s)
+
+    def _admit_cast(self, cast: Cast) -> None:
+        if cast.hello.cluster_id is None:
+            if not self._has_seat(cast):
+                admission.verify_period(self._clock)
+            admission.verify_new_join(self._context, cast.hello)
+        self._admitted.add_cast(cast)
+
+    def _schedule_admissions(self) -> None:
+        if self._queue and not self._is_admission_scheduled:
+            self._is_admission_scheduled = True
+            self._runtime.call_later(0.0, self._admit_queued_casts)
+
+    def _admit_queued_casts(self) -> None:
+        self._is_admission_scheduled = False
+        if not self._availability.is_available():
+            return
+        now_s = self._runtime.get_monotonic_s()
+        for _ in range(MAX_ADMISSIONS_PER_ITERATION):
+            if not self._queue or not self._limit.admits_voter(len(self._admitted)):
                 return
-            certificate = None if evidence is None else extract_certificate(cluster_id, evidence)
-            self._release_join(join)
-            join.session.send_frame(encode(frames.Excluded(cluster_id, proven, certificate)))
-            join.session.expect_hello()
+            cast = self._queue.pop_first(now_s)
+            if not self._has_seat(cast) and cast.is_expired(now_s):
+                self._evict_session(cast.session, MAX_RETRY_DELAY_S)
+            elif not self._has_seat(cast) and self._balancer.should_redirect(
+                now_s - cast.started_s
+            ):
+                cast.session.redirect()
+            else:
+                with self._end_on_refusal(cast.session):
+                    self._admit_cast(cast)
+        self._schedule_admissions()
 
-        entry = decode_entry(proven.payload)
-        if isinstance(entry, SubtotalCommitted):
-            self._evidence.fetch(entry, send_exclusion)
+    def _enforce_session_limit(self) -> None:
+        if self.idle_count + len(self._casts) <= MAX_SESSION_COUNT:
+            return
+        # A casting device returns before its turn, and is then queued ahead of later casts.
+        drain_s = self._queue.estimate_drain_s(self._runtime.get_monotonic_s())
+        delay_s = min(max(drain_s / 2, frames.MAX_BACKOFF_S), MAX_RETRY_DELAY_S)
+        if self.idle_count:
+            # Otherwise, a surplus of open pages would keep evicting each other.
+            delay_s = MAX_RETRY_DELAY_S if self.idle_count > len(self._casts) else delay_s
+            self._evict_session(next(iter(self._idle.voter_indexes)), delay_s)
+        elif self._queue:
+            self._evict_session(self._queue.get_last().session, delay_s)
         else:
-            send_exclusion(None)
+            self._evict_session(next(reversed(self._casts)), 0.0)
 
-    def _handle_request(self, sender: int, message: ForwardRequest) -> None:
-        if message.is_roster:
-            if self._context.state.get_cluster_end_index(message.cluster_id):
-                return  # A deal in a cluster that has ended could only expose the device.
-            self._rosters.add_roster(message.cluster_id, message.frame)
-        for join_id in message.join_ids:
-            join = self._joins_by_id.get(join_id)
-            if join is not None and join.relay.accept_request(sender, message):
-                join.session.send_frame(message.frame)
+    def _evict_session(self, session: Session, delay_s: float) -> None:
+        self.evicted_count += 1
+        session.redirect(delay_s)
+
+    def _handle_exclusion(self, cast: Cast) -> None:
+        self._release_session(cast.session)
+        cast.session.expect_hello()
+        self._add_pending_session(cast.session)
+
+    def _release_session(self, session: Session) -> None:
+        """Remove `session` from the pending or idle sessions, or end its cast."""
+        self._pending_sessions.pop(session, None)
+        self._idle.discard_session(session)
+        if cast := self._casts.pop(session, None):
+            self._queue.discard_cast(cast)
+            self._admitted.discard_cast(cast)
+            self._casts_by_voter[cast.voter_index].remove(cast)
+            if not self._casts_by_voter[cast.voter_index]:
+                del self._casts_by_voter[cast.voter_index]
+            self._schedule_admissions()
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if self._joins_by_voter and isinstance(entry, SubtotalCommitted) and verdict.is_accepted:
-            for voter in sorted(self._joins_by_voter.keys() & entry.subtotal.voter_indexes):
+        if not self._casts or not verdict.is_accepted:
+            return
+        if isinstance(entry, SubtotalCommitted):
+            for voter in sorted(self._casts_by_voter.keys() & entry.subtotal.voter_indexes):
                 if receipt := build_receipt(self._context, voter):
-                    for join in list(self._joins_by_voter[voter]):
-                        join.session.finish(frames.Counted(receipt))
+                    self._finish_casts(voter, frames.Counted(receipt))
+        elif isinstance(entry, Amended) and entry.kind is not AmendmentKind.EXTEND:
+            self._finish_casts(entry.voter_index, frames.Refused(RefusalReason.WRONG_CODE))
+
+    def _finish_casts(self, voter_index: int, frame: frames.Counted | frames.Refused) -> None:
+        for cast in list(self._casts_by_voter.get(voter_index, ())):
+            cast.session.finish(frame)
 
     def _handle_tick(self) -> None:
-        live_time_s, now_s = self._clock.get_time_s(), self._context.runtime.get_monotonic_s()
-        is_live, is_unavailable = self._context.replica.is_live, self._is_unavailable()
+        now_s = self._runtime.get_monotonic_s()
         self._adjust_limit()
-        self._slow_voters.report_if_due(join.hello for join in self._joins_by_id.values())
+        is_available = self._availability.is_available()
+        queue_reason = WaitReason.QUEUED if is_available else WaitReason.OUTAGE
+        for cast in self._queue:
+            cast.session.wait_reason = queue_reason
+        if is_available:
+            self._idle.send_updates()
+            self._balancer.sample_peer()
+            self._schedule_admissions()
+        else:
+            self._redirect_sessions(now_s)
+        self._admitted.advance_casts()
         # Near close, a device must notice a silent gateway in time to join the last cluster.
-        until_close_s = self._context.manifest.closes_at_s - self._context.runtime.get_wall_time_s()
-        for session, join in list(self._sessions.items()):
-            if join is not None and is_unavailable:
-                self._redirector.redirect_session(session, join.hello)
-                continue
-            if join is not None and is_live:
-                if live_time_s - join.admitted_s >= TOKEN_DELAY_S:
-                    join.hello = self._period.issue_token(session, join.hello)
-                self._advance_join(join, live_time_s)
-            session.check_timers(now_s, max_interval_s=abs(until_close_s))
+        max_interval_s = self._clock.get_time_until_close_s()
+        for session in [*self._pending_sessions, *self._idle.voter_indexes, *self._casts]:
+            session.check_timers(now_s, max_interval_s)
+
+    def _redirect_sessions(self, now_s: float) -> None:
+        due_casts = [cast for cast in self._queue if self._availability.is_hold_over(cast, now_s)]
+        for cast in [*self._admitted, *due_casts]:
+            cast.session.redirect()
+        for session in list(self._idle.voter_indexes):
+            session.redirect()
 
     def _adjust_limit(self) -> None:
-        voter_count, lag_s = len(self._joins_by_id), self.event_loop_lag_s
-        if self._context.replica.is_leader and self._placement.is_exempt():
+        voter_count, lag_s = len(self._admitted), self.event_loop_lag_s
+        if lag_s > CONGESTED_LAG_S:
+            self._availability.record_congestion()
+        if self._is_shedding_leader():
             self._limit.record_sample(voter_count, lag_s > LEADER_CONGESTED_LAG_S, min_limit=1)
         else:
             # The ledger's view also covers queues in the network, on the disk and at the leader.
             is_lagging = self._context.replica.is_lagging
             self._limit.record_sample(voter_count, is_lagging or lag_s > CONGESTED_LAG_S)
-
-    def _release_join(self, join: AdmittedJoin) -> None:
-        relay = join.relay
-        if relay.cluster_id is None:
-            join.tickets.withdraw()
-        self._sessions[join.session] = None
-        del self._joins_by_id[relay.join_id]
-        self._joins_by_voter[relay.voter_index].remove(join)
-        if not self._joins_by_voter[relay.voter_index]:
-            del self._joins_by_voter[relay.voter_index]
-
-    def _end_session(self, session: Session) -> None:
-        if join := self._sessions[session]:
-            self._release_join(join)
-        del self._sessions[session]
-        self._dissolving_hellos.pop(session, None)

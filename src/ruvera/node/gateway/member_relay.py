@@ -4,12 +4,18 @@ from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
 from ruvera.node.coordinator.supervisor import request_adoption
 from ruvera.node.live_clock import LiveClock
+from ruvera.node.timing import (
+    DEVICE_TIMEOUT_S,
+    FAILURE_DETECTION_S,
+    PEER_TIMEOUT_S,
+    ROSTER_TIMEOUT_S,
+)
 
-ATTACH_INTERVAL_S = 1.5
+ATTACH_INTERVAL_S = FAILURE_DETECTION_S
 # A coordinator can fail between sending the roster and committing ClusterOpened. After these live
 # times, with and without a live coordinator, a gateway adopts the cluster in order to dissolve it.
-ADOPTION_TIMEOUT_S = 8.0
-ORPHAN_ADOPTION_TIMEOUT_S = 1.0
+ADOPTION_TIMEOUT_S = 3 * ROSTER_TIMEOUT_S
+ORPHAN_ADOPTION_TIMEOUT_S = PEER_TIMEOUT_S
 
 
 class MemberRelay:
@@ -31,19 +37,19 @@ class MemberRelay:
         self._coordinator: int | None = None
         self._last_request = b""
         self._last_reply: bytes | None = None
-        self._last_contact_s = self._unknown_since_s = clock.get_time_s()
+        self._last_request_s = self._last_contact_s = self._unknown_since_s = clock.get_time_s()
 
     def accept_request(self, sender: int, message: ForwardRequest) -> bool:
         """Return whether the device should get `message`. A repeated request is answered here."""
-        cluster = self._context.state.open_clusters.get(message.cluster_id)
-        if cluster is not None and cluster.coordinator != sender:
+        if not self._may_coordinate(sender, message.cluster_id):
             return False
         now_s = self._clock.get_time_s()
         if self.cluster_id is None and message.is_roster:
             self.cluster_id, self._unknown_since_s = message.cluster_id, now_s
         if self.cluster_id != message.cluster_id:
             return False
-        self._coordinator, self._last_contact_s = sender, now_s
+        self._coordinator = sender
+        self._last_request_s = self._last_contact_s = now_s
         if message.frame != self._last_request:
             self._last_request, self._last_reply = message.frame, None
             return True
@@ -71,6 +77,18 @@ class MemberRelay:
             has_roster = self.cluster_id is not None
             message = AttachMember(cluster_id, self.voter_index, self.join_id, has_roster)
             context.runtime.send(self._coordinator, message)
+            context.liveness.probe_server(self._coordinator)
+
+    def is_cut_off(self, now_s: float) -> bool:
+        """Return whether the link to the coordinator is broken, and no other route has worked."""
+        is_unreachable = self._coordinator in self._context.liveness.unreachable_servers
+        return is_unreachable and now_s - self._last_request_s >= DEVICE_TIMEOUT_S
+
+    def _may_coordinate(self, sender: int, cluster_id: bytes) -> bool:
+        """Trust the ledger's coordinator or, before ClusterOpened, the roster's sender."""
+        if cluster := self._context.state.open_clusters.get(cluster_id):
+            return sender == cluster.coordinator
+        return self.cluster_id is None or self._coordinator in (None, sender)
 
     def _adopt_if_overdue(self, cluster_id: bytes, now_s: float) -> None:
         context = self._context

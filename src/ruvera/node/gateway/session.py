@@ -5,25 +5,25 @@ from math import inf
 from typing import Protocol
 
 from ruvera.errors import VerificationError
+from ruvera.node.timing import DEVICE_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol import frames
+from ruvera.protocol.frames import WaitReason
 from ruvera.runtime import Runtime
 from ruvera.serialization import encode
 
-HELLO_TIMEOUT_S = 20.0
-HEARTBEAT_SLACK_S = 0.5
+SESSION_TICK_INTERVAL_S = 2 * TICK_INTERVAL_S
+HEARTBEAT_SLACK_S = SESSION_TICK_INTERVAL_S + TICK_INTERVAL_S
 MIN_HEARTBEAT_INTERVAL_S = frames.DEFAULT_NEXT_FRAME_S - HEARTBEAT_SLACK_S
-MAX_HEARTBEAT_INTERVAL_S = 20.0
-# A heartbeat demands a reply only if the interval leaves the slowest device time to send one.
-MIN_REPLY_INTERVAL_S = 8.0
+MAX_HEARTBEAT_INTERVAL_S = 2 * DEVICE_TIMEOUT_S
+# Under the one minute after which many proxies and NATs drop a silent connection.
+IDLE_HEARTBEAT_INTERVAL_S = 45.0
+IDLE_NEXT_FRAME_MS = int((IDLE_HEARTBEAT_INTERVAL_S + HEARTBEAT_SLACK_S) * 1000)
+HELLO_TIMEOUT_S = 2 * DEVICE_TIMEOUT_S
 # Each frame to the device permits one from it, so a device cannot make a server work unprompted.
 INITIAL_FRAME_BUDGET = 2
 MAX_HELLO_COUNT = 10
 
-
-def compute_heartbeat_interval_s(waited_s: float, max_interval_s: float = inf) -> float:
-    """Return the interval after `waited_s` without progress. It delays a failover as much."""
-    interval_s = min(waited_s / 3, max_interval_s, MAX_HEARTBEAT_INTERVAL_S)
-    return max(interval_s, MIN_HEARTBEAT_INTERVAL_S)
+GatewayFrame = frames.Open | frames.Hello | frames.ClusterReply
 
 
 class Connection(Protocol):
@@ -37,50 +37,48 @@ class Connection(Protocol):
 
 
 class Session:
-    """Decodes a device's frames for the gateway, and ends the connection of a silent device."""
+    """Decodes a device's frames for the gateway, and ends the connection of a silent device.
+
+    `wait_reason` is what the next heartbeat states.
+    """
 
     def __init__(
         self,
         runtime: Runtime,
         connection: Connection,
-        on_frame: Callable[["Session", frames.Hello | frames.ClusterReply, bytes], None],
+        on_frame: Callable[["Session", GatewayFrame, bytes], None],
         on_end: Callable[["Session"], None],
     ) -> None:
+        self.wait_reason = WaitReason.LOBBY
         self._runtime = runtime
         self._connection: Connection | None = connection
         self._on_frame = on_frame
         self._on_end = on_end
         self._frame_budget = INITIAL_FRAME_BUDGET
-        self._hello_count = 0
-        self._last_progress_s = self._due_s = 0.0
-        self._is_reply_required = self._is_hello_expected = False
+        self._frame_count = self._hello_count = 0
+        self._last_progress_s = 0.0
+        self._heartbeat_due_s = self._reply_due_s = inf
+        self._is_hello_expected = False
         self.expect_hello()
 
     def handle_frame(self, data: bytes) -> None:
         """Process one frame from the device."""
         if self._connection is None:
             return
-        self._frame_budget -= 1
         try:
-            if self._frame_budget < 0 or len(data) > frames.MAX_DEVICE_FRAME_BYTES:
-                raise VerificationError("the device exceeded its frame limits")
-            frame = frames.decode_device_frame(data)
+            frame = self._decode_frame(data)
         except VerificationError:
             self.finish(frames.Refused(frames.RefusalReason.MALFORMED_FRAME))
             return
-        if isinstance(frame, frames.Hello):
-            if not self._is_hello_expected:
-                self.finish(frames.Refused(frames.RefusalReason.MALFORMED_FRAME))
-                return
-            self._hello_count += 1
-            if self._hello_count > MAX_HELLO_COUNT:
-                self.finish(frames.RetryAfter(0))
-                return
-            self._is_hello_expected = False
-            self._restart_heartbeats()
-        self._is_reply_required = False
-        if not self._is_hello_expected and not isinstance(frame, frames.Present):
+        if isinstance(frame, frames.Open):
+            self.wait_reason, self._reply_due_s = WaitReason.IDLE, inf
             self._on_frame(self, frame, data)
+        elif isinstance(frame, frames.Hello):
+            self._handle_hello(frame, data)
+        elif not self._is_hello_expected:
+            self._reply_due_s = inf
+            if not isinstance(frame, frames.Present):
+                self._on_frame(self, frame, data)
 
     def handle_disconnect(self) -> None:
         """Release the session. Later calls do nothing."""
@@ -93,10 +91,20 @@ class Session:
         self._restart_heartbeats()
         self._write_frame(data)
 
+    def announce_wait(self, reason: WaitReason, expected_wait_s: float) -> None:
+        """Send a heartbeat now, and later ones as rarely as after `expected_wait_s`."""
+        now_s = self._runtime.get_monotonic_s()
+        self.wait_reason, self._last_progress_s = reason, now_s - expected_wait_s
+        self._send_heartbeat(now_s, inf, is_reply_required=False)
+
     def expect_hello(self) -> None:
         """Wait for the Hello of a new attempt, and ignore late replies until then."""
-        self._is_hello_expected = True
-        self._due_s = self._runtime.get_monotonic_s() + HELLO_TIMEOUT_S
+        self._is_hello_expected, self._heartbeat_due_s = True, inf
+        self._reply_due_s = self._runtime.get_monotonic_s() + HELLO_TIMEOUT_S
+
+    def redirect(self, delay_s: float = 0.0) -> None:
+        """Tell the device to try another server after `delay_s`, and close the connection."""
+        self.finish(frames.RetryAfter(int(delay_s * 1000)))
 
     def finish(self, frame: frames.Counted | frames.Refused | frames.RetryAfter) -> None:
         """Send a last frame and close the connection."""
@@ -106,22 +114,67 @@ class Session:
             connection.close()
 
     def check_timers(self, now_s: float, max_interval_s: float) -> None:
-        """Send a heartbeat if one is due, or end the session of a device that did not answer."""
-        if now_s < self._due_s:
+        """Send a heartbeat if one is due, or end the session of a device that did not answer.
+
+        `max_interval_s` bounds the time to the next heartbeat of an admitted device.
+        """
+        if now_s >= self._reply_due_s:
+            self.redirect()
+        elif now_s >= self._heartbeat_due_s:
+            # A device that vanished without a seat must not get one. Most have one within 2 s.
+            is_reply_required = (
+                self.wait_reason in (WaitReason.QUEUED, WaitReason.LOBBY)
+                and self._reply_due_s == inf
+                and now_s - self._last_progress_s >= 2 * MIN_HEARTBEAT_INTERVAL_S
+            )
+            self._send_heartbeat(now_s, max_interval_s, is_reply_required)
+
+    def _decode_frame(self, data: bytes) -> frames.DeviceFrame:
+        self._frame_count += 1
+        if self._frame_count > self._frame_budget or len(data) > frames.MAX_DEVICE_FRAME_BYTES:
+            raise VerificationError("the device exceeded its frame limits")
+        frame = frames.decode_device_frame(data)
+        if isinstance(frame, frames.Open) and self._frame_count > 1:
+            raise VerificationError("Open is not the first frame of the connection")
+        if isinstance(frame, frames.Hello) and not self._is_hello_expected:
+            raise VerificationError("a second Hello arrived during one attempt")
+        return frame
+
+    def _handle_hello(self, hello: frames.Hello, data: bytes) -> None:
+        self._hello_count += 1
+        if self._hello_count > MAX_HELLO_COUNT:
+            self.redirect()
             return
-        if self._is_hello_expected or self._is_reply_required:
-            self.finish(frames.RetryAfter(0))
-            return
-        interval_s = compute_heartbeat_interval_s(now_s - self._last_progress_s, max_interval_s)
-        self._due_s = now_s + interval_s
-        self._is_reply_required = interval_s >= MIN_REPLY_INTERVAL_S
+        was_idle, frame_budget = self.wait_reason is WaitReason.IDLE, self._frame_budget
+        self.wait_reason = WaitReason.LOBBY if hello.cluster_id is None else WaitReason.CLUSTER
+        self._is_hello_expected, self._reply_due_s = False, inf
+        self._restart_heartbeats()
+        self._on_frame(self, hello, data)
+        if was_idle and self._frame_budget == frame_budget:
+            # Without an immediate answer, the device assumes that the idle connection has died.
+            self.announce_wait(self.wait_reason, 0.0)
+
+    def _send_heartbeat(self, now_s: float, max_interval_s: float, is_reply_required: bool) -> None:
+        interval_s = self._compute_interval_s(now_s, max_interval_s)
+        self._heartbeat_due_s = now_s + interval_s
+        if is_reply_required:
+            self._reply_due_s = now_s + DEVICE_TIMEOUT_S
         next_frame_ms = int((interval_s + HEARTBEAT_SLACK_S) * 1000)
-        self._write_frame(encode(frames.Waiting(next_frame_ms, self._is_reply_required)))
+        heartbeat = frames.Waiting(next_frame_ms, is_reply_required, self.wait_reason)
+        self._write_frame(encode(heartbeat))
+
+    def _compute_interval_s(self, now_s: float, max_interval_s: float) -> float:
+        """Return the time to the next heartbeat, by which a failover may lengthen the wait."""
+        if self.wait_reason is WaitReason.IDLE:
+            return IDLE_HEARTBEAT_INTERVAL_S
+        interval_s = min((now_s - self._last_progress_s) / 3, MAX_HEARTBEAT_INTERVAL_S)
+        if self.wait_reason in (WaitReason.LOBBY, WaitReason.CLUSTER):
+            interval_s = min(interval_s, max_interval_s)
+        return max(interval_s, MIN_HEARTBEAT_INTERVAL_S)
 
     def _restart_heartbeats(self) -> None:
-        self._last_progress_s = self._runtime.get_monotonic_s()
-        self._due_s = self._last_progress_s + MIN_HEARTBEAT_INTERVAL_S
-        self._is_reply_required = False
+        now_s = self._last_progress_s = self._runtime.get_monotonic_s()
+        self._heartbeat_due_s = now_s + self._compute_interval_s(now_s, inf)
 
     def _write_frame(self, data: bytes) -> None:
         if self._connection is not None:

@@ -1,0 +1,23 @@
+"""One authenticated Hello on a gateway, from its arrival until its attempt ends."""
+
+from ruvera.node.gateway.session import Session
+from ruvera.node.timing import ARRIVAL_SPREAD_S, LOBBY_TIMEOUT_S
+from ruvera.protocol.frames import Hello
+
+
+class Cast:
+    """Times are monotonic. `started_s` rests on the device's own statement of its wait."""
+
+    __slots__ = ("arrived_s", "hello", "join_id", "session", "started_s", "voter_index")
+
+    def __init__(self, session: Session, hello: Hello, join_id: bytes, now_s: float) -> None:
+        self.session = session
+        self.hello = hello
+        self.join_id = join_id
+        self.voter_index = hello.join.header.voter_index
+        self.arrived_s = now_s
+        self.started_s = now_s - min(hello.earlier_wait_ms / 1000, LOBBY_TIMEOUT_S)
+
+    def is_expired(self, now_s: float) -> bool:
+        """Return whether it is too late for a seat. A device that has just arrived gets a try."""
+        return now_s >= max(self.started_s + LOBBY_TIMEOUT_S, self.arrived_s + ARRIVAL_SPREAD_S)

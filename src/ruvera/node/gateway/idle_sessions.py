@@ -1,0 +1,94 @@
+"""The sessions of pages that are open before the cast, and the Welcome that each receives."""
+
+from functools import lru_cache
+from itertools import islice
+from typing import NamedTuple
+
+from ruvera.election.amendments import Amended
+from ruvera.election.checkpoint import ProvenEntry
+from ruvera.election.electorate import KeyProof
+from ruvera.node.context import NodeContext
+from ruvera.node.gateway.admission import get_final_index
+from ruvera.node.gateway.receipts import build_receipt
+from ruvera.node.gateway.session import IDLE_NEXT_FRAME_MS, Session
+from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.protocol import frames
+from ruvera.serialization import encode
+
+# A Welcome has up to 15 KB at 200 servers, so an update of all pages is spread over some seconds.
+MAX_UPDATES_PER_TICK = 200
+
+
+class _Schedule(NamedTuple):
+    """The part of a Welcome that is the same for all voters."""
+
+    period: frames.Period
+    extension: Amended | None
+    opening_index: int | None
+    grace_index: int | None
+
+
+class IdleSessions:
+    """The voter index of each session between its Open and its Hello, oldest first."""
+
+    def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
+        self.voter_indexes: dict[Session, int] = {}
+        self._context = context
+        self._clock = clock
+        self._outdated_sessions: dict[Session, int] = {}
+        self._schedule: _Schedule | None = None
+        # A proof under an old checkpoint stays valid.
+        self._get_proven_entry = lru_cache(maxsize=4)(self._prove_entry)
+
+    def add_session(self, session: Session, voter_index: int) -> None:
+        """Send `session` the Welcome of the untrusted `voter_index`, and keep it up to date."""
+        schedule = self._refresh_schedule()
+        self.voter_indexes[session] = voter_index
+        session.send_frame(self._encode_welcome(schedule, voter_index))
+
+    def discard_session(self, session: Session) -> None:
+        """Forget `session` if it is idle."""
+        self.voter_indexes.pop(session, None)
+        self._outdated_sessions.pop(session, None)
+
+    def send_updates(self) -> None:
+        """Repeat the Welcome after the key, period or closing time has changed."""
+        schedule = self._refresh_schedule()
+        for session in list(islice(self._outdated_sessions, MAX_UPDATES_PER_TICK)):
+            session.send_frame(self._encode_welcome(schedule, self._outdated_sessions.pop(session)))
+
+    def _refresh_schedule(self) -> _Schedule:
+        state = self._context.state
+        schedule = _Schedule(
+            self._clock.period,
+            state.amendments.latest_extension,
+            state.opened_index,
+            get_final_index(state) or state.grace_started_index,
+        )
+        if schedule != self._schedule:
+            self._schedule, self._outdated_sessions = schedule, self.voter_indexes.copy()
+        return schedule
+
+    def _prove_entry(self, index: int | None) -> ProvenEntry | None:
+        return None if index is None else self._context.replica.prove_entry(index)
+
+    def _encode_welcome(self, schedule: _Schedule, voter_index: int) -> bytes:
+        context = self._context
+        voter_key, proof, receipt = None, KeyProof(b"", ()), None
+        if context.state.amendments.has_key(voter_index):
+            voter_key = context.electorate.get_public_key(voter_index)
+            proof = context.electorate.prove_keys({voter_index: voter_key})
+            receipt = build_receipt(context, voter_index)
+        welcome = frames.Welcome(
+            next_frame_ms=IDLE_NEXT_FRAME_MS,
+            period=schedule.period,
+            time_until_close_ms=int(self._clock.get_time_until_close_s() * 1000),
+            voter_key=voter_key,
+            roll_proof=proof.roll_proof,
+            grants=proof.grants,
+            extension=schedule.extension,
+            opening_entry=self._get_proven_entry(schedule.opening_index),
+            grace_entry=self._get_proven_entry(schedule.grace_index),
+            receipt=receipt,
+        )
+        return encode(welcome)
