@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -13,7 +14,9 @@ from tests.server.support import TIMEOUT_S
 
 RULES_PATH = Path(__file__).parents[2] / "deploy/ruvera-alerts.yml"
 
-pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+pytestmark = pytest.mark.skipif(
+    not shutil.which("promtool") and "CI" not in os.environ, reason="needs promtool"
+)
 
 
 def check_alerts(directory, samples, expected_names):
