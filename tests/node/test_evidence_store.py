@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.evidence import store
-from ruvera.node.evidence.copies import has_attested, has_committed_digests, read_evidence
+from ruvera.node.evidence.copies import has_committed_digests, read_evidence
 from ruvera.node.evidence.messages import EvidenceResponse, EvidenceStored, StoreEvidence
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import decode_evidence
@@ -97,7 +97,6 @@ def test_more_than_f_attesters_have_the_evidence_on_disk_when_they_attest(electi
             )
             stored = read_evidence(disk, message.cluster_id, *digests)
             assert stored.draft and (stored.completion or not message.is_complete)
-            assert message.attestation is None or has_attested(disk, message.cluster_id)
         return True
 
     election.world.message_filters.append(check_acknowledgement)
@@ -105,7 +104,6 @@ def test_more_than_f_attesters_have_the_evidence_on_disk_when_they_attest(electi
     attesters = {item.server_index for item in entry.attestations}
     assert len(attesters) > election.manifest.fault_limit and attesters <= set(entry.holders)
     for host in election.world.hosts:
-        assert has_attested(host.disk, entry.subtotal.cluster_id) == (host.index in attesters)
         assert has_valid_copy(host, entry) == (host.index in entry.holders)
 
 

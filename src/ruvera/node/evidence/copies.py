@@ -11,7 +11,6 @@ from ruvera.runtime import Put, Storage, Table
 
 DRAFT_SUFFIX = b"/1"
 COMPLETION_SUFFIX = b"/2"
-ATTESTED_SUFFIX = b"/3"
 
 
 def read_evidence(
@@ -40,11 +39,6 @@ def has_committed_digests(entry: SubtotalCommitted, draft: bytes, completion: by
     """Return whether `entry` names these parts. A version 1 entry names only its draft."""
     is_completion_valid = entry.completion_digest in (None, compute_completion_digest(completion))
     return is_completion_valid and compute_draft_digest(draft) == entry.subtotal.draft_digest
-
-
-def has_attested(storage: Storage, cluster_id: bytes) -> bool:
-    """Return whether this server may have sent an attestation for a subtotal of `cluster_id`."""
-    return storage.get(Table.EVIDENCE, cluster_id + ATTESTED_SUFFIX) is not None
 
 
 def _read_part(storage: Storage, prefix: bytes, digest: bytes | None) -> bytes | None:

@@ -9,9 +9,10 @@ from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import has_committed_digests
 from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
 from ruvera.node.evidence.store import verify_cluster_draft
+from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.evidence import encode_evidence
 
-REQUEST_TIMEOUT_S = 2.0
+REQUEST_TIMEOUT_S = 2 * PEER_TIMEOUT_S
 MAX_SEARCH_COUNT = 4096
 
 
@@ -120,6 +121,7 @@ class EvidenceFetcher:
 
         def handle_timeout() -> None:
             if search.current_server == server:
+                self._context.liveness.probe_server(server)
                 self._ask_next_candidate(search)
 
         search.pending_servers.add(server)

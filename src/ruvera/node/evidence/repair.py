@@ -8,18 +8,18 @@ from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
 from ruvera.node.evidence.fetcher import EvidenceFetcher, find_substitutes
 from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.live_clock import LiveClock
+from ruvera.node.timing import ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.runtime import call_periodically
 
 logger = logging.getLogger(__name__)
 
-TICK_INTERVAL_S = 0.25
-SUBTOTALS_PER_TICK = 400
+SUBTOTALS_PER_TICK = 160
 # The first scan is faster, because an operator waits for it before replacing another disk.
-FIRST_SCAN_SUBTOTALS_PER_TICK = 2000
+FIRST_SCAN_SUBTOTALS_PER_TICK = 800
 MAX_CONCURRENT_FETCH_COUNT = 64
-HOLDER_LOSS_TIMEOUT_S = 60.0
-RESCAN_DELAY_S = 30.0
+HOLDER_LOSS_TIMEOUT_S = ROUND_TIMEOUT_S
+RESCAN_DELAY_S = ROUND_TIMEOUT_S / 2
 
 
 class EvidenceRepair:

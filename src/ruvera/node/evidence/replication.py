@@ -16,10 +16,10 @@ from ruvera.node.context import NodeContext
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
 from ruvera.node.evidence.store import attest_subtotal, verify_cluster_draft
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest
 
-FIRST_RETRY_DELAY_S = 1.0
-MAX_RETRY_DELAY_S = 4.0
+MAX_RETRY_DELAY_S = 4 * PEER_TIMEOUT_S
 
 
 class EvidenceReplication:
@@ -51,7 +51,7 @@ class EvidenceReplication:
         self._complete_holders: set[int] = set()
         self._attesters: set[int] = set()
         self._attestations: dict[int, bytes] = {}
-        self._retry_delay_s = FIRST_RETRY_DELAY_S
+        self._retry_delay_s = PEER_TIMEOUT_S
         self._last_send_s = context.runtime.get_monotonic_s()
 
     @cached_property
@@ -83,6 +83,8 @@ class EvidenceReplication:
         if subtotal is None or message.completion_digest != completion_digest:
             return
         if sender == self._own_index:
+            # The store replies only for a committed cluster, whose members' keys are frozen.
+            self.verified_draft.verify_current_keys(self._context.electorate)
             self._attestations[sender] = attest_subtotal(self._context, subtotal, completion_digest)
         elif message.attestation is not None:
             manifest = self._context.manifest
@@ -122,6 +124,7 @@ class EvidenceReplication:
         holders = self._draft_holders if self._completion is None else self._complete_holders
         live_servers = self._context.replica.live_servers
         self._targets = [item for item in self._targets if item in live_servers or item in holders]
+        late_servers = [server for server in self._targets if server not in holders]
         if len(self._targets) < 3 * self._holder_count:
             self._add_targets(max(1, self._holder_count - len(holders)))
         if self._completion is not None:
@@ -131,6 +134,8 @@ class EvidenceReplication:
             for server in self._targets
             if server not in holders or server not in self._attestations
         ]
+        for server in late_servers:
+            self._context.liveness.probe_server(server)
         self._send_parts(pending, self._draft, self._completion)
 
     def _has_enough_copies(self, holders: set[int], required_count: int) -> bool:

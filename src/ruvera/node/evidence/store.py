@@ -18,7 +18,7 @@ from ruvera.election.entries import (
 )
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
-from ruvera.node.evidence.copies import ATTESTED_SUFFIX, build_evidence_writes, read_evidence
+from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
 from ruvera.node.evidence.messages import (
     EvidenceMissing,
     EvidenceRequest,
@@ -41,9 +41,12 @@ def verify_cluster_draft(context: NodeContext, cluster_id: bytes, data: bytes) -
     election_key = context.state.election_key
     if election_key is None:
         raise VerificationError("a draft arrived before the election key")
-    draft = verify_draft(context.manifest, election_key, data, context.roll, context.verified_joins)
+    draft = verify_draft(
+        context.manifest, election_key, data, context.electorate, context.verified_joins
+    )
     if draft.cluster.cluster_id != cluster_id:
         raise VerificationError(f"the draft is not for cluster {cluster_id.hex()}")
+    draft.verify_current_keys(context.electorate)
     return draft
 
 
@@ -102,9 +105,6 @@ class EvidenceStore:
             return
         reply = self._build_reply(draft, message)
         writes = self._record_upload(sender, message, draft, upload)
-        # A coordinator verifies the parts while it collects them, and signs after this reply.
-        if reply.attestation or (reply.is_complete and sender == context.runtime.server_index):
-            writes.append(Put(Table.EVIDENCE, cluster_id + ATTESTED_SUFFIX, b""))
         context.storage.write(writes, lambda: context.runtime.send(sender, reply))
 
     def _build_reply(self, draft: _Draft, message: StoreEvidence) -> EvidenceStored:
