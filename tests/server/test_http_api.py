@@ -25,7 +25,10 @@ from ruvera.server.storage import initialize_data_directory
 BALLOT_COUNT = 24
 LEDGER_PATHS = [
     *(f"/v1/{name}" for name in ("election-key", "turnout", "ledger", "checkpoint", "subtotals")),
-    *(f"/v1/{name}" for name in ("evidence/" + "0" * 64, "receipts/0", "result", "record")),
+    *(
+        f"/v1/{name}"
+        for name in ("evidence/" + "0" * 64, "receipts/0", "roll/0", "result", "record")
+    ),
 ]
 
 
@@ -64,7 +67,7 @@ async def test_server_that_has_not_caught_up_serves_no_ledger_data(deployment):
 
 
 async def test_manifest_and_roll_are_served_exactly(deployment):
-    await deployment.start_server(0)
+    await deployment.open_election()
     manifest = deployment.manifest
     assert (await deployment.send_request("/v1/manifest")).body == encode_manifest(manifest)
     assert (await deployment.send_request("/v1/roll")).body == deployment.election.roll.data
@@ -139,6 +142,11 @@ async def test_election_from_cast_to_verified_record(deployment, tmp_path, monke
     monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
     for index in range(3):
         assert (await deployment.wait_for_status("/v1/result", index)).document["counts"] == [16, 8]
+    result = (await deployment.send_request("/v1/result")).document
+    status = (await deployment.send_request("/v1/status")).document
+    assert result["grace_ended_at_s"] == status["grace_ended_at_s"] > closes_at_s
+    assert (result["grace_ballot_count"], status["period"]) == (0, "closed")
+    assert (status["good_key_share_count"], status["electorate_size"]) == (3, 30)
     (tmp_path / "record.zip").write_bytes((await deployment.send_request("/v1/record")).body)
     report = await asyncio.to_thread(verify_record, tmp_path / "record.zip")
     assert list(report.result.counts) == [16, 8]
@@ -158,6 +166,7 @@ async def test_server_without_a_quorum_serves_receipts_but_denies_none(deploymen
     assert (await deployment.wait_for_status("/readyz", status=503)).error == (503, "no_quorum")
     assert (await deployment.send_request("/v1/receipts/0")).status == 200
     assert (await deployment.send_request("/v1/receipts/29")).error == (503, "no_quorum")
+    assert (await deployment.send_request("/v1/roll/30")).error == (503, "no_quorum")
     assert not (await deployment.send_request("/v1/status")).document["has_quorum"]
 
 

@@ -16,11 +16,11 @@ from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, verify_checkpoint
 from ruvera.election.credentials import Credential
+from ruvera.election.electorate import verify_member_keys
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import Receipt, verify_election_key, verify_receipt
 from ruvera.election.result import ElectionResult, build_result
-from ruvera.election.roll import verify_membership
 from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.node.evidence.copies import has_committed_digests
 from ruvera.protocol.evidence import decode_evidence
@@ -29,6 +29,7 @@ from ruvera.server.api_types import (
     ErrorResponse,
     LedgerEntry,
     LedgerPage,
+    ResultResponse,
     RollMembership,
     StatusResponse,
     StoredSubtotal,
@@ -120,15 +121,19 @@ class ApiClient:
     async def is_on_roll(self, credential: Credential) -> bool:
         """Return whether the roll has the key of `credential`. Only its voter index is sent."""
         voter_index = credential.voter_index
-        if voter_index >= self._manifest.roll_size:
-            return False
 
         def parse_public_key(data: bytes) -> bytes:
             member = _decode_json(data, RollMembership)
-            verify_membership(self._manifest, voter_index, member.public_key, member.proof)
+            keys = {voter_index: member.public_key}
+            verify_member_keys(self._manifest, keys, member.proof, member.grants)
             return member.public_key
 
-        public_key = await self._fetch_value(f"/v1/roll/{voter_index}", parse_public_key)
+        try:
+            public_key = await self._fetch_value(f"/v1/roll/{voter_index}", parse_public_key)
+        except ApiError as error:
+            if error.code == "not_on_roll":
+                return False
+            raise
         return public_key == credential.derive_signing_key().public_key
 
     async def get_receipt(self, voter_index: int) -> Receipt | None:
@@ -150,10 +155,16 @@ class ApiClient:
 
     async def get_result(self) -> ElectionResult:
         """Return the result. Raises ApiError before decryption. Only the record proves counts."""
+        response = await self.get_result_response()
+        return build_result(self._manifest, response.counts, response.member_count)
 
-        def parse_result(data: bytes) -> ElectionResult:
-            result = _decode_json(data, ElectionResult)
-            if result != build_result(self._manifest, result.counts):
+    async def get_result_response(self) -> ResultResponse:
+        """Return the result like `get_result`, with the end of the grace and its ballots."""
+
+        def parse_result(data: bytes) -> ResultResponse:
+            result = _decode_json(data, ResultResponse)
+            expected = build_result(self._manifest, result.counts, result.member_count)
+            if result != msgspec.structs.replace(result, **msgspec.structs.asdict(expected)):
                 raise VerificationError("its result does not follow from the manifest and counts")
             return result
 

@@ -4,6 +4,9 @@ from typing import Literal
 
 from msgspec import Struct
 
+from ruvera.election.amendments import Amended
+from ruvera.election.result import ElectionResult
+
 DEFAULT_PAGE_LIMIT = 100
 MAX_PAGE_LIMIT = 1000
 MIN_REFRESH_INTERVAL_S = 5.0
@@ -107,10 +110,18 @@ class TurnoutResponse(Struct, frozen=True):
 
 
 class RollMembership(Struct, frozen=True):
-    """GET /v1/roll/{voter_index}: a voter's key and its Merkle proof to the manifest's root."""
+    """GET /v1/roll/{voter_index}: a voter's current key, with a Merkle proof or a grant."""
 
     public_key: bytes
     proof: bytes
+    grants: tuple[Amended, ...] = ()
+
+
+class ResultResponse(ElectionResult, frozen=True):
+    """GET /v1/result. An election that closed under release 0.2.0 or earlier had no grace."""
+
+    grace_ended_at_s: float | None = None
+    grace_ballot_count: int = 0
 
 
 class LedgerEntry(Struct, frozen=True):

@@ -14,11 +14,17 @@ from ruvera.election.receipt import encode_receipt
 from ruvera.election.record import generate_archive, generate_record
 from ruvera.election.result import build_result
 from ruvera.election.roll import ROLL_FILE
+from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.node import TallyNode
 from ruvera.server import views
-from ruvera.server.api_types import DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT, RollMembership
+from ruvera.server.api_types import (
+    DEFAULT_PAGE_LIMIT,
+    MAX_PAGE_LIMIT,
+    ResultResponse,
+    RollMembership,
+)
 from ruvera.server.downloads import (
     NodeRecordSource,
     create_attachment,
@@ -83,7 +89,7 @@ class _Handlers:
         self._node = node
         self._metrics = metrics
         self._manifest = node.context.manifest
-        self._manifest_json = msgspec.Raw(encode_manifest(self._manifest))
+        self._manifest_json = encode_manifest(self._manifest)
         self._roll = node.context.roll
         self._source = NodeRecordSource(node)
         self._status_builder = status_builder
@@ -109,8 +115,9 @@ class _Handlers:
         headers = {"Content-Type": CONTENT_TYPE_LATEST}
         return web.Response(body=generate_latest(self._metrics), headers=headers)
 
-    async def get_manifest(self, _: web.Request) -> web.Response:
-        return build_json_response(self._manifest_json)
+    async def get_manifest(self, request: web.Request) -> web.StreamResponse:
+        body = self._manifest_json
+        return await self._large_responses.send_body(request, "application/json", lambda: body)
 
     async def get_status(self, _: web.Request) -> web.Response:
         delay_s = self._refresh_schedule.assign_delay_s(asyncio.get_running_loop().time())
@@ -123,10 +130,14 @@ class _Handlers:
         return await self._large_responses.send_chunks(request, response, chunks)
 
     async def get_roll_membership(self, request: web.Request) -> web.Response:
+        # A server that is behind could miss an amendment and deny a valid code.
+        electorate = self._get_ready_context().electorate
         index = self._parse_voter_index(request)
-        return build_json_response(
-            RollMembership(self._roll.get_public_key(index), self._roll.prove_membership(index))
-        )
+        try:
+            key = electorate.get_public_key(index)
+        except VerificationError as error:
+            raise self._build_denial("not_on_roll", str(error)) from error
+        return build_json_response(RollMembership(key, *electorate.prove_keys({index: key})))
 
     async def get_election_key(self, _: web.Request) -> web.Response:
         context = self._get_ready_context()
@@ -162,16 +173,19 @@ class _Handlers:
 
     async def get_receipt(self, request: web.Request) -> web.Response:
         voter_index = self._parse_voter_index(request)
-        context = self._get_ready_context()
         if receipt := self._node.build_receipt(voter_index):
             return build_json_response(msgspec.Raw(encode_receipt(receipt)))
-        # A partitioned server cannot know whether the majority has stored the ballot since.
-        if not context.replica.is_live and context.state.closed_index is None:
-            raise self._build_error(503, "no_quorum", "this server's ledger may be out of date")
-        raise ApiError(404, "no_receipt", f"no ballot is stored for voter {voter_index}")
+        raise self._build_denial("no_receipt", f"no ballot is stored for voter {voter_index}")
 
     async def get_result(self, _: web.Request) -> web.Response:
-        return build_json_response(build_result(self._manifest, self._get_counts()))
+        counts, state = self._get_counts(), self._node.context.state
+        result = build_result(self._manifest, counts, state.amendments.member_count)
+        response = ResultResponse(
+            **msgspec.structs.asdict(result),
+            grace_ended_at_s=state.grace_ended_at_s,
+            grace_ballot_count=state.grace_ballot_count,
+        )
+        return build_json_response(response)
 
     async def get_record(self, request: web.Request) -> web.StreamResponse:
         counts, checkpoint = self._get_counts(), self._get_checkpoint()
@@ -214,10 +228,18 @@ class _Handlers:
 
     def _parse_voter_index(self, request: web.Request) -> int:
         voter_index = parse_integer("voter_index", request.match_info["voter_index"])
-        if voter_index >= self._roll.size:
-            message = f"voter {voter_index} is outside the roll of {self._roll.size} voters"
-            raise ApiError(404, "not_on_roll", message)
+        index_count = self._get_ready_context().state.amendments.index_count
+        if voter_index >= index_count:
+            message = f"voter {voter_index} is outside the roll of {index_count} voters"
+            raise self._build_denial("not_on_roll", message)
         return voter_index
+
+    def _build_denial(self, code: str, message: str) -> ApiError:
+        context = self._node.context
+        # A partitioned server cannot know what the majority has stored since.
+        if not context.replica.is_live and context.state.closed_index is None:
+            return self._build_error(503, "no_quorum", "this server's ledger may be out of date")
+        return ApiError(404, code, message)
 
     def _build_error(self, status: int, code: str, message: str) -> ApiError:
         return ApiError(status, code, "; ".join([message, *self._node.describe_blockers()]))

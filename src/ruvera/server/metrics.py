@@ -10,7 +10,6 @@ from prometheus_client import CollectorRegistry, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from ruvera.election.limits import compute_closing_quorum
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.api_types import StatusResponse
@@ -55,7 +54,7 @@ class ServerCollector(Collector):
         context, gateway = self.node.context, self.node.gateway
         missing_count = len(self.node.evidence_repair.missing_clusters)
         yield "leader", "1 on the leader.", context.replica.is_leader
-        yield "closing_quorum", "Servers needed to close.", compute_closing_quorum(context.manifest)
+        yield "closing_quorum", "Servers needed to close.", context.state.closing_quorum
         yield "connected_peers", "Servers with a connection.", self.transport.connected_peer_count
         yield "device_sessions", "Connected devices.", gateway.session_count
         yield "event_loop_lag_seconds", "Smoothed timer delay.", gateway.event_loop_lag_s

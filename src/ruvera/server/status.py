@@ -5,7 +5,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from ruvera.election.limits import compute_closing_quorum, compute_opening_quorum
+from ruvera.election.limits import compute_opening_quorum
 from ruvera.ledger.state import Phase
 from ruvera.node.node import TallyNode
 from ruvera.server.announcements import Announcement
@@ -78,9 +78,17 @@ class StatusBuilder:
         return self._add_ledger_fields(status) if replica.is_ready else status
 
     def _add_ledger_fields(self, status: StatusResponse) -> StatusResponse:
-        state = self._context.state
+        state, clock = self._context.state, self._node.clock
         return replace(
             status,
+            closes_at_s=state.closes_at_s,
+            period=clock.period.value,
+            remaining_grace_s=clock.get_remaining_grace_s(),
+            grace_ended_at_s=state.grace_ended_at_s,
+            grace_ballot_count=state.grace_ballot_count,
+            electorate_size=state.amendments.member_count,
+            amendment_counts={kind.value: count for kind, count in state.amendments.counts.items()},
+            recovery_count=len(state.recoveries),
             phase=state.phase.value,
             ballot_count=state.ballot_count,
             ledger_size=self._context.replica.committed_size,
@@ -91,7 +99,8 @@ class StatusBuilder:
         replica, now_s = self._context.replica, self._context.runtime.get_wall_time_s()
         # Without a quorum, the lists are those of a past leader.
         live_indexes = set(replica.live_servers if replica.is_live else ())
-        lagging_indexes: set[int] = set()
+        slow_indexes = {*replica.lagging_servers, *self._context.liveness.slow_servers}
+        lagging_indexes = slow_indexes if replica.is_live else set()
         servers = []
         for index, server in enumerate(self._context.manifest.servers):
             status = ServerStatus(
@@ -128,18 +137,22 @@ class StatusBuilder:
             if replica.is_replaying or (replica.leader_index is not None and has_majority):
                 return "catching_up", None
             return "no_majority", manifest.majority
-        match self._context.state.phase:
+        state = self._context.state
+        match state.phase:
             case Phase.KEY_GENERATION:
                 return "key_generation", compute_opening_quorum(manifest)
             case Phase.OPEN:
-                return "closing", compute_closing_quorum(manifest)
+                return (
+                    "closing",
+                    state.closing_quorum if state.is_total_final else manifest.majority,
+                )
             case _:
                 return "decryption", manifest.majority
 
     def _find_warnings(self, servers: list[ServerStatus]) -> Iterator[Condition]:
         manifest = self._context.manifest
         live_count = sum(server.is_live for server in servers)
-        closing_quorum = compute_closing_quorum(manifest)
+        closing_quorum = self._context.state.closing_quorum
         if live_count == manifest.majority or 0 < live_count < closing_quorum:
             message = (
                 f"{live_count} servers are live; voting needs {manifest.majority} and closing "
