@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from ruvera.election.limits import MIN_SET_SIZE
 
-UNEXPOSED_PER_SECOND_SUM = 2
+UNEXPOSED_PER_SECOND_SUM = 4
 UNEXPOSED_PER_LATER_SUM = 20
 # Each further sum needs a new cast by the voter.
 MAX_AUTOMATIC_SUM_COUNT = 2

@@ -250,9 +250,9 @@ class Device:
             self._election_key = verify_election_key(manifest, welcome.opening_entry)
         status = BallotStatus(welcome.period, self._closes_at_s)
         # A join may already hold a seat, so only the answer to its Hello can end it.
+        if (state.attempt is None or not self.is_casting) and self._is_closed(welcome):
+            return self._refuse(RefusalReason.CLOSED, welcome.period)
         if state.attempt is None:
-            if self._is_closed(welcome):
-                return self._refuse(RefusalReason.CLOSED, welcome.period)
             if not is_own_key or welcome.period is Period.BEFORE_OPENING:
                 reason = RefusalReason.NOT_OPEN if is_own_key else RefusalReason.WRONG_CODE
                 if not self._confirm_refusal(reason):

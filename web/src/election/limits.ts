@@ -6,7 +6,7 @@ export const MIN_SET_SIZE = 10;
 export const MAX_CLUSTER_SIZE = 50;
 export const MAX_AUTOMATIC_SUM_COUNT = 2;
 const MIN_ACCOMPLICE_COUNT = 4;
-const UNEXPOSED_PER_SECOND_SUM = 2;
+const UNEXPOSED_PER_SECOND_SUM = 4;
 const UNEXPOSED_PER_LATER_SUM = 20;
 
 /** Returns the number of partial sums that a subtotal of `memberCount` members needs. */

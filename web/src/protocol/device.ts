@@ -308,8 +308,10 @@ export class Device {
     }
     let refusal: RefusalReason | null = null;
     // A join may already hold a seat, so only the answer to its Hello can end it.
+    if ((!this.#state.attempt || !this.isActive) && (await this.#isClosed(welcome))) {
+      return this.#refuse("closed", period);
+    }
     if (!this.#state.attempt) {
-      if (await this.#isClosed(welcome)) return this.#refuse("closed", period);
       if (!isOwnKey || period === "before_opening") {
         refusal = isOwnKey ? "not_open" : "wrong_code";
         if (!this.#confirmRefusal(refusal)) return { retryAfterMs: 0 };
