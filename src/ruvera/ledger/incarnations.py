@@ -4,7 +4,7 @@ from ruvera.election.entries import Rejoined, TermStarted, decode_entry, encode_
 from ruvera.serialization import encode
 
 # Comparing prefixes avoids decoding every payload a second time.
-_REJOINED_PREFIX = encode_entry(Rejoined(0, b"")).removesuffix(encode(0) + encode(b""))
+_REJOINED_PREFIX = encode_entry(Rejoined(0, b"")).removesuffix(encode(0) + 3 * encode(b""))
 _TERM_STARTED_PREFIX = encode_entry(TermStarted(0, 0)).removesuffix(encode(0) + encode(0))
 
 
