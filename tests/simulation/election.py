@@ -215,6 +215,10 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         step_s = self.close_s - self.world.now_s - delay_s
         self.world.wall_time_origin_s += step_s
         self.close_s -= step_s
+        # A server reads one peer's clock a second, so its earlier readings need the same step.
+        for time in (host.program.clock._time for host in self.world.hosts if host.program):
+            for server, offset in list(time._offsets.items()):
+                time._record_offset(server, offset._make(bound_s + step_s for bound_s in offset))
 
     def wait_until(self, predicate: Callable[[], object], timeout_s: float, goal: str) -> None:
         """Run until `predicate()` is true, or report that `goal` was not reached."""
