@@ -155,18 +155,13 @@ class ApiClient:
 
     async def get_result(self) -> ElectionResult:
         """Return the result. Raises ApiError before decryption. Only the record proves counts."""
-        response = await self.get_result_response()
-        return build_result(self._manifest, response.counts, response.member_count)
 
-    async def get_result_response(self) -> ResultResponse:
-        """Return the result like `get_result`, with the end of the grace and its ballots."""
-
-        def parse_result(data: bytes) -> ResultResponse:
+        def parse_result(data: bytes) -> ElectionResult:
             result = _decode_json(data, ResultResponse)
             expected = build_result(self._manifest, result.counts, result.member_count)
             if result != msgspec.structs.replace(result, **msgspec.structs.asdict(expected)):
                 raise VerificationError("its result does not follow from the manifest and counts")
-            return result
+            return expected
 
         return await self._fetch_value("/v1/result", parse_result)
 

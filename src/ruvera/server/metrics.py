@@ -57,8 +57,10 @@ class ServerCollector(Collector):
         yield "closing_quorum", "Servers needed to close.", context.state.closing_quorum
         yield "connected_peers", "Servers with a connection.", self.transport.connected_peer_count
         yield "device_sessions", "Connected devices.", gateway.session_count
+        yield "queue_wait_seconds", "Wait of the oldest queued cast.", gateway.get_queue_wait_s()
+        yield "lobby_voters", "Voters who wait for a cluster here.", self.node.lobby.voter_count
         yield "event_loop_lag_seconds", "Smoothed timer delay.", gateway.event_loop_lag_s
-        yield "overloaded", "1 while casts are queued.", gateway.is_overloaded
+        yield "overloaded", "1 while a new cast would be queued.", gateway.is_overloaded
         yield "missing_evidence", "Copies that no live server could supply.", missing_count
         yield "peak_rss_bytes", "Peak resident memory.", _read_peak_rss_bytes()
         if context.replica.is_ready:
@@ -67,6 +69,7 @@ class ServerCollector(Collector):
     def _read_counters(self) -> Iterator[tuple[str, str, float]]:
         yield "storage_commits", "Group commits.", self.storage.commit_count
         yield "peer_frames_dropped", "Frames over a send limit.", self.transport.dropped_frame_count
+        yield "sessions_evicted", "Devices dropped at capacity.", self.node.gateway.evicted_count
         yield "connections_refused", "Connections closed before TLS.", self.admission.refused_count
 
 

@@ -74,6 +74,8 @@ class StatusBuilder:
             warnings=list(self._find_warnings(servers)),
             version=own_status.version,
             grace_s=manifest.grace_s,
+            queued_device_count=self._node.gateway.queued_count,
+            wait_reasons=list(self._find_wait_reasons()),
         )
         return self._add_ledger_fields(status) if replica.is_ready else status
 
@@ -94,6 +96,12 @@ class StatusBuilder:
             ledger_size=self._context.replica.committed_size,
             good_key_share_count=len(state.confirmed_servers),
         )
+
+    def _find_wait_reasons(self) -> Iterator[str]:
+        if self._node.gateway.queued_count:
+            yield "queued"
+        if reason := self._node.lobby.wait_reason:
+            yield reason.value
 
     def _list_servers(self) -> list[ServerStatus]:
         replica, now_s = self._context.replica, self._context.runtime.get_wall_time_s()

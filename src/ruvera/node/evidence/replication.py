@@ -128,7 +128,7 @@ class EvidenceReplication:
         if len(self._targets) < 3 * self._holder_count:
             self._add_targets(max(1, self._holder_count - len(holders)))
         if self._completion is not None:
-            self._add_attesters(self._attester_count - len(self._attestations))
+            self._add_attesters(self._attester_count - len({*self._attestations, self._own_index}))
         pending = [
             server
             for server in self._targets
