@@ -40,13 +40,13 @@ async def write_ledger(ledger: LedgerBuilder, data_directory: Path) -> None:
     ):
         store = LedgerStore(storage)
         store.write_metadata(Metadata(manifest.digest, term=1, has_data=True))
-        log = Log(store, ElectionMachine(manifest))
+        log = Log(manifest, store, ElectionMachine(manifest))
         while entries := ledger.log[log.size : log.size + CHECKPOINT_INTERVAL_ENTRIES]:
             log.append_records([LogRecord(1, *entry) for entry in entries])
             root = log.get_root(log.size)
             digest = compute_checkpoint_digest(manifest.digest, 1, log.size, root)
             signatures = sign_as_servers(ledger.election, digest, range(manifest.majority))
-            log.commit(Checkpoint(1, log.size, root, pack_signatures(signatures)))
+            log.commit(Checkpoint(1, log.size, root, pack_signatures(signatures)), is_verified=True)
             is_durable = asyncio.Event()
             store.call_when_durable(is_durable.set)
             await is_durable.wait()

@@ -25,7 +25,7 @@ PAYLOAD_SIZE = 750
 VARIANTS = {
     "all enabled": nullcontext,
     "no submissions in acknowledgements": partial(
-        patch, "ruvera.ledger.replica.MIN_ROUND_ENTRIES_TO_DEFER", inf
+        patch, "ruvera.ledger.submissions.MIN_ROUND_ENTRIES_TO_DEFER", inf
     ),
     "no longer rounds": partial(patch, "ruvera.ledger.leader.ROUND_INTERVAL_PER_ENTRY_S", 0),
     "no longer relay batches": partial(patch, "ruvera.ledger.relay.FLUSH_DELAY_PER_ENTRY_S", 0),

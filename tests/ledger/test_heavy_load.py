@@ -10,7 +10,7 @@ from ruvera.ledger.messages import (
     RelayRequest,
     Submit,
 )
-from ruvera.ledger.replica import MAX_DEFERRED_PAYLOADS, MIN_ROUND_ENTRIES_TO_DEFER
+from ruvera.ledger.submissions import MAX_DEFERRED_PAYLOADS, MIN_ROUND_ENTRIES_TO_DEFER
 from tests.support.replicas import start_cluster
 
 

@@ -10,7 +10,7 @@ from ruvera.errors import VerificationError
 from ruvera.ledger.leader import MAX_UNCOMMITTED_ENTRIES, ROUND_INTERVAL_S
 from ruvera.ledger.messages import Commit, FetchRequest
 from ruvera.ledger.replica import MAX_PAYLOAD_BYTES
-from tests.support.replicas import ReplicaCluster, start_cluster
+from tests.support.replicas import start_cluster
 
 
 @pytest.mark.parametrize("server_count", [1, 2, 3, 4, 8, 25])
@@ -65,16 +65,17 @@ def test_minority_commits_nothing_and_its_entries_are_replaced():
 
 @pytest.mark.parametrize("server_count", [5, 25])
 def test_invalid_signature_does_not_enter_a_checkpoint(server_count):
-    cluster = ReplicaCluster(server_count)
-    cluster.signing_keys[4] = SigningKey(bytes(32))
+    cluster = start_cluster(server_count)
+    signer = cluster.list_followers()[-1]
+    cluster.get_replica(signer)._context.signing_key = SigningKey(bytes(32))
     # The leader checks only the first majority of signatures, so the invalid one must be early.
     for host in cluster.hosts:
-        host.extra_fsync_s = 0.0 if host.index == 4 else 0.1
-    cluster.start_servers(cluster.indexes)
-    cluster.world.run_for(3)
+        host.extra_fsync_s = 0.0 if host.index == signer else 0.1
+    cluster.checkpoints.clear()
     cluster.commit_payloads(5)
-    assert all(4 not in signers for signers in cluster.checkpoints.values())
-    assert 4 not in cluster.get_replica(0).live_servers
+    cluster.world.run_for(3)
+    assert all(signer not in signers for signers in cluster.checkpoints.values())
+    assert signer not in cluster.get_replica(0).live_servers
 
 
 def test_rounds_are_pipelined():

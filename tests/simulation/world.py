@@ -24,6 +24,7 @@ from random import Random
 from typing import Any, Generic, TypeVar
 
 from ruvera.errors import VerificationError
+from ruvera.ledger.errors import ForkError
 from ruvera.runtime import DeleteRange, MessageT, Put, Runtime, Storage, Table
 from ruvera.serialization import Decoder, Record, encode
 
@@ -32,6 +33,7 @@ ProgramT = TypeVar("ProgramT")
 START_WALL_TIME_S = 1_800_000_000
 # Keeps a timer from appearing early after floating-point rounding of a monotonic clock.
 TIMER_LATENCY_S = 1e-6
+RESTART_DELAY_S = 1.0
 
 
 @dataclass
@@ -180,10 +182,16 @@ class SimulatedRuntime:
         self.broadcast((receiver_index,), message)
 
     def broadcast(self, receiver_indexes: Iterable[int], message: Record) -> None:
-        data = encode(message)
+        world, own_index, data = self.world, self.server_index, encode(message)
         for receiver_index in receiver_indexes:
-            if self.is_alive:  # a message filter may crash the sender in mid-broadcast
-                self.world.transmit_message(self.server_index, receiver_index, message, data)
+            if not self.is_alive:  # a message filter may crash the sender in mid-broadcast
+                return
+            if world.get_endpoint(own_index, receiver_index) is self.host:
+                world.transmit_message(own_index, receiver_index, message, data)
+            elif receiver_index == own_index:
+                self.schedule(
+                    0.0, self.handle_message, own_index, message.__struct_config__.tag, data
+                )
 
     def schedule(self, delay_s: float, callback: Callable[..., None], *arguments: Any) -> None:
         """Pass `callback` to `execute` after `delay_s` of virtual time."""
@@ -198,6 +206,11 @@ class SimulatedRuntime:
             return
         try:
             callback(*arguments)
+        except self.world.expected_exits as error:
+            self.host.exit_errors.append(error)
+            self.host.crash()
+            if isinstance(error, ForkError):
+                self.world.schedule(RESTART_DELAY_S, self.host.start)
         except Exception as error:
             error.add_note(f"on server {self.server_index} at {self.world.now_s:.4f} s")
             raise
@@ -234,6 +247,7 @@ class Host(Generic[ProgramT]):
         self.runtime: SimulatedRuntime | None = None
         self.storage: SimulatedStorage | None = None
         self.program: ProgramT | None = None
+        self.exit_errors: list[Exception] = []
         self._lost_disks: list[Disk] = []
 
     @property
@@ -300,6 +314,10 @@ class World(Generic[ProgramT]):
         self.now_s = 0.0
         self.wall_time_origin_s: float = START_WALL_TIME_S
         self.hosts = [Host(self, index, region) for index, region in enumerate(regions)]
+        # These end one process instead of the run. After a ForkError, the process is restarted.
+        self.expected_exits: tuple[type[Exception], ...] = ()
+        # By server index: a second host with that identity, and the peers that are linked to it.
+        self.duplicates: dict[int, tuple[Host[ProgramT], set[int]]] = {}
         # Each is called with (sender_index, receiver_index, message); False drops the message.
         self.message_filters: list[Callable[[int, int, Record], bool]] = []
         self.message_counts: Counter[object] = Counter()  # by tag
@@ -313,6 +331,17 @@ class World(Generic[ProgramT]):
     def list_programs(self) -> list[ProgramT]:
         """Return the program of each host that is running and not paused."""
         return [h.program for h in self.hosts if h.is_running and h.program is not None]
+
+    def add_duplicate(self, index: int, peers: set[int]) -> Host[ProgramT]:
+        """Return a new, stopped host to which the mutable `peers` are linked as server `index`."""
+        host = Host(self, index, self.hosts[index].region)
+        self.duplicates[index] = (host, peers)
+        return host
+
+    def get_endpoint(self, index: int, peer: int) -> Host[ProgramT]:
+        """Return the host that `peer` exchanges messages with as server `index`."""
+        duplicate = self.duplicates.get(index)
+        return duplicate[0] if duplicate and peer in duplicate[1] else self.hosts[index]
 
     def schedule(self, delay_s: float, callback: Callable[..., None], *arguments: Any) -> None:
         """Run `callback(*arguments)` after `delay_s`, outside any process."""
@@ -393,6 +422,6 @@ class World(Generic[ProgramT]):
 
     def _deliver_message(self, sender: int, receiver: int, tag: object, data: bytes) -> None:
         # A message in flight reaches whichever process runs on arrival, a later one included.
-        runtime = self.hosts[receiver].runtime
+        runtime = self.get_endpoint(receiver, sender).runtime
         if runtime is not None:
             runtime.execute(runtime.handle_message, (sender, tag, data))

@@ -94,6 +94,15 @@ def verify_checkpoint(manifest: Manifest, checkpoint: Checkpoint) -> None:
     verify_server_signatures(manifest, digest, signatures, manifest.majority)
 
 
+def is_valid_checkpoint(manifest: Manifest, checkpoint: Checkpoint) -> bool:
+    """Return whether `verify_checkpoint` accepts `checkpoint`."""
+    try:
+        verify_checkpoint(manifest, checkpoint)
+    except VerificationError:
+        return False
+    return True
+
+
 def hash_ledger_leaf(payload: bytes, verdict: bytes) -> bytes:
     """Return the Merkle leaf hash of an encoded entry together with its encoded verdict."""
     return hash_leaf(len(payload).to_bytes(4, "big") + payload + verdict)

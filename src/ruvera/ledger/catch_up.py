@@ -1,17 +1,22 @@
 """Fetches missed entries and checkpoints from a peer, and serves such requests.
 
-One request is outstanding at a time, so the receiver sets the rate.
+One request is outstanding at a time, so the receiver sets the rate. The peer is not trusted: it
+proves each slice under a root that the leader signed.
 """
 
-from ruvera.election.checkpoint import verify_checkpoint
+from collections import deque
+
+from ruvera.election.checkpoint import hash_ledger_leaf, is_valid_checkpoint, verify_checkpoint
 from ruvera.ledger.context import ReplicaContext
 from ruvera.ledger.follower import Follower
 from ruvera.ledger.log import NO_VERDICT
-from ruvera.ledger.messages import FetchReply, FetchRequest, LogRecord
+from ruvera.ledger.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
 
 MAX_FETCH_ENTRIES = 1024
 MAX_FETCH_BYTES = 1024 * 1024
 FETCH_TIMEOUT_S = 0.4
+# The reply to a request that has timed out is still used, unless this many others followed it.
+MAX_RECENT_REQUESTS = 8
 # Most gaps are rounds that were only reordered, and close within this time.
 REORDER_DELAY_S = 0.02
 # With many entries in flight, relays are slower. Fetching meanwhile would add to the load.
@@ -21,6 +26,8 @@ MAX_REORDER_DELAY_S = 0.4
 LARGE_GAP_ENTRIES = 512
 # If relays failed, only the leader has a round. For a larger gap it is the last resort.
 SMALL_GAP_ENTRIES = 64
+# Judging fewer entries costs less than verifying a checkpoint of 200 servers.
+MIN_PROVED_VERDICTS = 32
 
 
 class CatchUp:
@@ -36,6 +43,8 @@ class CatchUp:
     def reset_term_state(self) -> None:
         """Drop the previous term's request."""
         self._request: FetchRequest | None = None
+        # Each with the leader's root at its `end_index`.
+        self._recent_requests: deque[tuple[FetchRequest, bytes]] = deque(maxlen=MAX_RECENT_REQUESTS)
         self._failure_count = 0
         self._has_tried_log_end = False
 
@@ -64,65 +73,80 @@ class CatchUp:
     def handle_fetch_request(self, sender: int, request: FetchRequest) -> None:
         """Reply with the requested entries that are known to be in the leader's log."""
         context, log, first_index = self._context, self._context.log, request.first_index
-        if request.term != context.term or first_index > context.matched_size:
-            context.runtime.send(sender, FetchReply(request.term, first_index, 0, (), 0, None))
+        if (
+            request.term != context.term
+            or not first_index <= request.end_index <= context.matched_size
+        ):
+            context.runtime.send(sender, FetchReply(request))
             return
-        end_index = min(context.matched_size, request.end_index, first_index + MAX_FETCH_ENTRIES)
-        records = _limit_bytes(log.read_records(first_index, end_index))
-        reply = FetchReply(
-            term=context.term,
-            first_index=first_index,
-            previous_term=log.get_last_term(first_index),
-            records=tuple(records),
-            committed_size=log.committed_size,
-            checkpoint=log.find_checkpoint(request.committed_size + 1, first_index + len(records)),
-        )
-        context.runtime.send(sender, reply)
+        max_end_index = min(request.end_index, first_index + MAX_FETCH_ENTRIES)
+        records = tuple(_limit_bytes(log.read_records(first_index, max_end_index)))
+        end_index = first_index + len(records)
+        proof = log.tree.prove_slice(first_index, end_index, request.end_index)
+        verdict_proof, verified = None, log.verified_checkpoint
+        if len(records) >= MIN_PROVED_VERDICTS and verified and verified.size >= end_index:
+            verdict_proof = VerdictProof(
+                verified, log.tree.prove_slice(first_index, end_index, verified.size)
+            )
+        checkpoint = log.find_checkpoint(request.committed_size + 1, end_index)
+        context.runtime.send(sender, FetchReply(request, records, proof, verdict_proof, checkpoint))
 
     def handle_fetch_reply(self, sender: int, reply: FetchReply) -> None:
-        """Merge a slice, even a late one, and request the next."""
-        if reply.term != self._context.term:
+        """Merge a slice, even a late one, and request the next. An invalid one times out."""
+        log, first_index = self._context.log, reply.request.first_index
+        root = dict(self._recent_requests).get(reply.request)
+        if root is None:
             return
-        if reply.checkpoint is not None:
-            verify_checkpoint(self._context.manifest, reply.checkpoint)
-        has_content = bool(reply.records) or reply.checkpoint is not None
-        is_usable = has_content and not self._context.log.is_backlogged
-        request = self._request
-        if request and sender == self._source and reply.first_index == request.first_index:
+        is_connected = bool(reply.records) and self._verify_records(reply, root)
+        checkpoint = reply.checkpoint
+        if checkpoint is not None and not is_valid_checkpoint(self._context.manifest, checkpoint):
+            checkpoint = None  # An honest source may have it from a malicious leader.
+        is_usable = bool(reply.records or checkpoint) and not log.is_backlogged
+        if reply.request == self._request and sender == self._source:
             self._request = None
             self._failure_count = 0 if is_usable else self._failure_count + 1
-            end_index = reply.first_index + len(reply.records)
-            if is_usable and self._follower.leader_size - end_index >= LARGE_GAP_ENTRIES:
+            if is_usable and is_connected and self._should_continue(reply):
                 # Requested before the merge, so that the transfer overlaps with it.
-                self._send_request(end_index)
-        if is_usable:
-            self._merge_reply(reply)
+                self._send_request(first_index + len(reply.records))
+        if reply.records:
+            self._follower.merge_records(first_index, is_connected, _list_trusted_records(reply))
+        if checkpoint is not None and self._is_matched(checkpoint.size, checkpoint.root):
+            self._context.commit(checkpoint, is_verified=True)
+        self._follower.apply_buffered_rounds()
         self.schedule_gap_check()
 
+    def _verify_records(self, reply: FetchReply, root: bytes) -> bool:
+        """Verify both proofs of a slice, and return whether it connects to this log."""
+        tree, request = self._context.log.tree, reply.request
+        first_index = request.first_index
+        leaves = [hash_ledger_leaf(record.payload, record.verdict) for record in reply.records]
+        shared_size = tree.verify_slice(first_index, leaves, request.end_index, reply.proof, root)
+        if reply.verdict_proof is not None:
+            checkpoint, proof = reply.verdict_proof.checkpoint, reply.verdict_proof.proof
+            tree.verify_slice(first_index, leaves, checkpoint.size, proof, checkpoint.root)
+            verify_checkpoint(self._context.manifest, checkpoint)
+        return shared_size == first_index
+
+    def _is_matched(self, size: int, root: bytes) -> bool:
+        return size <= self._context.matched_size and self._context.log.has_prefix(size, root)
+
+    def _should_continue(self, reply: FetchReply) -> bool:
+        """Return whether a large gap remains, and the source has not slowed the transfer."""
+        records = reply.records
+        byte_count = sum(len(record.payload) + len(record.verdict) for record in records)
+        is_full = len(records) >= MAX_FETCH_ENTRIES or byte_count >= MAX_FETCH_BYTES
+        end_index = reply.request.first_index + len(records)
+        return is_full and self._follower.leader_size - end_index >= LARGE_GAP_ENTRIES
+
     def _start_transfer(self) -> None:
-        first_index = self._context.matched_size
-        if not self._has_tried_log_end:
-            # The uncommitted suffix is long after a restart, and rarely conflicts.
+        first_index, log_size = self._context.matched_size, self._context.log.size
+        gap_end = self._follower.find_gap_end(first_index)
+        if not self._has_tried_log_end and gap_end is not None and gap_end[0] > log_size:
+            # The uncommitted suffix can be long after a restart, and rarely conflicts.
             self._has_tried_log_end = True
-            first_index = min(self._context.log.size, self._follower.leader_size)
+            first_index = log_size
         self._source = self._choose_source()
         self._send_request(first_index)
-
-    def _merge_reply(self, reply: FetchReply) -> None:
-        # A majority has computed the verdicts of committed entries. This server may be among the
-        # first to sign the others, and so judges those itself.
-        records = [
-            record
-            if index < reply.committed_size
-            else LogRecord(record.term, record.payload, NO_VERDICT)
-            for index, record in enumerate(reply.records, reply.first_index)
-        ]
-        if self._follower.merge_records(reply.first_index, reply.previous_term, records):
-            if reply.checkpoint is not None and reply.checkpoint.size <= self._context.matched_size:
-                self._context.commit(reply.checkpoint)
-            self._follower.apply_buffered_rounds()
-        else:
-            self._request = None  # The slice after this one would not connect either.
 
     def _should_fetch(self, size: int, committed_size: int) -> bool:
         context = self._context
@@ -145,9 +169,11 @@ class CatchUp:
 
     def _send_request(self, first_index: int) -> None:
         committed_size = self._context.log.committed_size
-        end_index = max(first_index, self._follower.find_gap_end(first_index))
+        # Without a gap, the request is only for a checkpoint.
+        end_index, root = self._follower.find_gap_end(first_index) or (first_index, b"")
         request = FetchRequest(self._context.term, first_index, end_index, committed_size)
         self._request = request
+        self._recent_requests.append((request, root))
         self._context.runtime.send(self._source, request)
         # The timeout grows with each failure, so that a slow link is not sent duplicates forever.
         timeout_s = FETCH_TIMEOUT_S * min(1 + self._failure_count, 8)
@@ -158,6 +184,13 @@ class CatchUp:
             self._request = None
             self._failure_count += 1
             self.schedule_gap_check()
+
+
+def _list_trusted_records(reply: FetchReply) -> list[LogRecord]:
+    """Return the records of a verified `reply`, with verdicts only if a majority signed them."""
+    if reply.verdict_proof is not None:
+        return list(reply.records)
+    return [LogRecord(record.term, record.payload, NO_VERDICT) for record in reply.records]
 
 
 def _limit_bytes(records: list[LogRecord]) -> list[LogRecord]:

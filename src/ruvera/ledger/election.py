@@ -1,25 +1,19 @@
-"""Leader election and cold start: a pre-vote that changes no term, then a vote."""
+"""The candidate's role in a leader election: a pre-vote that changes no term, then a vote."""
 
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
-from enum import Enum, auto
-from math import log2
+from math import inf, log2
 
 from msgspec.structs import replace
 
+from ruvera.ledger.campaign import Campaign, Mandate
 from ruvera.ledger.context import ReplicaContext
-from ruvera.ledger.messages import PreVoteRequest, VoteReply, VoteRequest, VoterStatus
-from ruvera.ledger.quorum import (
-    COLD_START_DELAY_S,
-    describe_missing_quorum,
-    has_cold_start_quorum,
-    has_member_quorum,
-)
+from ruvera.ledger.messages import ElectionKind, PreVoteRequest, VoteReply, VoteRequest, VoterStatus
+from ruvera.ledger.quorum import has_quorum
+from ruvera.ledger.terms import ReportedTerms
+from ruvera.ledger.vetoes import Vetoes
+from ruvera.ledger.voter import ELECTION_TIMEOUT_S, Voter
 
-ELECTION_TIMEOUT_S = 1.2
-# A server supports no candidate while it has heard from a leader within this time.
-LEADER_LEASE_S = 0.8
 REPLY_TIMEOUT_S = 1.0
 # The vote waits for two consecutive fsyncs, the candidate's and the voter's.
 VOTE_TIMEOUT_S = 2.5
@@ -29,57 +23,41 @@ RANK_STEP_S = 0.3
 # Bounds how long a candidate that cannot win, for example behind a one-way partition, keeps
 # others from trying.
 MAX_DEFERRAL_S = 3.0
-
-
-class _Phase(Enum):
-    PRE_VOTE = auto()
-    VOTE = auto()
-    COLD_START_VOTE = auto()
-
-
-@dataclass(slots=True)
-class _Campaign:
-    phase: _Phase
-    request_id: int
-    deadline_s: float
-    status: VoterStatus
-    voters: dict[int, VoterStatus]
-    # Started because MAX_DEFERRAL_S elapsed, and so not given up for another candidate.
-    is_overdue: bool = False
+# The interval between two elections that one peer's unproved term causes doubles up to this.
+MAX_REELECTION_INTERVAL_S = 256.0
 
 
 class LeaderElection:
-    """The candidate and voter roles.
+    """Decides when this server campaigns. `on_elected` is called when it wins the current term."""
 
-    `on_elected(voters, is_cold_start)` is called when this server wins the current term.
-    """
-
-    def __init__(
-        self, context: ReplicaContext, on_elected: Callable[[dict[int, VoterStatus], bool], None]
-    ) -> None:
+    def __init__(self, context: ReplicaContext, on_elected: Callable[[Mandate], None]) -> None:
+        # The replies to the last pre-vote, while there is no leader.
+        self.last_voters: list[VoterStatus] = []
         self._context = context
         self._on_elected = on_elected
-        self._campaign: _Campaign | None = None
-        self._last_voters: list[VoterStatus] = []
-        self._started_s = 0.0
+        self._terms = ReportedTerms(context)
+        self._voter = Voter(context, self._terms)
+        self._vetoes = Vetoes(context)
+        self._campaign: Campaign | None = None
         self._next_campaign_s: float | None = None
         self._deferred_until_s = 0.0
+        # For each peer: the earliest next election on its demand, and the interval after that.
+        self._reelection_limits_s: dict[int, tuple[float, float]] = {}
+        # What has been tried since the last leader that obtained a checkpoint.
+        self._supported_candidates: set[int] = set()
+        self._failed_kind: ElectionKind | None = None
+        self._has_abandoned_campaign = False
 
     def start(self) -> None:
         """Record that this server is reachable from now on."""
-        self._started_s = self._context.clock.get_time_s()
-
-    def describe_blocker(self) -> str:
-        """Say why there is no leader, from the replies to this server's last pre-vote."""
-        return describe_missing_quorum(self._context.manifest, self._last_voters)
+        self._voter.last_progress_s = self._context.clock.get_time_s()
 
     def handle_tick(self) -> None:
         """Detect the leader's failure, and start or expire a campaign."""
         context = self._context
         now_s = context.clock.get_time_s()
         if context.has_leader and now_s - context.last_append_s < ELECTION_TIMEOUT_S:
-            self._campaign = self._next_campaign_s = None
-            self._last_voters = []
+            self.record_leader()
             return
         context.has_leader = False
         if self._campaign is not None:
@@ -90,61 +68,79 @@ class LeaderElection:
             self._next_campaign_s = now_s + self._compute_rank_delay_s()
         deferred_until_s = min(self._deferred_until_s, self._next_campaign_s + MAX_DEFERRAL_S)
         if now_s >= max(self._next_campaign_s, deferred_until_s) and not context.log.is_backlogged:
-            self._start_pre_vote(is_overdue=now_s < self._deferred_until_s)
+            self.start_pre_vote(now_s < self._deferred_until_s or self._has_abandoned_campaign)
+
+    def record_leader(self) -> None:
+        """Record that the current term has a leader, which may be this server."""
+        context, checkpoint = self._context, self._context.log.verified_checkpoint
+        self._campaign = self._next_campaign_s = None
+        self.last_voters = []
+        if checkpoint is not None and checkpoint.term == context.term:
+            self._voter.last_progress_s = context.last_append_s
+            self._vetoes.reset_timeouts()
+            self._supported_candidates.clear()
+            self._failed_kind, self._has_abandoned_campaign = None, False
 
     def cancel_campaign(self) -> None:
         """Ignore further replies to the current campaign."""
         self._campaign = None
 
+    def accept_later_term(self, sender: int, term: int) -> bool:
+        """Return whether this leader must be elected again, so that `sender` can follow it."""
+        self._terms.record_term(sender, term)
+        now_s = self._context.clock.get_time_s()
+        earliest_s, interval_s = self._reelection_limits_s.get(sender, (-inf, REPLY_TIMEOUT_S))
+        if now_s < earliest_s:
+            return False
+        next_interval_s = min(2 * interval_s, MAX_REELECTION_INTERVAL_S)
+        self._reelection_limits_s[sender] = (now_s + interval_s, next_interval_s)
+        return True
+
+    def start_pre_vote(self, is_overdue: bool) -> None:
+        """Ask every server for its status."""
+        context = self._context
+        campaign = self._create_campaign(None, REPLY_TIMEOUT_S)
+        campaign.is_overdue, self._has_abandoned_campaign = is_overdue, False
+        context.runtime.broadcast(
+            context.peers, PreVoteRequest(campaign.request_id, campaign.status)
+        )
+        own_reply = VoteReply(campaign.request_id, campaign.status)
+        self.handle_vote_reply(context.server_index, own_reply)
+
     def handle_pre_vote_request(self, sender: int, request: PreVoteRequest) -> None:
         """Report this server's status, and defer to a better candidate."""
         context = self._context
+        self._terms.record_term(sender, request.status.term)
         if sender == context.term_owner and request.status.term >= context.term:
             context.has_leader = False  # The leader stepped down or restarted.
-        status = self._build_status()
-        context.runtime.send(sender, VoteReply(request.request_id, status))
-        if not status.has_leader and self._should_defer(sender, request.status, status):
+        reply = self._voter.answer_pre_vote(request)
+        context.runtime.send(sender, reply)
+        if not reply.status.has_leader and self._should_defer(sender, request.status, reply.status):
+            self._has_abandoned_campaign |= self._campaign is not None
             self._campaign = None
-            self._deferred_until_s = context.clock.get_time_s() + ELECTION_TIMEOUT_S
-            self._deferred_until_s += self._compute_rank_delay_s()
+            self._deferred_until_s = self._compute_next_turn_s()
 
     def handle_vote_request(self, sender: int, request: VoteRequest) -> None:
-        """Grant the vote, once its term is durable, if the candidate's log is not behind."""
-        context, status = self._context, self._build_status()
-        if request.status.term <= context.term or status.has_leader or context.log.is_backlogged:
-            return
-        if request.status.log_position < status.log_position:
-            return
-        if not context.is_member and not request.is_cold_start:
-            return
-        context.observe_term(request.status.term)
-        context.is_cold_start_voter = request.is_cold_start
-        self._next_campaign_s = (
-            context.clock.get_time_s() + ELECTION_TIMEOUT_S + self._compute_rank_delay_s()
-        )
-        reply = VoteReply(request.request_id, self._build_status())
-        context.call_when_durable(lambda: context.runtime.send(sender, reply))
+        """Vote if possible. Only a candidate's first attempt postpones this server's own."""
+        if self._voter.grant_vote(sender, request) and sender not in self._supported_candidates:
+            self._supported_candidates.add(sender)
+            self._next_campaign_s = self._compute_next_turn_s()
 
     def handle_vote_reply(self, sender: int, reply: VoteReply) -> None:
         """Count a reply, and advance the campaign if it completes a quorum."""
         context, campaign = self._context, self._campaign
         if campaign is None or reply.request_id != campaign.request_id or context.has_leader:
             return
-        campaign.voters[sender] = self._demote_superseded(sender, reply.status, campaign.status)
-        manifest, voters = context.manifest, campaign.voters.values()
-        if len(voters) < manifest.majority:
+        self._terms.record_term(sender, reply.status.term)
+        status = self._demote_superseded(sender, reply.status, campaign.status)
+        campaign.add_reply(context.manifest, sender, replace(reply, status=status))
+        if len(campaign.replies) < context.manifest.majority:
             return
-        if campaign.phase is _Phase.PRE_VOTE:
-            if has_member_quorum(manifest, campaign.status, voters):
-                self._start_vote(_Phase.VOTE, campaign)
-            elif len(voters) == manifest.server_count:
-                self._try_cold_start(campaign)
-            return
-        is_cold_start = campaign.phase is _Phase.COLD_START_VOTE
-        has_quorum = has_cold_start_quorum if is_cold_start else has_member_quorum
-        if has_quorum(manifest, campaign.status, voters):
+        if campaign.kind is None:
+            self._try_vote(campaign, len(campaign.replies) == context.manifest.server_count)
+        elif self._can_win(campaign, campaign.kind):
             self._campaign = None
-            self._on_elected(campaign.voters, is_cold_start)
+            self._on_elected(campaign.build_mandate(context, campaign.kind))
 
     def _demote_superseded(
         self, server: int, status: VoterStatus, candidate: VoterStatus
@@ -161,61 +157,61 @@ class LeaderElection:
             return False
         if self._campaign is None:
             return True
-        if self._campaign.phase is not _Phase.PRE_VOTE or self._campaign.is_overdue:
+        if self._campaign.kind is not None or self._campaign.is_overdue:
             return False
         # Of two concurrent candidates with equal logs, exactly one must continue.
         return other.log_position > own.log_position or sender < self._context.server_index
 
-    def _start_pre_vote(self, is_overdue: bool) -> None:
-        campaign = self._create_campaign(_Phase.PRE_VOTE, REPLY_TIMEOUT_S)
-        campaign.is_overdue = is_overdue
-        self._send_request(PreVoteRequest(campaign.request_id, campaign.status))
+    def _can_win(self, campaign: Campaign, kind: ElectionKind) -> bool:
+        if not has_quorum(self._context.manifest, kind, campaign.status, campaign.list_voters()):
+            return False
+        return kind is ElectionKind.MEMBERS or not self._vetoes.is_vetoed(
+            campaign.status, campaign.replies
+        )
 
-    def _expire_campaign(self, campaign: _Campaign) -> None:
+    def _expire_campaign(self, campaign: Campaign) -> None:
         self._campaign = None
-        if campaign.phase is _Phase.PRE_VOTE:
-            self._last_voters = list(campaign.voters.values())
-            # Only now has every reachable server had the time to report a more advanced log.
-            self._try_cold_start(campaign)
+        if campaign.kind is None:
+            self.last_voters = campaign.list_voters()
+            self._try_vote(campaign, is_complete=True)
 
-    def _try_cold_start(self, pre_vote: _Campaign) -> None:
-        if has_cold_start_quorum(self._context.manifest, pre_vote.status, pre_vote.voters.values()):
-            self._start_vote(_Phase.COLD_START_VOTE, pre_vote)
+    def _try_vote(self, pre_vote: Campaign, is_complete: bool) -> None:
+        """Start a vote that can win. `is_complete` if every reachable server could have vetoed."""
+        # A voter may promise a quorum of one kind and then withhold its vote or its signatures.
+        for kind in sorted(ElectionKind, key=lambda kind: kind is self._failed_kind):
+            if kind is not ElectionKind.MEMBERS and not is_complete:
+                return
+            if self._can_win(pre_vote, kind):
+                self._start_vote(kind)
+                return
 
-    def _start_vote(self, phase: _Phase, pre_vote: _Campaign) -> None:
+    def _start_vote(self, kind: ElectionKind) -> None:
         context = self._context
-        term = max(status.term for status in pre_vote.voters.values()) + 1
-        context.observe_term(term + (context.server_index - term) % context.manifest.server_count)
-        context.is_cold_start_voter = phase is _Phase.COLD_START_VOTE
-        campaign = self._create_campaign(phase, VOTE_TIMEOUT_S)
-        request = VoteRequest(campaign.request_id, campaign.status, context.is_cold_start_voter)
-        context.call_when_durable(lambda: self._send_request(request))
+        context.observe_term(self._terms.choose_next_term(kind))
+        self._failed_kind = kind
+        campaign = self._create_campaign(kind, VOTE_TIMEOUT_S)
 
-    def _create_campaign(self, phase: _Phase, timeout_s: float) -> _Campaign:
+        def build_request(server: int) -> VoteRequest:
+            nonce = context.log.incarnations.get_nonce(server)
+            return VoteRequest(campaign.request_id, campaign.status, kind, nonce)
+
+        def send_requests() -> None:
+            for peer in context.peers:
+                context.runtime.send(peer, build_request(peer))
+            own_vote = self._voter.sign_vote(build_request(context.server_index))
+            self.handle_vote_reply(context.server_index, own_vote)
+
+        context.call_when_durable(send_requests)
+
+    def _create_campaign(self, kind: ElectionKind | None, timeout_s: float) -> Campaign:
         request_id = self._context.runtime.rng.getrandbits(63)
         deadline_s = self._context.clock.get_time_s() + timeout_s
         self._next_campaign_s = None
-        self._campaign = _Campaign(phase, request_id, deadline_s, self._build_status(), {})
+        self._campaign = Campaign(kind, request_id, deadline_s, self._voter.build_status())
         return self._campaign
 
-    def _send_request(self, request: PreVoteRequest | VoteRequest) -> None:
-        context = self._context
-        context.runtime.broadcast(context.peers, request)
-        self.handle_vote_reply(context.server_index, VoteReply(request.request_id, request.status))
-
-    def _build_status(self) -> VoterStatus:
-        context, log = self._context, self._context.log
-        leaderless_s = context.clock.get_time_s() - max(context.last_append_s, self._started_s)
-        return VoterStatus(
-            term=context.term,
-            last_term=log.get_last_term(log.size),
-            size=log.size,
-            nonce=context.nonce,
-            is_member=context.is_member,
-            has_data=context.has_data,
-            has_leader=context.has_leader and leaderless_s < LEADER_LEASE_S,
-            has_cold_start_delay_elapsed=leaderless_s >= COLD_START_DELAY_S,
-        )
+    def _compute_next_turn_s(self) -> float:
+        return self._context.clock.get_time_s() + ELECTION_TIMEOUT_S + self._compute_rank_delay_s()
 
     def _compute_rank_delay_s(self) -> float:
         """Return this server's delay in an order of succession that all servers compute alike.

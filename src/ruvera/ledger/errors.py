@@ -1,10 +1,31 @@
-"""The error that stops a server whose data directory cannot be used."""
+"""The ledger's errors that stop a server."""
 
 from ruvera.errors import RuveraError
 
 
 class LedgerError(RuveraError):
-    """The stored ledger is unusable, and the server must stop."""
+    """This process cannot continue with its ledger, and must stop."""
+
+
+class SupersededError(LedgerError):
+    """Another process has rejoined with this server's keys. This one must not be restarted."""
+
+    def __init__(self, server_name: str) -> None:
+        super().__init__(
+            f"another process with the keys of server {server_name} has replaced this one. Run "
+            "one process for each key directory; starting this one again would stop the other"
+        )
+
+
+class ForkError(LedgerError):
+    """This process committed entries that other servers have replaced. It must be restarted."""
+
+    def __init__(self, shared_size: int, committed_size: int) -> None:
+        super().__init__(
+            f"the ledger has forked between entries {shared_size} and {committed_size}, through a "
+            "malicious server or `ruvera recover`, and receipted ballots may be lost. Tell the "
+            "election officer, and start this server again: it then adopts the others' entries"
+        )
 
 
 class CorruptLedgerError(LedgerError):

@@ -1,29 +1,48 @@
 """The current incarnation of each server, according to the Rejoined entries of a log."""
 
-from ruvera.election.entries import Rejoined, TermStarted, decode_entry, encode_entry
-from ruvera.serialization import encode
+from contextlib import suppress
 
-# Comparing prefixes avoids decoding every payload a second time.
-_REJOINED_PREFIX = encode_entry(Rejoined(0, b"")).removesuffix(encode(0) + 3 * encode(b""))
-_TERM_STARTED_PREFIX = encode_entry(TermStarted(0, 0)).removesuffix(encode(0) + encode(0))
+from ruvera.crypto.hashing import hash_fields
+from ruvera.election.checkpoint import verify_server_signature
+from ruvera.election.entries import Rejoined
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.ledger.payloads import decode_consensus_entry
 
 
-def is_consensus_entry(payload: bytes) -> bool:
-    """Return whether `payload` has a type that only a leader may create."""
-    return payload.startswith((_REJOINED_PREFIX, _TERM_STARTED_PREFIX))
+def compute_rejoin_digest(
+    manifest: Manifest, server: int, nonce: bytes, previous_nonce: bytes
+) -> bytes:
+    """Return the message that the process with `nonce` signs to replace its predecessor."""
+    return hash_fields("rejoin", manifest.digest, server, nonce, previous_nonce)
 
 
 class Incarnations:
-    """Like a Raft configuration change, a Rejoined entry takes effect when it is appended."""
+    """Like a Raft configuration change, a Rejoined entry takes effect when it is appended.
 
-    def __init__(self) -> None:
+    An invalid one has no effect. That includes the unsigned ones of release 0.2.0, whose
+    processes ended with the upgrade.
+    """
+
+    def __init__(self, manifest: Manifest) -> None:
+        self._manifest = manifest
         self._history: dict[int, list[tuple[int, bytes]]] = {}
 
+    def verify_entry(self, entry: Rejoined) -> None:
+        """Require that `entry` replaces the current nonce, and that its server signed it."""
+        if entry.previous_nonce != self.get_nonce(entry.server):
+            raise VerificationError(f"Rejoined of server {entry.server} names an outdated nonce")
+        digest = compute_rejoin_digest(
+            self._manifest, entry.server, entry.nonce, entry.previous_nonce
+        )
+        verify_server_signature(self._manifest, entry.server, digest, entry.signature)
+
     def record_entry(self, index: int, payload: bytes) -> None:
-        """Track the entry at `index` if it is a Rejoined."""
-        if payload.startswith(_REJOINED_PREFIX):
-            entry = decode_entry(payload)
-            if isinstance(entry, Rejoined):
+        """Track the entry at `index` if it is a valid Rejoined."""
+        entry = decode_consensus_entry(payload)
+        if isinstance(entry, Rejoined):
+            with suppress(VerificationError):
+                self.verify_entry(entry)
                 self._history.setdefault(entry.server, []).append((index, entry.nonce))
 
     def truncate(self, size: int) -> None:
@@ -32,10 +51,18 @@ class Incarnations:
             while history and history[-1][0] >= size:
                 history.pop()
 
+    def get_nonce(self, server: int) -> bytes:
+        """Return the nonce of the last Rejoined entry of `server`, or an empty one."""
+        history = self._history.get(server)
+        return history[-1][1] if history else b""
+
     def is_current(self, server: int, nonce: bytes) -> bool:
         """Return whether the last Rejoined entry of `server` has `nonce`."""
-        history = self._history.get(server)
-        return history[-1][1] == nonce if history else False
+        return bool(nonce) and self.get_nonce(server) == nonce
+
+    def is_superseded(self, server: int, nonce: bytes) -> bool:
+        """Return whether a Rejoined entry of `server` has replaced `nonce`."""
+        return any(item == nonce for _, item in self._history.get(server, [])[:-1])
 
     def get_rejoin_index(self, server: int) -> int:
         """Return the index of the last Rejoined entry of `server`, or -1."""

@@ -5,9 +5,10 @@ for earlier rounds, and a follower that misses one fetches it from a peer.
 """
 
 import logging
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass, field
-from math import inf
+from hmac import compare_digest
+from math import inf, nextafter
 
 from ruvera.election.checkpoint import (
     Checkpoint,
@@ -16,19 +17,23 @@ from ruvera.election.checkpoint import (
     pack_signatures,
     verify_server_signature,
 )
-from ruvera.election.entries import Rejoined, TermStarted, encode_entry
+from ruvera.election.entries import Rejoined, encode_entry
 from ruvera.errors import VerificationError
+from ruvera.ledger.authentication import sign_leader_message
+from ruvera.ledger.campaign import Mandate
 from ruvera.ledger.context import ReplicaContext
-from ruvera.ledger.liveness import FailureDetector
+from ruvera.ledger.liveness import QUORUM_TIMEOUT_S, FailureDetector
 from ruvera.ledger.log import NO_VERDICT
 from ruvera.ledger.messages import (
     Acknowledgement,
     Append,
+    Authority,
     Commit,
+    ElectionKind,
     LogRecord,
     RejoinRequest,
-    VoterStatus,
 )
+from ruvera.ledger.payloads import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES
 from ruvera.ledger.relay import FanOut
 
 logger = logging.getLogger(__name__)
@@ -41,8 +46,9 @@ ROUND_INTERVAL_S = 0.05
 # Under heavy load the entries themselves need the leader's CPU, so rounds become less frequent.
 ROUND_INTERVAL_PER_ENTRY_S = 0.0013
 MAX_ROUND_INTERVAL_S = 0.18
-MAX_BATCH_BYTES = 256 * 1024
-MAX_UNCOMMITTED_ENTRIES = 8192
+# Followers may acknowledge heartbeats and yet withhold their signatures.
+COMMIT_TIMEOUT_S = 2 * QUORUM_TIMEOUT_S
+MAX_UNCOMMITTED_ENTRIES = MAX_BATCH_ENTRIES
 MAX_UNCOMMITTED_BYTES = 32 * 1024 * 1024
 
 
@@ -56,44 +62,65 @@ class _Round:
     signatures: dict[int, bytes] = field(default_factory=dict)
 
 
+class _UncommittedPayloads:
+    """Admits payloads within the limits, of which f senders together cannot use all."""
+
+    def __init__(self, fault_limit: int) -> None:
+        self._share_count = fault_limit + 1
+        self._senders: dict[bytes, int] = {}
+        self._total_bytes = 0
+        self._entry_counts: Counter[int] = Counter()
+        self._byte_counts: Counter[int] = Counter()
+
+    def admit_payload(self, sender: int, payload: bytes) -> bool:
+        entry_count = max(len(self._senders), self._share_count * self._entry_counts[sender])
+        byte_count = max(self._total_bytes, self._share_count * self._byte_counts[sender])
+        if (
+            payload in self._senders
+            or entry_count >= MAX_UNCOMMITTED_ENTRIES
+            or byte_count >= MAX_UNCOMMITTED_BYTES
+        ):
+            return False
+        self._senders[payload] = sender
+        self._update_counts(sender, 1, len(payload))
+        return True
+
+    def remove_payload(self, payload: bytes) -> None:
+        if payload in self._senders:
+            self._update_counts(self._senders.pop(payload), -1, -len(payload))
+
+    def _update_counts(self, sender: int, entry_count: int, byte_count: int) -> None:
+        self._entry_counts[sender] += entry_count
+        self._byte_counts[sender] += byte_count
+        self._total_bytes += byte_count
+
+
 class Leader:
     """Exists from the election of this server until `stop`."""
 
-    def __init__(
-        self,
-        context: ReplicaContext,
-        voters: dict[int, VoterStatus],
-        is_cold_start: bool,
-        relay_group_size: int,
-    ) -> None:
+    def __init__(self, context: ReplicaContext, mandate: Mandate, relay_group_size: int) -> None:
         self._context = context
-        self._detector = FailureDetector(context, voters)
+        self._mandate = mandate
+        self._detector = FailureDetector(context, mandate.voter_nonces)
         self._fan_out = FanOut(context, relay_group_size)
-        # The voters of a cold start count toward checkpoints before they are members.
-        self._cold_start_nonces = (
-            {server: status.nonce for server, status in voters.items()} if is_cold_start else {}
-        )
+        # The voters of a cold start or recovery count toward checkpoints before they are members.
+        is_by_members = mandate.authority.kind is ElectionKind.MEMBERS
+        self._cold_start_nonces = {} if is_by_members else mandate.voter_nonces
         self._invalid_signer_nonces: dict[int, bytes] = {}
         self._silent_servers: frozenset[int] = frozenset()
         self._queue: deque[bytes] = deque()
         self._rejoin_queue: dict[int, bytes] = {}
-        self._uncommitted_payloads: set[bytes] = set()
-        self._uncommitted_bytes = 0
+        self._uncommitted = _UncommittedPayloads(context.manifest.fault_limit)
         self._rounds: dict[int, _Round] = {}
-        self._next_batch_s = self._last_probe_s = -inf
+        self._next_batch_s = self._last_probe_s = self._last_sent_s = -inf
+        self._commit_deadline_s = inf
         self._is_batch_scheduled = False
         self._is_stopped = False
 
     def start(self) -> None:
         """Append the term's first entries and send them directly, since no relay is proven yet."""
         context = self._context
-        payloads = [encode_entry(TermStarted(context.term, context.server_index))]
-        payloads += [
-            encode_entry(Rejoined(server, nonce))
-            for server, nonce in sorted(self._cold_start_nonces.items())
-            if not context.log.incarnations.is_current(server, nonce)
-        ]
-        append = self._build_append(tuple(payloads))
+        append = self._build_append(self._mandate.first_payloads, self._mandate.authority)
         context.runtime.broadcast(context.peers, append)
         self._append_locally(append)
 
@@ -103,8 +130,13 @@ class Leader:
         self._context.has_leader = False
 
     def has_quorum(self) -> bool:
-        """Return whether a majority still acknowledges this leader."""
-        return self._detector.has_quorum(self._context.clock.get_time_s())
+        """Return whether a majority still acknowledges this leader and signs its rounds."""
+        now_s = self._context.clock.get_time_s()
+        return self._detector.has_quorum(now_s) and now_s < self._commit_deadline_s
+
+    def send_authority(self, receiver: int) -> None:
+        """Send `receiver` a heartbeat with the votes that elected this leader."""
+        self._context.runtime.send(receiver, self._build_append((), self._mandate.authority))
 
     def handle_tick(self) -> None:
         """Update the live servers, and send the heartbeats that are due."""
@@ -112,7 +144,7 @@ class Leader:
         now_s = context.clock.get_time_s()
         previous_live_servers = context.live_servers
         context.live_servers = self._detector.list_live_servers(now_s)
-        context.lagging_servers = self._detector.list_lagging_servers(context.live_servers)
+        context.lagging_servers = self._detector.list_lagging_servers(context.live_servers, now_s)
         self._silent_servers = frozenset(self._detector.list_silent_servers(now_s))
         is_idle = not self._is_batch_scheduled
         is_due = is_idle and now_s - context.last_append_s >= HEARTBEAT_INTERVAL_S
@@ -122,34 +154,27 @@ class Leader:
             self._last_probe_s = now_s
             self._fan_out.send_probe(self._build_append(()), self._silent_servers)
 
-    def enqueue_payload(self, payload: bytes) -> None:
+    def enqueue_payload(self, sender: int, payload: bytes) -> None:
         """Queue `payload`, unless it is a retry of an uncommitted one or the queue is full."""
-        if (
-            payload in self._uncommitted_payloads
-            or len(self._uncommitted_payloads) >= MAX_UNCOMMITTED_ENTRIES
-            or self._uncommitted_bytes >= MAX_UNCOMMITTED_BYTES
-        ):
-            return
-        self._uncommitted_payloads.add(payload)
-        self._uncommitted_bytes += len(payload)
-        self._queue.append(payload)
-        self._schedule_batch()
+        if self._uncommitted.admit_payload(sender, payload):
+            self._queue.append(payload)
+            self._schedule_batch()
 
     def handle_rejoin_request(self, sender: int, request: RejoinRequest) -> None:
         """Queue a Rejoined entry for `sender`."""
         incarnations = self._context.log.incarnations
-        # A delayed request of an earlier incarnation has not seen its successor's entry, and
-        # must not supersede it.
-        is_outdated = request.size <= incarnations.get_rejoin_index(sender)
-        if not is_outdated and not incarnations.is_current(sender, request.nonce):
-            self._rejoin_queue[sender] = encode_entry(Rejoined(sender, request.nonce))
+        # A retry, or a delayed request of an earlier incarnation, names an outdated nonce.
+        if request.previous_nonce == incarnations.get_nonce(sender):
+            entry = Rejoined(sender, request.nonce, request.previous_nonce, request.signature)
+            incarnations.verify_entry(entry)
+            self._rejoin_queue[sender] = encode_entry(entry)
             self._schedule_batch()
 
     def handle_acknowledgements(self, items: tuple[Acknowledgement, ...]) -> None:
         """Count `items` of this term, and commit each round that gets a majority."""
         now_s = self._context.clock.get_time_s()
         for item in items:
-            if self._is_eligible(item):
+            if self._is_eligible(item) and self._is_authentic(item):
                 self._detector.record_acknowledgement(item, now_s)
                 pending = self._rounds.get(item.size)
                 if pending is not None and item.server not in pending.signatures:
@@ -162,10 +187,15 @@ class Leader:
             and self._invalid_signer_nonces.get(item.server) != item.nonce
         )
 
+    def _is_authentic(self, item: Acknowledgement) -> bool:
+        mac = self._context.peer_keys.compute_mac(item.server, self._context.term, item)
+        # A send time in the future would make its server the relay of every round.
+        return compare_digest(mac, item.mac) and item.sent_at_s <= self._last_sent_s
+
     def _add_signature(self, pending: _Round, item: Acknowledgement) -> None:
-        manifest = self._context.manifest
+        manifest, signature = self._context.manifest, item.signature or b""
         try:
-            verify_server_signature(manifest, item.server, pending.digest, item.signature)
+            verify_server_signature(manifest, item.server, pending.digest, signature)
         except VerificationError:
             logger.warning(
                 "server %d sent an invalid signature for size %d and is ignored until it restarts",
@@ -175,7 +205,7 @@ class Leader:
             self._invalid_signer_nonces[item.server] = item.nonce
             self._detector.evict_server(item.server)
             return
-        pending.signatures[item.server] = item.signature
+        pending.signatures[item.server] = signature
         if len(pending.signatures) >= manifest.majority:
             self._commit_round(item.size, pending)
 
@@ -184,11 +214,13 @@ class Leader:
         checkpoint = Checkpoint(self._context.term, size, pending.root, signatures)
         for round_size in [round_size for round_size in self._rounds if round_size <= size]:
             for payload in self._rounds.pop(round_size).payloads:
-                if payload in self._uncommitted_payloads:
-                    self._uncommitted_payloads.remove(payload)
-                    self._uncommitted_bytes -= len(payload)
-        self._send_to_followers(Commit(checkpoint))
-        self._context.commit(checkpoint)
+                self._uncommitted.remove_payload(payload)
+        context = self._context
+        deadline_s = context.clock.get_time_s() + COMMIT_TIMEOUT_S
+        self._commit_deadline_s = deadline_s if self._rounds else inf
+        commit = sign_leader_message(context.manifest, context.signing_key, Commit(checkpoint))
+        self._send_to_followers(commit)
+        context.commit(checkpoint, is_verified=True)
 
     def _schedule_batch(self) -> None:
         if not self._is_batch_scheduled:
@@ -222,18 +254,24 @@ class Leader:
     def _send_to_followers(self, message: Append | Commit) -> None:
         self._fan_out.send_message(message, self._detector.last_round_s, self._silent_servers)
 
-    def _build_append(self, payloads: tuple[bytes, ...]) -> Append:
+    def _build_append(
+        self, payloads: tuple[bytes, ...], authority: Authority | None = None
+    ) -> Append:
         context, log = self._context, self._context.log
-        return Append(
+        # Followers recognize a replay by its send time, so no two rounds may share one.
+        self._last_sent_s = max(context.clock.get_time_s(), nextafter(self._last_sent_s, inf))
+        append = Append(
             term=context.term,
-            sent_at_s=context.clock.get_time_s(),
+            sent_at_s=self._last_sent_s,
             previous_size=log.size,
-            previous_term=log.get_last_term(log.size),
+            previous_root=log.get_root(log.size),
             payloads=payloads,
             committed_size=log.committed_size,
             live_servers=context.live_servers,
             lagging_servers=context.lagging_servers,
+            authority=authority,
         )
+        return sign_leader_message(context.manifest, context.signing_key, append)
 
     def _append_locally(self, append: Append) -> None:
         context, log = self._context, self._context.log
@@ -244,4 +282,6 @@ class Leader:
             root = log.get_root(log.size)
             digest = compute_checkpoint_digest(context.manifest.digest, append.term, log.size, root)
             self._rounds[log.size] = _Round(append.payloads, root, digest)
+            deadline_s = append.sent_at_s + COMMIT_TIMEOUT_S
+            self._commit_deadline_s = min(self._commit_deadline_s, deadline_s)
         context.acknowledge_append(context.server_index, append)

@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from math import inf
 
+from ruvera.election.limits import compute_closing_quorum
 from ruvera.ledger.context import ReplicaContext
 from ruvera.ledger.messages import Acknowledgement
 
@@ -12,6 +13,8 @@ QUORUM_TIMEOUT_S = 2.5
 MAX_LAG_S = 3.0
 # Above any round trip between regions. Later acknowledgements have waited in a queue.
 CONGESTED_LAG_S = 0.7
+# How long a report of a slow disk is listed without a further acknowledgement.
+SLOW_DISK_TIMEOUT_S = 30.0
 # After this time without an acknowledgement, a server is also sent heartbeats directly.
 SILENCE_TIMEOUT_S = 0.5
 # How long a server that was live under the previous leader stays so without any reply.
@@ -30,6 +33,7 @@ class FailureDetector:
         self._last_contact_s = [now_s] * server_count
         self._live_until_s = [-inf] * server_count
         self._lag_s = [0.0] * server_count
+        self._slow_disk_servers: set[int] = set()
         for server in voters:
             self.last_round_s[server] = now_s
         for server in context.live_servers:
@@ -42,6 +46,10 @@ class FailureDetector:
         if item.sent_at_s > self.last_round_s[item.server]:
             self.last_round_s[item.server] = item.sent_at_s
             self._lag_s[item.server] = now_s - item.sent_at_s
+            if item.has_slow_disk:
+                self._slow_disk_servers.add(item.server)
+            else:
+                self._slow_disk_servers.discard(item.server)
         if item.is_member and now_s - item.sent_at_s < MAX_LAG_S:
             self._live_until_s[item.server] = now_s + LIVE_TIMEOUT_S
 
@@ -50,12 +58,22 @@ class FailureDetector:
         self._live_until_s[server] = -inf
 
     def list_live_servers(self, now_s: float) -> tuple[int, ...]:
-        """Return the members that are caught up and acknowledged recently, in order."""
-        return tuple(index for index, end_s in enumerate(self._live_until_s) if now_s < end_s)
+        """Return the members that are caught up and acknowledged recently, in order.
 
-    def list_lagging_servers(self, servers: Collection[int]) -> tuple[int, ...]:
-        """Return those of `servers` whose latest acknowledgement took over CONGESTED_LAG_S."""
-        return tuple(server for server in servers if self._lag_s[server] > CONGESTED_LAG_S)
+        Those with a slow disk would delay the clusters that they serve, and are omitted unless
+        the election cannot close without them.
+        """
+        servers = [index for index, end_s in enumerate(self._live_until_s) if now_s < end_s]
+        fast_servers = [index for index in servers if index not in self._slow_disk_servers]
+        has_enough = len(fast_servers) >= compute_closing_quorum(self._context.manifest)
+        return tuple(fast_servers if has_enough else servers)
+
+    def list_lagging_servers(self, live_servers: Collection[int], now_s: float) -> tuple[int, ...]:
+        """Return the servers with a slow disk, and the live ones that acknowledge late."""
+        oldest_s = now_s - SLOW_DISK_TIMEOUT_S
+        servers = {i for i in self._slow_disk_servers if self._last_contact_s[i] > oldest_s}
+        servers.update(i for i in live_servers if self._lag_s[i] > CONGESTED_LAG_S)
+        return tuple(sorted(servers))
 
     def list_silent_servers(self, now_s: float) -> list[int]:
         """Return the peers that have not acknowledged for SILENCE_TIMEOUT_S."""
@@ -67,5 +85,12 @@ class FailureDetector:
         oldest_s = now_s - QUORUM_TIMEOUT_S
         if self._last_contact_s[self._context.server_index] <= oldest_s:
             return False  # The leader's own disk has stalled, so it is not live for its duties.
+        live_servers = self._context.live_servers
+        if (
+            self._context.disk_monitor.is_slow
+            and self._context.server_index not in live_servers
+            and len(live_servers) >= compute_closing_quorum(self._context.manifest)
+        ):
+            return False
         contact_count = sum(contact_s > oldest_s for contact_s in self._last_contact_s)
         return contact_count >= self._context.manifest.majority

@@ -7,12 +7,15 @@ from collections.abc import Sequence
 from itertools import islice
 from typing import Protocol
 
-from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf
+from ruvera.election.manifest import Manifest
+from ruvera.errors import InvariantError
 from ruvera.ledger.errors import CorruptLedgerError
 from ruvera.ledger.incarnations import Incarnations
 from ruvera.ledger.messages import LogRecord
+from ruvera.ledger.payloads import read_started_term
 from ruvera.ledger.store import LedgerStore
+from ruvera.ledger.tree import LogTree
 
 # The verdict of a record that the state machine has yet to judge.
 NO_VERDICT = b""
@@ -40,13 +43,18 @@ class StateMachine(Protocol):
 class Log:
     """Holds 68 bytes of memory for each entry, and the most recent records."""
 
-    def __init__(self, store: LedgerStore, machine: StateMachine) -> None:
+    def __init__(self, manifest: Manifest, store: LedgerStore, machine: StateMachine) -> None:
         self.checkpoint: Checkpoint | None = None
+        # The latest committed checkpoint whose signatures this server has verified.
+        self.verified_checkpoint: Checkpoint | None = None
+        # A verified checkpoint of another branch, which outranked `verified_checkpoint`.
+        self.rival_checkpoint: Checkpoint | None = None
         self.committed_size = 0
-        self.incarnations = Incarnations()
+        self.incarnations = Incarnations(manifest)
+        self.tree = LogTree()
         self._store = store
         self._machine = machine
-        self._tree = MerkleTree()
+        self._saved_checkpoint: Checkpoint | None = None
         self._terms = array("I")
         self._cache: deque[LogRecord] = deque()
         self._unsynced_count = 0
@@ -65,64 +73,119 @@ class Log:
             or self._store.pending_callback_count >= MAX_PENDING_CALLBACKS
         )
 
+    @property
+    def position(self) -> tuple[int, int]:
+        """The last term and the size. A log on the losing branch of a fork has term 0."""
+        if self.rival_checkpoint is not None and self.contradicts(self.rival_checkpoint):
+            return 0, self.size
+        return self.get_last_term(self.size), self.size
+
+    def has_prefix(self, size: int, root: bytes) -> bool:
+        """Return whether the first `size` entries exist and have the Merkle root `root`."""
+        return size <= self.size and self.get_root(size) == root
+
+    def contradicts(self, checkpoint: Checkpoint) -> bool:
+        """Return whether this log has passed `checkpoint` without its entries."""
+        has_passed = (self.get_last_term(self.size), self.size) >= (
+            checkpoint.term,
+            checkpoint.size,
+        )
+        return has_passed and not self.has_prefix(checkpoint.size, checkpoint.root)
+
     def get_last_term(self, size: int) -> int:
         """Return the term of the last of the first `size` entries, or 0 if `size` is 0."""
         return self._terms[size - 1] if size else 0
 
     def get_root(self, size: int) -> bytes:
         """Return the Merkle root of the first `size` entries."""
-        return self._tree.get_root(size)
+        return self.tree.get_root(size)
 
     def replay_slice(self) -> bool:
         """Load the next stored records. Return whether the whole log is loaded."""
         records = self._store.read_records(self.size, REPLAY_SLICE_ENTRIES)
         for record in records:
-            self._apply_record(record)
+            self._apply_record(record.term, record)
         checkpoint = self._store.read_checkpoint(len(self._stored_checkpoint_sizes))
-        if checkpoint is not None and checkpoint.size <= self.size:
+        if checkpoint is not None and (checkpoint.size <= self.size or not records):
             self._stored_checkpoint_sizes.append(checkpoint.size)
-            self.commit(checkpoint)
+            self.commit(checkpoint, is_verified=True)
             return False
-        if checkpoint is not None and not records:
-            raise CorruptLedgerError(
-                f"it has {self.size} entries, but {checkpoint.size} were committed"
-            )
+        if not records and (checkpoint := self._store.read_latest_checkpoint()):
+            self.commit(checkpoint, is_verified=True)
+            self._saved_checkpoint = self.verified_checkpoint
         return not records
 
     def append_records(self, records: Sequence[LogRecord]) -> None:
-        """Add `records` at the end, judging those with NO_VERDICT, and start to write them."""
-        if not records:
-            return
-        first_index = self.size
-        judged_records = [self._apply_record(record) for record in records]
+        """Add `records` at the end, judging those with NO_VERDICT, and start to write them.
+
+        Their terms follow from the TermStarted entries, since no root covers `LogRecord.term`.
+        """
+        first_index, term, judged_records = self.size, self.get_last_term(self.size), []
+        for record in records:
+            term = max(term, read_started_term(record.payload))
+            judged_records.append(self._apply_record(term, record))
         self._cache.extend(judged_records)
         self._unsynced_count += len(records)
         self._store.write_records(first_index, judged_records)
         self._store.call_when_durable(lambda: self._evict_records(len(records)))
 
-    def merge_records(self, first_index: int, records: Sequence[LogRecord]) -> None:
-        """Store `records` from `first_index` on, replacing a suffix whose terms conflict."""
-        for index, record in enumerate(records, first_index):
-            if index < self.size and self._terms[index] != record.term:
-                self._truncate(index)
-            if index == self.size:
-                self.append_records(records[index - first_index :])
-                return
+    def count_known_records(self, first_index: int, records: Sequence[LogRecord]) -> int:
+        """Return how many leading `records` have this log's payloads from `first_index` on."""
+        own_records = self.read_records(first_index, min(first_index + len(records), self.size))
+        for known_count, (own, other) in enumerate(zip(own_records, records, strict=False)):
+            if own.payload != other.payload:
+                return known_count
+        return len(own_records)
 
-    def commit(self, checkpoint: Checkpoint) -> None:
+    def replace_suffix(self, first_index: int, records: Sequence[LogRecord]) -> None:
+        """Replace the uncommitted entries from `first_index` on, if any, with `records`."""
+        if first_index < self.size:
+            self._truncate(first_index)
+        self.append_records(records)
+
+    def commit(self, checkpoint: Checkpoint, *, is_verified: bool) -> None:
         """Commit the entries under `checkpoint`, all of which this log must hold."""
         if checkpoint.size <= self.committed_size:
             return
+        if checkpoint.size > self.size:
+            raise CorruptLedgerError(
+                f"it has {self.size} entries, but {checkpoint.size} were committed"
+            )
         if self.get_root(checkpoint.size) != checkpoint.root:
             raise CorruptLedgerError(
                 f"its first {checkpoint.size} entries differ from those that a majority signed"
             )
         self.checkpoint, self.committed_size = checkpoint, checkpoint.size
-        sizes = self._stored_checkpoint_sizes
-        if checkpoint.size >= (sizes[-1] if sizes else 0) + CHECKPOINT_INTERVAL_ENTRIES:
-            self._store.write_checkpoint(len(sizes), checkpoint)
-            sizes.append(checkpoint.size)
+        if is_verified:
+            self.mark_verified(checkpoint)
         self._machine.commit(checkpoint.size)
+
+    def mark_verified(self, checkpoint: Checkpoint) -> None:
+        """Record that a majority signed the committed `checkpoint`. Only such ones are stored."""
+        self.verified_checkpoint = checkpoint
+        if self.rival_checkpoint is not None and checkpoint.term > self.rival_checkpoint.term:
+            self.rival_checkpoint = None
+        if self.should_store(checkpoint):
+            self._store.write_checkpoint(len(self._stored_checkpoint_sizes), checkpoint)
+            self._stored_checkpoint_sizes.append(checkpoint.size)
+
+    def should_store(self, checkpoint: Checkpoint) -> bool:
+        """Return whether `checkpoint` is far enough from the last numbered one to be the next."""
+        sizes = self._stored_checkpoint_sizes
+        return checkpoint.size >= (sizes[-1] if sizes else 0) + CHECKPOINT_INTERVAL_ENTRIES
+
+    def save_verified_checkpoint(self) -> None:
+        """Store `verified_checkpoint`, so that its entries stay committed after a restart."""
+        checkpoint = self.verified_checkpoint
+        if checkpoint is not None and checkpoint is not self._saved_checkpoint:
+            self._saved_checkpoint = checkpoint
+            self._store.write_latest_checkpoint(checkpoint)
+
+    def discard_stored_checkpoints(self, size: int) -> None:
+        """Make the next process treat the entries from index `size` on as uncommitted."""
+        self._store.truncate_checkpoints(bisect_right(self._stored_checkpoint_sizes, size))
+        if self.verified_checkpoint is not None and self.verified_checkpoint.size <= size:
+            self._store.write_latest_checkpoint(self.verified_checkpoint)
 
     def find_checkpoint(self, min_size: int, max_size: int) -> Checkpoint | None:
         """Return the largest known checkpoint with a size from `min_size` to `max_size`."""
@@ -140,7 +203,7 @@ class Log:
         records = self._store.read_records(first_index, stored_count) if stored_count > 0 else []
         if len(records) < stored_count:
             raise CorruptLedgerError(f"entry {first_index + len(records)} is missing")
-        if end_index > cache_start:
+        if end_index > max(cache_start, first_index):
             offset = max(first_index - cache_start, 0)
             records.extend(islice(self._cache, offset, end_index - cache_start))
         return records
@@ -150,26 +213,25 @@ class Log:
         if self.checkpoint is None or not 0 <= index < self.committed_size:
             raise IndexError(f"index {index} is outside {self.committed_size} committed entries")
         (record,) = self.read_records(index, index + 1)
-        proof = self._tree.prove_inclusion(index, self.committed_size)
+        proof = self.tree.prove_inclusion(index, self.committed_size)
         return ProvenEntry(index, record.payload, record.verdict, proof, self.checkpoint)
 
-    def _apply_record(self, record: LogRecord) -> LogRecord:
-        if record.verdict == NO_VERDICT:
-            record = LogRecord(record.term, record.payload, self._machine.append(record.payload))
-        else:
-            self._machine.append(record.payload, record.verdict)
+    def _apply_record(self, term: int, record: LogRecord) -> LogRecord:
+        known_verdict = None if record.verdict == NO_VERDICT else record.verdict
+        verdict = self._machine.append(record.payload, known_verdict)
+        record = LogRecord(term, record.payload, known_verdict or verdict)
         self.incarnations.record_entry(self.size, record.payload)
-        self._tree.append(hash_ledger_leaf(record.payload, record.verdict))
+        self.tree.append(hash_ledger_leaf(record.payload, record.verdict))
         self._terms.append(record.term)
         return record
 
     def _truncate(self, size: int) -> None:
         if size < self.committed_size:
-            raise CorruptLedgerError(f"committed entry {size} differs from the leader's")
+            raise InvariantError(f"cannot truncate committed entry {size}")
         for _ in range(min(self.size - size, len(self._cache))):
             self._cache.pop()
         del self._terms[size:]
-        self._tree.truncate(size)
+        self.tree.truncate(size)
         self.incarnations.truncate(size)
         self._machine.truncate(size)
         self._store.truncate_records(size)

@@ -1,7 +1,17 @@
-"""Messages between replicas. Each may be lost, delayed, duplicated or reordered."""
+"""Messages between replicas. Each may be lost, delayed, duplicated, reordered or false."""
+
+from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta
 
 from ruvera.election.checkpoint import Checkpoint
-from ruvera.serialization import Index, Record
+from ruvera.serialization import Bytes32, Index, Record, Signature
+
+NONCE_SIZE = 16
+MAC_SIZE = 16
+
+Nonce = Annotated[bytes, Meta(max_length=NONCE_SIZE)]
 
 
 class LogRecord(Record, frozen=True):
@@ -12,17 +22,26 @@ class LogRecord(Record, frozen=True):
     verdict: bytes
 
 
+class ElectionKind(IntEnum):
+    """Which servers may vote, and how many must. The values are signed."""
+
+    MEMBERS = 0
+    COLD_START = 1
+    RECOVERY = 2
+
+
 class VoterStatus(Record, frozen=True):
     """What a candidate must know of a server to count it toward a quorum."""
 
     term: Index
     last_term: Index
     size: Index
-    nonce: bytes
+    nonce: Nonce
     is_member: bool
     has_data: bool
     has_leader: bool
     has_cold_start_delay_elapsed: bool
+    has_recovery_consent: bool
 
     @property
     def log_position(self) -> tuple[int, int]:
@@ -38,18 +57,45 @@ class PreVoteRequest(Record, frozen=True, tag="ledger.pre_vote"):
 
 
 class VoteRequest(Record, frozen=True, tag="ledger.vote"):
-    """Asks for a vote in `status.term`. Only members vote, unless `is_cold_start`."""
+    """Asks for a vote in `status.term`. `voter_nonce` is the receiver's in the candidate's log."""
 
     request_id: int
     status: VoterStatus
-    is_cold_start: bool
+    kind: ElectionKind
+    voter_nonce: Nonce
+
+
+class Vote(Record, frozen=True):
+    """A voter's signatures: on the term, and on the entries with which the term begins."""
+
+    signature: Signature
+    rejoin_signature: Signature | None
+    recovery_signature: Signature | None
 
 
 class VoteReply(Record, frozen=True, tag="ledger.vote_reply"):
-    """Answers a PreVoteRequest, or grants a VoteRequest."""
+    """Answers a PreVoteRequest, or grants a VoteRequest with `vote`.
+
+    `checkpoint` proves that the candidate's log lacks committed entries.
+    """
 
     request_id: int
     status: VoterStatus
+    vote: Vote | None = None
+    checkpoint: Checkpoint | None = None
+
+
+class Authority(Record, frozen=True):
+    """The packed signatures of the votes that elected a leader."""
+
+    kind: ElectionKind
+    signatures: bytes
+
+
+class AuthorityRequest(Record, frozen=True, tag="ledger.authority"):
+    """Asks the leader of `term` for a heartbeat with its Authority."""
+
+    term: Index
 
 
 class Submit(Record, frozen=True, tag="ledger.submit"):
@@ -58,25 +104,33 @@ class Submit(Record, frozen=True, tag="ledger.submit"):
     payload: bytes
 
 
-class RejoinRequest(Record, frozen=True, tag="ledger.rejoin"):
-    """Asks for a Rejoined entry, after the sender matched `size` entries of `term`'s leader."""
+class Complaint(Record, frozen=True, tag="ledger.complaint"):
+    """Asks the receiver to submit an entry that the leader has ignored."""
 
-    term: Index
-    size: Index
-    nonce: bytes
+    payload: bytes
+
+
+class RejoinRequest(Record, frozen=True, tag="ledger.rejoin"):
+    """Asks for the sender's Rejoined entry with these fields."""
+
+    nonce: Nonce
+    previous_nonce: Nonce
+    signature: Signature
 
 
 class Append(Record, frozen=True, tag="ledger.append"):
-    """One round of replication, the same for all followers. Without payloads, a heartbeat."""
+    """One round of replication, signed by the leader. Without payloads, a heartbeat."""
 
     term: Index
     sent_at_s: float
-    previous_size: Index
-    previous_term: Index
+    previous_size: Annotated[int, Meta(ge=0, lt=2**30)]  # So that `size` is an Index too.
+    previous_root: Bytes32
     payloads: tuple[bytes, ...]
     committed_size: Index
     live_servers: tuple[Index, ...]
     lagging_servers: tuple[Index, ...]
+    authority: Authority | None = None
+    signature: bytes = b""
 
     @property
     def size(self) -> int:
@@ -85,29 +139,39 @@ class Append(Record, frozen=True, tag="ledger.append"):
 
 
 class Commit(Record, frozen=True, tag="ledger.commit"):
-    """Announces a new checkpoint."""
+    """Announces a new checkpoint, signed by the leader."""
 
     checkpoint: Checkpoint
+    signature: bytes = b""
+
+    @property
+    def term(self) -> int:
+        """The term of the leader that assembled the checkpoint."""
+        return self.checkpoint.term
 
 
 class Acknowledgement(Record, frozen=True):
     """`server` durably stores the leader's first `size` entries.
 
-    `signature` is empty if the server already has a checkpoint that covers `size`.
+    `signature` is absent if the leader already had a checkpoint of `size`. `mac` authenticates
+    all fields to the leader, so that a relay cannot change them.
     """
 
     server: Index
-    nonce: bytes
+    nonce: Nonce
     is_member: bool
+    has_slow_disk: bool
     sent_at_s: float
     size: Index
-    signature: bytes
+    signature: Signature | None
+    mac: Annotated[bytes, Meta(max_length=MAC_SIZE)] = b""
 
 
 class AcknowledgementBatch(Record, frozen=True, tag="ledger.acknowledge"):
     """Acknowledgements for the leader of `term`, sent to it or to a relay.
 
     Under heavy load it also carries submitted `payloads`, which saves the leader a message each.
+    Without `items`, it tells the leader of an earlier term that the sender cannot follow it.
     """
 
     term: Index
@@ -132,7 +196,10 @@ class RelayRequest(Record, frozen=True, tag="ledger.relay"):
 
 
 class FetchRequest(Record, frozen=True, tag="ledger.fetch"):
-    """Asks any server for the log of `term`'s leader, from `first_index` to `end_index`."""
+    """Asks any server for the log of `term`'s leader, from `first_index` to `end_index`.
+
+    The sender knows the leader's root at size `end_index`.
+    """
 
     term: Index
     first_index: Index
@@ -140,12 +207,36 @@ class FetchRequest(Record, frozen=True, tag="ledger.fetch"):
     committed_size: Index
 
 
-class FetchReply(Record, frozen=True, tag="ledger.fetch_reply"):
-    """A slice of the log of `term`'s leader, and the last checkpoint that ends within it."""
+class VerdictProof(Record, frozen=True):
+    """A Merkle proof that a slice, with its verdicts, is under `checkpoint`."""
 
-    term: Index
-    first_index: Index
-    previous_term: Index
-    records: tuple[LogRecord, ...]
-    committed_size: Index
-    checkpoint: Checkpoint | None
+    checkpoint: Checkpoint
+    proof: bytes
+
+
+class FetchReply(Record, frozen=True, tag="ledger.fetch_reply"):
+    """The first `records` of `request`, with their Merkle proof under the leader's root.
+
+    `checkpoint` is the last one that ends within them.
+    """
+
+    request: FetchRequest
+    records: tuple[LogRecord, ...] = ()
+    proof: bytes = b""
+    verdict_proof: VerdictProof | None = None
+    checkpoint: Checkpoint | None = None
+
+
+class ForkNotice(Record, frozen=True, tag="ledger.fork_notice"):
+    """The sender's latest verified checkpoint, which the receiver's log may contradict."""
+
+    checkpoint: Checkpoint
+
+
+class ForkProof(Record, frozen=True, tag="ledger.fork_proof"):
+    """Answers a ForkNotice with a checkpoint of higher rank, and one leaf's proof under it."""
+
+    checkpoint: Checkpoint
+    index: Index
+    leaf_hash: Bytes32
+    proof: bytes

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Sequence
 
+from ruvera.errors import VerificationError
 from ruvera.ledger.context import ReplicaContext
 from ruvera.ledger.messages import (
     Acknowledgement,
@@ -11,6 +12,7 @@ from ruvera.ledger.messages import (
     RelayGroup,
     RelayRequest,
 )
+from ruvera.ledger.submissions import verify_deferred_payloads
 
 # A group size of 1 is direct fan-out. It saves two hops inside a region but costs the leader
 # three messages a round for each follower; see journal/ledger-fan-out.md.
@@ -22,6 +24,8 @@ FLUSH_DELAY_S = 0.005
 # Followers finish a large round at more different times, which would split it into many batches.
 FLUSH_DELAY_PER_ENTRY_S = 0.001
 MAX_FLUSH_DELAY_S = 0.1
+# Keeps a batch, with its deferred payloads, within one peer frame.
+MAX_BATCH_ITEMS = 50
 
 
 class FanOut:
@@ -80,6 +84,14 @@ class Relay:
     def forward_request(self, request: RelayRequest) -> None:
         """Send the message of `request` to the other servers of its group."""
         context = self._context
+        groups = (request.group, *request.other_groups)
+        servers = [server for group in groups for server in group.servers]
+        if (
+            any(group.relay not in group.servers for group in groups)
+            or len(set(servers)) < len(servers)
+            or max(servers) >= context.manifest.server_count
+        ):
+            raise VerificationError("relay groups must be disjoint sets of servers with a relay")
         for group in request.other_groups:
             context.runtime.send(group.relay, RelayRequest(group, (), request.message))
         receivers = [server for server in request.group.servers if server != context.server_index]
@@ -89,16 +101,19 @@ class Relay:
             entry_count = len(request.message.payloads)
             self._flush_delay_s = FLUSH_DELAY_S + FLUSH_DELAY_PER_ENTRY_S * entry_count
 
-    def add_acknowledgements(
-        self, items: Sequence[Acknowledgement], payloads: Sequence[bytes]
-    ) -> None:
-        """Queue `items` and `payloads` of the current term for its leader."""
+    def add_acknowledgement(self, sender: int, message: AcknowledgementBatch) -> None:
+        """Queue the acknowledgement of `sender`, of the current term, for the leader."""
+        if [item.server for item in message.items] != [sender]:
+            raise VerificationError(
+                f"server {sender} may send a relay only its own acknowledgement"
+            )
+        verify_deferred_payloads(message.payloads)
         batch = self._batch
         is_first = not batch
-        batch += items
-        self._payloads += payloads
-        self._missing_reply_count -= len(items)
-        if self._missing_reply_count == 0 or len(batch) >= self._context.manifest.server_count:
+        batch += message.items
+        self._payloads += message.payloads
+        self._missing_reply_count -= 1
+        if self._missing_reply_count == 0 or len(batch) >= MAX_BATCH_ITEMS:
             self._flush_batch(batch)
         elif is_first:
             self._context.runtime.call_later(

@@ -6,42 +6,45 @@ from collections.abc import Callable
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry
 from ruvera.election.manifest import Manifest
-from ruvera.errors import VerificationError
+from ruvera.ledger.campaign import Mandate
 from ruvera.ledger.catch_up import CatchUp
 from ruvera.ledger.clock import TICK_INTERVAL_S
 from ruvera.ledger.context import ReplicaContext
 from ruvera.ledger.election import LeaderElection
 from ruvera.ledger.follower import Follower
-from ruvera.ledger.incarnations import is_consensus_entry
+from ruvera.ledger.forks import ForkResolver
 from ruvera.ledger.leader import Leader
 from ruvera.ledger.liveness import LIVE_TIMEOUT_S
 from ruvera.ledger.log import StateMachine
 from ruvera.ledger.messages import (
     AcknowledgementBatch,
     Append,
+    AuthorityRequest,
     Commit,
+    Complaint,
     FetchReply,
     FetchRequest,
+    ForkNotice,
+    ForkProof,
     PreVoteRequest,
     RejoinRequest,
     RelayRequest,
     Submit,
     VoteReply,
     VoteRequest,
-    VoterStatus,
 )
+from ruvera.ledger.payloads import MAX_PAYLOAD_BYTES, verify_submission
+from ruvera.ledger.quorum import count_required_servers, describe_missing_quorum
 from ruvera.ledger.relay import RELAY_GROUP_SIZE, Relay
 from ruvera.ledger.store import initialize_storage
+from ruvera.ledger.submissions import Submissions
 from ruvera.runtime import MessageT, Runtime, Storage, call_periodically
 
 __all__ = ["MAX_PAYLOAD_BYTES", "Replica", "initialize_storage"]
 
 logger = logging.getLogger(__name__)
 
-MAX_PAYLOAD_BYTES = 256 * 1024
-# From about 250 entries a second, submissions wait for the next acknowledgement.
-MIN_ROUND_ENTRIES_TO_DEFER = 20
-MAX_DEFERRED_PAYLOADS = 16
+CHECKPOINT_SAVE_INTERVAL_S = 4.0
 
 
 class Replica:
@@ -64,7 +67,9 @@ class Replica:
         self._relay_group_size = relay_group_size
         self._is_replayed = False
         self._leader: Leader | None = None
-        self._follower = Follower(context)
+        forks = ForkResolver(context, self._step_down)
+        self._follower = Follower(context, forks.handle_conflict)
+        self._submissions = Submissions(context)
         self._relay = Relay(context)
         self._catch_up = CatchUp(context, self._follower)
         self._election = LeaderElection(context, self._become_leader)
@@ -79,6 +84,8 @@ class Replica:
         self._subscribe(VoteRequest, self._election.handle_vote_request)
         self._subscribe(VoteReply, self._election.handle_vote_reply)
         self._subscribe(Submit, self._handle_submit)
+        self._subscribe(Complaint, self._handle_complaint)
+        self._subscribe(AuthorityRequest, self._handle_authority_request)
         self._subscribe(RejoinRequest, self._handle_rejoin_request)
         self._subscribe(Append, self._handle_leader_message)
         self._subscribe(Commit, self._handle_leader_message)
@@ -86,6 +93,8 @@ class Replica:
         self._subscribe(AcknowledgementBatch, self._handle_acknowledgements)
         self._subscribe(FetchRequest, self._catch_up.handle_fetch_request)
         self._subscribe(FetchReply, self._catch_up.handle_fetch_reply)
+        self._subscribe(ForkNotice, forks.handle_notice)
+        self._subscribe(ForkProof, forks.handle_proof)
 
     @property
     def is_replaying(self) -> bool:
@@ -116,11 +125,6 @@ class Replica:
         return self._context.server_index in self._context.lagging_servers
 
     @property
-    def lagging_servers(self) -> tuple[int, ...]:
-        """The live servers whose acknowledgements arrive late, as the leader reports them."""
-        return self._context.lagging_servers
-
-    @property
     def is_leader(self) -> bool:
         """Whether this server leads the current term."""
         return self._leader is not None
@@ -141,8 +145,18 @@ class Replica:
         return self._context.live_servers
 
     @property
+    def lagging_servers(self) -> tuple[int, ...]:
+        """The sorted servers that have a slow disk, or that are live and acknowledge late."""
+        return self._context.lagging_servers
+
+    @property
+    def required_server_count(self) -> int:
+        """How many servers must be reachable for the ledger to run, or to resume by itself."""
+        return count_required_servers(self._context.manifest, self._election.last_voters)
+
+    @property
     def checkpoint(self) -> Checkpoint | None:
-        """The majority-signed checkpoint of the committed entries."""
+        """The checkpoint of the committed entries. Its signatures may not be verified yet."""
         return self._context.log.checkpoint
 
     @property
@@ -156,16 +170,26 @@ class Replica:
 
     def submit(self, payload: bytes) -> None:
         """Send `payload` to the leader. It may be lost; retry until its effect is committed."""
-        _verify_payload(payload)
+        verify_submission(payload)
         if self._leader is not None:
-            self._leader.enqueue_payload(payload)
-        elif (
-            self._context.round_entry_count >= MIN_ROUND_ENTRIES_TO_DEFER
-            and len(self._context.deferred_payloads) < MAX_DEFERRED_PAYLOADS
-        ):
-            self._context.deferred_payloads.append(payload)
-        elif self.leader_index is not None:
-            self._context.runtime.send(self.leader_index, Submit(payload))
+            self._leader.enqueue_payload(self._context.server_index, payload)
+        else:
+            self._submissions.send_payload(payload)
+
+    def suspect_leader(self, reason: str) -> None:
+        """Stop following the leader for a while. It is deposed if a majority does so."""
+        if self._context.has_leader:
+            self._context.suspect_leader(reason)
+
+    def verify_latest_checkpoint(self) -> Checkpoint | None:
+        """Return `checkpoint` if a majority signed it, and otherwise the last one that is valid."""
+        return self._context.verify_latest_checkpoint()
+
+    def get_root(self, size: int) -> bytes:
+        """Return the Merkle root of the first `size` entries, which must be committed."""
+        if not 0 <= size <= self.committed_size:
+            raise IndexError(f"size {size} is outside {self.committed_size} committed entries")
+        return self._context.log.get_root(size)
 
     def read_entries(self, first_index: int, limit: int) -> list[tuple[bytes, bytes]]:
         """Return up to `limit` committed (payload, verdict) pairs from `first_index` on."""
@@ -185,7 +209,7 @@ class Replica:
         if not self._is_replayed:
             return f"replaying the stored ledger: {context.log.size} entries are loaded"
         if not context.has_leader:
-            return self._election.describe_blocker()
+            return describe_missing_quorum(context.manifest, self._election.last_voters)
         if context.matched_size < self._follower.leader_size:
             return f"catching up: {context.matched_size} of {self._follower.leader_size} entries"
         if not context.is_member:
@@ -200,7 +224,7 @@ class Replica:
     ) -> None:
         def handle_message(sender: int, message: MessageT) -> None:
             # Until its whole log is loaded, this server counts as unreachable.
-            if self._is_replayed:
+            if self._context.is_running:
                 handler(sender, message)
 
         self._context.runtime.subscribe(message_type, handle_message)
@@ -211,21 +235,32 @@ class Replica:
             context.runtime.call_later(0.0, self._replay_slice)
             return
         context.matched_size = context.log.committed_size
-        self._is_replayed = True
+        self._is_replayed = context.is_running = True
         self._election.start()
-        call_periodically(context.runtime, TICK_INTERVAL_S, self._handle_tick)
+        self._repeat_while_running(TICK_INTERVAL_S, self._handle_tick)
+        self._repeat_while_running(CHECKPOINT_SAVE_INTERVAL_S, context.log.save_verified_checkpoint)
+
+    def _repeat_while_running(self, interval_s: float, callback: Callable[[], None]) -> None:
+        context = self._context
+        call_periodically(
+            context.runtime, interval_s, lambda: callback() if context.is_running else None
+        )
 
     def _handle_tick(self) -> None:
+        self._context.disk_monitor.handle_tick()
+        self._submissions.handle_tick()
         if self._leader is None:
+            self._follower.handle_tick()
             self._election.handle_tick()
         elif self._leader.has_quorum() and not self._context.log.is_backlogged:
+            self._election.record_leader()
             self._leader.handle_tick()
         else:
             self._step_down()
 
-    def _become_leader(self, voters: dict[int, VoterStatus], is_cold_start: bool) -> None:
-        logger.info("elected leader of term %d (cold start: %s)", self.term, is_cold_start)
-        self._leader = Leader(self._context, voters, is_cold_start, self._relay_group_size)
+    def _become_leader(self, mandate: Mandate) -> None:
+        logger.info("elected leader of term %d (%s)", self.term, mandate.authority.kind.name)
+        self._leader = Leader(self._context, mandate, self._relay_group_size)
         self._leader.start()
 
     def _step_down(self) -> None:
@@ -235,14 +270,32 @@ class Replica:
             self._leader = None
 
     def _handle_submit(self, sender: int, message: Submit) -> None:
+        verify_submission(message.payload)
         if self._leader is not None:
-            self.submit(message.payload)
+            self._leader.enqueue_payload(sender, message.payload)
+
+    def _handle_complaint(self, sender: int, message: Complaint) -> None:
+        self._handle_submit(sender, Submit(message.payload))
+        # A server that is still catching up would not see the entry commit in time.
+        is_current = self.is_ready or self._context.matched_size >= self._follower.leader_size
+        if self._leader is None and is_current:
+            self._submissions.handle_complaint(sender, message.payload)
+
+    def _handle_authority_request(self, sender: int, request: AuthorityRequest) -> None:
+        if self._leader is not None and request.term == self.term:
+            self._leader.send_authority(sender)
 
     def _handle_rejoin_request(self, sender: int, request: RejoinRequest) -> None:
-        if self._leader is not None and request.term == self.term:
+        if self._leader is not None:
             self._leader.handle_rejoin_request(sender, request)
 
     def _handle_leader_message(self, sender: int, message: Append | Commit) -> None:
+        self._follower.verify_message(message)
+        self._follow_leader(sender, message)
+
+    def _follow_leader(self, sender: int, message: Append | Commit) -> None:
+        if not self._context.is_running:
+            return
         if isinstance(message, Append):
             self._follower.handle_append(sender, message)
         else:
@@ -250,29 +303,23 @@ class Replica:
         self._catch_up.schedule_gap_check()
 
     def _handle_relay_request(self, sender: int, request: RelayRequest) -> None:
+        context = self._context
+        self._follower.verify_message(request.message)
         self._relay.forward_request(request)
         # Deferred, so that the forwarded copies leave before this server applies the round.
-        own_index = self._context.server_index
-        self._context.runtime.call_later(
-            0.0, lambda: self._handle_leader_message(own_index, request.message)
+        context.runtime.call_later(
+            0.0, lambda: self._follow_leader(context.server_index, request.message)
         )
 
     def _handle_acknowledgements(self, sender: int, batch: AcknowledgementBatch) -> None:
-        self._context.observe_term(batch.term)
-        if batch.term < self.term:
-            return
-        if self._leader is not None:
+        if self._leader is None:
+            is_relay = self._context.term_owner != self._context.server_index
+            if batch.term == self.term and batch.items and is_relay:
+                self._relay.add_acknowledgement(sender, batch)
+        elif batch.term == self.term:
             self._leader.handle_acknowledgements(batch.items)
             for payload in batch.payloads:
-                self.submit(payload)
-        elif self._context.term_owner != self._context.server_index:
-            self._relay.add_acknowledgements(batch.items, batch.payloads)
-
-
-def _verify_payload(payload: bytes) -> None:
-    if len(payload) > MAX_PAYLOAD_BYTES:
-        raise VerificationError(
-            f"ledger entry of {len(payload)} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}"
-        )
-    if is_consensus_entry(payload):
-        raise VerificationError("TermStarted and Rejoined entries cannot be submitted")
+                self._handle_submit(sender, Submit(payload))
+        elif batch.term > self.term and self._election.accept_later_term(sender, batch.term):
+            self._step_down()
+            self._election.start_pre_vote(is_overdue=True)

@@ -18,16 +18,21 @@ T = TypeVar("T")
 STORE_VERSION = 1
 _METADATA_KEY = b"ledger/metadata"
 _CHECKPOINT_PREFIX = b"ledger/checkpoint/"
+_LATEST_CHECKPOINT_KEY = b"ledger/latest-checkpoint"
 _INDEX_SIZE = 8
 _CHECKSUM_SIZE = 4
 
 
 class Metadata(Record, frozen=True):
-    """`has_data` is false from the loss of a disk until the server has rejoined."""
+    """`has_data` is false from the loss of a disk until the server has rejoined.
+
+    `has_recovery_consent` is true from `ruvera recover` until the server has rejoined.
+    """
 
     manifest_digest: Bytes32
     term: Index
     has_data: bool
+    has_recovery_consent: bool = False
 
 
 _METADATA_DECODER = Decoder[Metadata](Metadata, "ledger metadata")
@@ -111,15 +116,34 @@ class LedgerStore:
     def read_checkpoint(self, sequence_number: int) -> Checkpoint | None:
         """Return the stored checkpoint with `sequence_number`, counted from 0, or None."""
         key = _CHECKPOINT_PREFIX + _encode_index(sequence_number)
-        value = self._storage.get(Table.METADATA, key)
-        if value is None:
-            return None
-        return _decode_row(_CHECKPOINT_DECODER, key, value, f"checkpoint {sequence_number}")
+        return self._read_checkpoint_row(key, f"checkpoint {sequence_number}")
 
     def write_checkpoint(self, sequence_number: int, checkpoint: Checkpoint) -> None:
         """Store `checkpoint` under `sequence_number`."""
         key = _CHECKPOINT_PREFIX + _encode_index(sequence_number)
         self._write([_encode_row(Table.METADATA, key, checkpoint)])
+
+    def read_latest_checkpoint(self) -> Checkpoint | None:
+        """Return the checkpoint of the last `write_latest_checkpoint`, or None."""
+        return self._read_checkpoint_row(_LATEST_CHECKPOINT_KEY, "the latest checkpoint")
+
+    def write_latest_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Replace the one stored checkpoint that has no sequence number."""
+        self._write([_encode_row(Table.METADATA, _LATEST_CHECKPOINT_KEY, checkpoint)])
+
+    def truncate_checkpoints(self, checkpoint_count: int) -> None:
+        """Delete every checkpoint but the first `checkpoint_count` numbered ones."""
+        first_key = _CHECKPOINT_PREFIX + _encode_index(checkpoint_count)
+        self._write(
+            [
+                DeleteRange(Table.METADATA, first_key, _CHECKPOINT_PREFIX + b"\xff" * _INDEX_SIZE),
+                DeleteRange(Table.METADATA, _LATEST_CHECKPOINT_KEY, _LATEST_CHECKPOINT_KEY),
+            ]
+        )
+
+    def _read_checkpoint_row(self, key: bytes, description: str) -> Checkpoint | None:
+        value = self._storage.get(Table.METADATA, key)
+        return None if value is None else _decode_row(_CHECKPOINT_DECODER, key, value, description)
 
     def _write(self, operations: Sequence[Put | DeleteRange]) -> None:
         self._issued_write_count += 1

@@ -1,0 +1,44 @@
+"""`ruvera recover`."""
+
+from contextlib import closing
+from pathlib import Path
+
+import click
+
+from ruvera.cli.server import data_option, election_option, keys_option
+from ruvera.ledger.machine import ElectionMachine
+from ruvera.ledger.recovery import record_recovery_consent, verify_stored_log
+from ruvera.server.process import ServerOptions, load_configuration
+from ruvera.server.storage import BlockingStorage
+
+
+@click.command("recover", short_help="Consent to resume the ledger without lost servers.")
+@election_option
+@keys_option
+@data_option
+@click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+def recover_ledger(
+    election_directory: Path, key_directory: Path, data_directory: Path, is_confirmed: bool
+) -> None:
+    """Verify a stopped server's log, and consent to resume without the quorum of a cold start.
+
+    Once a majority of all servers run with consent, the ledger resumes from the most advanced
+    reachable log. Use this only if the missing servers cannot return with their data.
+    """
+    options = ServerOptions(election_directory, key_directory, data_directory)
+    manifest = load_configuration(options).manifest
+    with closing(BlockingStorage(data_directory, manifest.digest)) as storage:
+        summary = verify_stored_log(storage, manifest, ElectionMachine(manifest))
+        click.echo(
+            f"Verified {summary.size} entries up to term {summary.last_term}; a stored checkpoint "
+            f"covers {summary.committed_size}.\n"
+            "A recovery loses the receipted ballots that only the missing servers hold, and the "
+            "election record names each server that consented."
+        )
+        if not is_confirmed:
+            click.confirm("Consent to a recovery?", abort=True)
+        record_recovery_consent(storage, manifest)
+    click.echo(
+        f"Consent recorded. Start this server; the ledger resumes once {manifest.majority} of "
+        f"{manifest.server_count} servers run with consent."
+    )

@@ -1,0 +1,52 @@
+"""What consensus must know of payloads: their limits, and the entries that it creates itself."""
+
+from ruvera.election.entries import Entry, Recovered, Rejoined, TermStarted, decode_entry
+from ruvera.errors import VerificationError
+from ruvera.serialization import encode
+
+MAX_PAYLOAD_BYTES = 256 * 1024
+# A leader ends a batch with the first payload that reaches this size.
+MAX_BATCH_BYTES = 256 * 1024
+MAX_BATCH_ENTRIES = 8192
+
+# Comparing tags avoids decoding every payload a second time. The version byte and the array
+# header precede the tag.
+_TAG_OFFSET = 2
+_CONSENSUS_TAGS = tuple(
+    encode(entry_type.__struct_config__.tag) for entry_type in (TermStarted, Rejoined, Recovered)
+)
+
+
+def decode_consensus_entry(payload: bytes) -> Entry | None:
+    """Return the entry in `payload` if it is well formed and only a leader may create it."""
+    if not payload.startswith(_CONSENSUS_TAGS, _TAG_OFFSET):
+        return None
+    try:
+        return decode_entry(payload)
+    except VerificationError:
+        return None
+
+
+def read_started_term(payload: bytes) -> int:
+    """Return the term that `payload` starts, or 0 if it is no TermStarted."""
+    entry = decode_consensus_entry(payload)
+    return entry.term if isinstance(entry, TermStarted) else 0
+
+
+def verify_submission(payload: bytes) -> None:
+    """Require that a server may submit `payload`."""
+    if len(payload) > MAX_PAYLOAD_BYTES:
+        raise VerificationError(
+            f"ledger entry of {len(payload)} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}"
+        )
+    if payload.startswith(_CONSENSUS_TAGS, _TAG_OFFSET):
+        raise VerificationError("TermStarted, Rejoined and Recovered entries cannot be submitted")
+
+
+def verify_round_size(payloads: tuple[bytes, ...]) -> None:
+    """Require that `payloads` are at most a full batch and the consensus entries of all servers."""
+    byte_count = sum(map(len, payloads))
+    if len(payloads) > 2 * MAX_BATCH_ENTRIES or byte_count > 4 * MAX_BATCH_BYTES:
+        raise VerificationError(
+            f"round of {len(payloads)} entries and {byte_count} bytes exceeds the limits"
+        )

@@ -1,0 +1,39 @@
+"""Bounds the effect of unproved terms, which could otherwise exhaust the 31 bits of a term."""
+
+from heapq import nlargest
+
+from ruvera.ledger.context import ReplicaContext
+from ruvera.ledger.messages import ElectionKind
+
+# A cycle is one term for each server.
+MAX_STEP_CYCLES = 16
+
+
+class ReportedTerms:
+    """The term that each peer last claimed. One that f + 1 peers have reached is credible."""
+
+    def __init__(self, context: ReplicaContext) -> None:
+        self._context = context
+        self._terms = [0] * context.manifest.server_count
+        self._max_step = MAX_STEP_CYCLES * context.manifest.server_count
+
+    def record_term(self, server: int, term: int) -> None:
+        """Record that `server` claims to be in `term`."""
+        self._terms[server] = term
+
+    def choose_next_term(self, kind: ElectionKind) -> int:
+        """Return a term of this server that exceeds the reported ones, as far as a step allows."""
+        context = self._context
+        term = self._find_credible_term() + self._max_step
+        # A recovery takes the whole step, to outrank what only the lost servers have seen.
+        if kind is not ElectionKind.RECOVERY:
+            term = min(term, max(context.term, *self._terms))
+        return term + 1 + (context.server_index - term - 1) % context.manifest.server_count
+
+    def compute_vote_limit(self) -> int:
+        """Return the highest term in which this server may vote."""
+        return self._find_credible_term() + 2 * self._max_step
+
+    def _find_credible_term(self) -> int:
+        context = self._context
+        return max(context.term, nlargest(context.manifest.fault_limit + 1, self._terms)[-1])

@@ -1,0 +1,39 @@
+"""The log's Merkle tree, with proofs for slices of consecutive entries."""
+
+from collections.abc import Sequence
+
+from ruvera.crypto.hashing import DIGEST_SIZE
+from ruvera.crypto.merkle import MerkleTree, iterate_proof_nodes, verify_multiproof
+
+
+class LogTree(MerkleTree):
+    """A slice's proof holds the subtree roots of everything before it, and so also the prefix."""
+
+    def get_leaf(self, index: int) -> bytes:
+        """Return the leaf hash at `index`."""
+        return self.get_subtree_root(0, index, self.size)
+
+    def prove_slice(self, first_index: int, end_index: int, size: int) -> bytes:
+        """Return the proof of the leaves from `first_index` to `end_index` under `size` leaves."""
+        nodes = iterate_proof_nodes(range(first_index, end_index), size)
+        return b"".join([self.get_subtree_root(*node, size) for node in nodes])
+
+    def verify_slice(
+        self, first_index: int, leaf_hashes: Sequence[bytes], size: int, proof: bytes, root: bytes
+    ) -> int:
+        """Verify a slice of another tree. Return a number of leading leaves that both trees share.
+
+        That number is `first_index` exactly if the slice connects to this tree.
+        """
+        leaves = dict(enumerate(leaf_hashes, first_index))
+        verify_multiproof(leaves, size, proof, root)
+        shared_size = first_index
+        for position, (height, node_index) in enumerate(iterate_proof_nodes(leaves, size)):
+            start_index, end_index = node_index << height, (node_index + 1) << height
+            node = proof[position * DIGEST_SIZE : (position + 1) * DIGEST_SIZE]
+            if end_index <= first_index and (
+                end_index > self.size
+                or node != self.get_subtree_root(height, node_index, self.size)
+            ):
+                shared_size = min(shared_size, start_index)
+        return shared_size
