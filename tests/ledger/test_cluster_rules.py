@@ -196,7 +196,7 @@ def test_turnout_covers_an_extension(ledger):
 
 
 @pytest.mark.parametrize(
-    ("exposed_count", "sum_count", "unexposed_count"), [(6, 1, 12), (1, 2, 20)]
+    ("exposed_count", "sum_count", "unexposed_count"), [(3, 1, 12), (1, 2, 20)]
 )
 def test_set_needs_unexposed_voters_for_each_exposed_one(
     ledger, exposed_count, sum_count, unexposed_count

@@ -7,6 +7,7 @@ from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.replica import Replica, initialize_storage
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.services import Lifecycle
+from ruvera.node.liveness import LivenessMonitor
 from tests.simulation.world import START_WALL_TIME_S, World
 from tests.support.closing import MemoryClosingStore
 from tests.support.elections import create_test_election
@@ -23,7 +24,14 @@ class CeremonyServer:
         self.state = machine.committed
         self.replica = Replica(runtime, storage, manifest, identity.signing_key, machine)
         self.context = NodeContext(
-            runtime, storage, manifest, election.roll, identity, self.replica, machine
+            runtime,
+            storage,
+            manifest,
+            election.roll,
+            identity,
+            self.replica,
+            machine,
+            LivenessMonitor(runtime, self.replica),
         )
         self.lifecycle = Lifecycle(self.context, ceremony.closing_stores[runtime.server_index])
         self.clock, self.key_generation = self.lifecycle.clock, self.lifecycle.key_generation

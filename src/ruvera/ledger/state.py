@@ -117,7 +117,6 @@ class ElectionState:
 
         self._reserving_clusters: dict[int, bytes] = {}
         self._receipt_indexes = array("i", [-1]) * manifest.roll_size
-        self._ever_reserved = bytearray(manifest.roll_size)
         self._exposure_counts = bytearray(manifest.roll_size)
         # By the first coordinator if it requested the abort, and None for all other aborts.
         self._exposure_totals: Counter[int | None] = Counter()
@@ -206,17 +205,9 @@ class ElectionState:
             self._receipt_indexes[voter_index] < 0 and voter_index not in self._reserving_clusters
         )
 
-    def is_exposed(self, voter_index: int) -> bool:
-        """Return whether a cluster that reserved the voter was aborted without a dissolve proof."""
-        return self.get_exposure_count(voter_index) > 0
-
     def get_exposure_count(self, voter_index: int) -> int:
         """Return how many clusters reserved the voter and were aborted without a dissolve proof."""
         return self._exposure_counts[voter_index]
-
-    def was_reserved(self, voter_index: int) -> bool:
-        """Return whether any cluster has ever reserved the voter."""
-        return bool(self._ever_reserved[voter_index])
 
     def get_absence_count(self, voter_index: int) -> int:
         """Return how many clusters recorded the voter as absent, up to MAX_INCIDENT_COUNT."""
@@ -295,7 +286,6 @@ class ElectionState:
         self.amendment_indexes.append(self.size)
         if entry.kind is AmendmentKind.ADD:
             self._receipt_indexes.append(-1)
-            self._ever_reserved.append(False)
             for counts in (self._exposure_counts, self._absence_counts, self._report_counts):
                 counts.append(0)
         elif entry.kind is AmendmentKind.EXTEND:
@@ -309,7 +299,6 @@ class ElectionState:
             voters = tuple(voter for voter in voters if voter not in verdict.unreserved_voters)
         for voter in voters:
             self._reserving_clusters[voter] = entry.cluster_id
-            self._ever_reserved[voter] = True
         cluster = OpenCluster(entry.coordinator, 0, voters, entry.holders)
         self.open_clusters[entry.cluster_id] = cluster
         if self.grace_started_index is not None:
