@@ -19,18 +19,20 @@ from ruvera.election.manifest import Manifest
 from ruvera.page.translation import ENGLISH_FILE
 from ruvera.protocol.device import Stage
 from tests.compatibility.servers import format_server_options, start_servers
-from tests.end_to_end.commands import run_ruvera, wait_until
+from tests.end_to_end.commands import run_ruvera
 
 SERVER_NAMES = ("north", "east", "south")
 CLUSTER_SIZE = 20
 OPTION_COUNT = 3
+OPENING_DELAY = timedelta(seconds=15)
 ELECTION_FILE = """question = "¿Instalar paneles solares? <b>Test election</b>"
 options = ["Sí", "No"]
 blank_option = "En blanco"
 motion_option = "Sí"
 tie = "pass"
 quorum_percent = 20
-opens_at = 2020-01-01T00:00:00Z
+grace_s = 30
+opens_at = {opens_at}
 closes_at = {closes_at}
 """
 
@@ -43,7 +45,9 @@ def create_election(directory: Path, member_count: int, port: int, closes_at: da
     (directory / "public-keys").mkdir(parents=True)
     rows = [f"A{index},Muñoz {index}\n" for index in range(member_count)]
     (directory / "members.csv").write_text("member_id,name\n" + "".join(rows))
-    (directory / "election.toml").write_text(ELECTION_FILE.format(closes_at=closes_at.isoformat()))
+    opens_at = datetime.now(UTC).replace(microsecond=0) + OPENING_DELAY
+    times = {"opens_at": opens_at.isoformat(), "closes_at": closes_at.isoformat()}
+    (directory / "election.toml").write_text(ELECTION_FILE.format(**times))
     servers = [
         f'[[servers]]\nname = "{name}"\nregion = "{name}"\nhost = "127.0.0.1"\n'
         f"port = {port + index}\npeer_port = {port + 5 + index}\n"
@@ -104,19 +108,19 @@ def write_expected_values(directory: Path, manifest: Manifest, voters: list[dict
         path.unlink()
 
 
-def wait_for_election_key(directory: Path) -> None:
-    wait_until(lambda: '"open"' in run_ruvera(directory, "status --election election --json"))
+def sleep_until(unix_time_s: float) -> None:
+    time.sleep(max(0, unix_time_s - time.time()))
 
 
 def generate_closed_election(directory: Path) -> None:
     closes_at = datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=35)
     create_election(directory, CLUSTER_SIZE + 5, 21410, closes_at)
     with start_servers(directory) as manifest:
-        wait_for_election_key(directory)
+        sleep_until(manifest.opens_at_s)
         voters = asyncio.run(cast_ballots(directory, manifest, 0, Stage.SAVED))
         code = voters[0]["code"]
         run_ruvera(directory, f"receipt --election election --code {code} --output receipt.json")
-        time.sleep(max(0, manifest.closes_at_s - time.time()) + 15)
+        sleep_until(manifest.closes_at_s + manifest.grace_s + 5)
         run_ruvera(directory, "export --election election --output record")
     write_expected_values(directory, manifest, voters)
 
@@ -126,7 +130,7 @@ def generate_open_election(directory: Path) -> None:
     create_election(directory, len(stages) * CLUSTER_SIZE, 21420, datetime(2200, 1, 1, tzinfo=UTC))
     voters: list[dict] = []
     with start_servers(directory) as manifest:
-        wait_for_election_key(directory)
+        sleep_until(manifest.opens_at_s)
         for stage in stages:
             voters += asyncio.run(cast_ballots(directory, manifest, len(voters), stage))
     write_expected_values(directory, manifest, voters)

@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import os
 import shutil
+import time
 from collections import Counter
 from pathlib import Path
 from random import Random
@@ -20,7 +22,7 @@ from ruvera.election.roll import Roll, verify_roll
 from ruvera.protocol.device import Device
 from ruvera.protocol.outcome import Outcome
 from tests.compatibility.servers import start_servers
-from tests.end_to_end.commands import run_ruvera, wait_until
+from tests.end_to_end.commands import run_ruvera, start_ruvera, wait_until
 
 RELEASE_DIRECTORIES = sorted((Path(__file__).parents[1] / "fixtures").glob("release-*"))
 pytestmark = pytest.mark.parametrize("release", RELEASE_DIRECTORIES, ids=lambda path: path.name)
@@ -34,6 +36,11 @@ def extract_election(release, phase, directory):
 
 def query_json(directory, arguments):
     return json.loads(run_ruvera(directory, f"{arguments} --election election --json"))
+
+
+def has_result(directory, server):
+    with start_ruvera(directory, f"result --election election --server {server.name}") as process:
+        return process.wait() == 0
 
 
 def test_manifest_roll_and_codes_keep_their_contents(release, tmp_path):
@@ -92,7 +99,9 @@ def test_device_states_keep_their_stage_and_commitment(release, tmp_path):
         assert device.commitment_digests[-1].hex() == voter["commitment"]
 
 
-async def test_devices_at_every_stage_resume_on_restarted_servers(release, tmp_path):
+async def test_devices_at_every_stage_resume_and_the_upgraded_election_closes(
+    release, tmp_path, monkeypatch
+):
     voters = extract_election(release, "open", tmp_path)
 
     async def resume_cast(voter):
@@ -109,3 +118,31 @@ async def test_devices_at_every_stage_resume_on_restarted_servers(release, tmp_p
             election_key = await api.get_election_key()
             await asyncio.gather(*map(resume_cast, voters))
         wait_until(lambda: query_json(tmp_path, "status")["ballot_count"] == len(voters))
+
+    # The stop counts as an outage, so the grace lasts up to an hour longer.
+    offset_s = manifest.closes_at_s + manifest.grace_s + 3600 - time.time()
+    with monkeypatch.context() as patch:
+        patch.setenv("TEST_CLOCK_OFFSET_S", str(offset_s))
+        patch.setenv("PYTHONPATH", str(Path(__file__).with_name("clock_offset")), os.pathsep)
+        with start_servers(tmp_path):
+            wait_until(lambda: all(has_result(tmp_path, server) for server in manifest.servers))
+            run_ruvera(tmp_path, "export --election election --output record")
+    run_ruvera(tmp_path, "verify record")
+    counts = Counter(voter["choice"] for voter in voters)
+    result = json.loads((tmp_path / "record" / "result.json").read_text())
+    assert result["counts"] == [counts[0], counts[1], counts[2]]
+
+
+def test_old_manifest_starts_no_new_election(release, tmp_path):
+    extract_election(release, "open", tmp_path)
+    if load_manifest(tmp_path / "election").version > 1:
+        pytest.skip("the release has the current manifest version")
+    arguments = "init --election election --keys test-keys/north --data new-data"
+    assert "the manifest has version 1" in run_ruvera(tmp_path, arguments, expected_exit_code=1)
+
+
+def test_keys_are_erased_with_the_proof_of_an_old_record(release, tmp_path):
+    extract_election(release, "closed", tmp_path)
+    run_ruvera(tmp_path, "keys prove-result --record record --output proof.json")
+    run_ruvera(tmp_path, "keys erase --keys test-keys/north --proof proof.json")
+    assert not (tmp_path / "test-keys" / "north" / "secret-keys.json").exists()
