@@ -34,10 +34,10 @@ def read_column(file_name, column):
         return {row["member_id"]: row[column] for row in csv.DictReader(stream)}
 
 
-def cast_ballots(manifest, votes, state_directory):
+def cast_ballots(manifest, votes):
     async def cast_ballot(code, choice):
         credential = parse_code(code)
-        with open_file_store(Path(state_directory), manifest, credential.voter_index) as store:
+        with open_file_store(Path("devices"), manifest, credential.voter_index) as store:
             return (await VoterClient(manifest, None, credential, store).cast(choice)).outcome
 
     async def cast_all():
@@ -95,10 +95,10 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     assert new_codes["M2"] in run_command("roll lookup M2 --codes codes.csv").stdout
 
     withdrawn_votes = [(old_codes[f"M{index}"], 0) for index in range(4)]
-    assert cast_ballots(manifest, withdrawn_votes, "old-devices") == {Outcome.REJECTED}
+    assert cast_ballots(manifest, withdrawn_votes) == {Outcome.REJECTED}
     votes = [(old_codes[f"M{index}"], 0) for index in range(10, 83)]
     votes += [(link, 1) for link in new_codes.values()]
-    assert cast_ballots(manifest, votes, "devices") == {Outcome.RECEIPT}
+    assert cast_ballots(manifest, votes) == {Outcome.RECEIPT}
 
     for kind in ("revoke", "reissue", "remove"):
         error = run_command(f"amend {kind} M2 {OPTIONS}", 1).stderr

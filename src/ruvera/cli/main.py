@@ -27,6 +27,7 @@ COMMANDS = {
     "init": "ruvera.cli.server:initialize_server",
     "page": "ruvera.cli.page:page_group",
     "receipt": "ruvera.cli.receipt:show_receipt",
+    "recover": "ruvera.cli.recover:recover_ledger",
     "result": "ruvera.cli.result:show_result",
     "status": "ruvera.cli.status:show_status",
     "vote": "ruvera.cli.vote:cast_vote",

@@ -84,5 +84,5 @@ async def _read_amendment(request: web.Request) -> Amended:
             return msgspec.json.decode(await request.read(), type=Amended)
     except (TimeoutError, ConnectionError) as error:
         raise ApiError(400, "bad_request", "the request body is incomplete") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ApiError(400, "bad_request", f"malformed amendment: {error}") from error
