@@ -59,13 +59,19 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
         raise RefusalError(RefusalReason.WRONG_CODE) from error
 
 
+def verify_period_is_known(clock: ElectionClock) -> None:
+    """Raise UndecidedError if the opening time may have passed, but voting has not opened here."""
+    if clock.period is Period.BEFORE_OPENING and not clock.is_opening_ahead():
+        raise UndecidedError
+
+
 def verify_period(clock: ElectionClock) -> None:
     """Verify that voting is open or in its grace, during which any voter is admitted."""
-    period = clock.period
-    if period is Period.CLOSED:
+    verify_period_is_known(clock)
+    if clock.period is Period.CLOSED:
         raise RefusalError(RefusalReason.CLOSED)
-    if period is Period.BEFORE_OPENING:
-        raise RefusalError(RefusalReason.NOT_OPEN) if clock.is_opening_ahead() else UndecidedError
+    if clock.period is Period.BEFORE_OPENING:
+        raise RefusalError(RefusalReason.NOT_OPEN)
 
 
 def verify_new_join(context: NodeContext, hello: Hello) -> None:

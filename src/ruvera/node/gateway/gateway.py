@@ -67,7 +67,7 @@ class Gateway:
         self._pending_sessions: dict[Session, None] = {}
         self._idle = IdleSessions(context, clock)
         self._queue = AdmissionQueue()
-        self._balancer = QueueBalancer(context, self._queue)
+        self._balancer = QueueBalancer(context, self._queue, self._accepts_voters)
         self._admitted = AdmittedCasts(
             context, placement, evidence, rosters, self._handle_exclusion
         )
@@ -151,6 +151,7 @@ class Gateway:
         has_key = context.replica.is_ready and context.state.amendments.has_key(frame.voter_index)
         if not has_key and not context.replica.is_live:
             raise admission.UndecidedError
+        admission.verify_period_is_known(self._clock)
         self._idle.add_session(session, frame.voter_index)
         if not self._availability.is_available():
             session.redirect()
@@ -191,6 +192,9 @@ class Gateway:
     def _is_shedding_leader(self) -> bool:
         return self._context.replica.is_leader and self._placement.is_exempt()
 
+    def _accepts_voters(self) -> bool:
+        return self._availability.is_available() and not self._is_shedding_leader()
+
     def _should_dissolve(self, cast: Cast) -> bool:
         stalled_s = min(self._availability.get_outage_s(), cast.hello.seated_ms / 1000)
         return stalled_s >= MIN_CLUSTER_AGE_S
@@ -225,16 +229,19 @@ class Gateway:
             if not self._queue or not self._limit.admits_voter(len(self._admitted)):
                 return
             cast = self._queue.pop_first(now_s)
-            if not self._has_seat(cast) and cast.is_expired(now_s):
-                self._evict_session(cast.session, MAX_RETRY_DELAY_S)
-            elif not self._has_seat(cast) and self._balancer.should_redirect(
-                now_s - cast.started_s
-            ):
-                cast.session.redirect()
-            else:
-                with self._end_on_refusal(cast.session):
-                    self._admit_cast(cast)
+            with self._end_on_refusal(cast.session):
+                self._serve_queued_cast(cast, now_s)
         self._schedule_admissions()
+
+    def _serve_queued_cast(self, cast: Cast, now_s: float) -> None:
+        if self._has_seat(cast):
+            self._admit_cast(cast)
+        elif cast.is_expired(now_s):
+            self._evict_session(cast.session, MAX_RETRY_DELAY_S)
+        elif (peer := self._balancer.select_peer(now_s - cast.started_s)) is not None:
+            cast.session.redirect(server_index=peer)
+        else:
+            self._admit_cast(cast)
 
     def _enforce_session_limit(self) -> None:
         if self.idle_count + len(self._casts) <= MAX_SESSION_COUNT:

@@ -1,5 +1,7 @@
 """Keeps the queues of all gateways about equally long in time, although regions differ in load."""
 
+from collections.abc import Callable
+
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.admission_queue import AdmissionQueue
 from ruvera.protocol.frames import MAX_BACKOFF_S
@@ -27,9 +29,12 @@ class QueueBalancer:
     lies changes one sample.
     """
 
-    def __init__(self, context: NodeContext, queue: AdmissionQueue) -> None:
+    def __init__(
+        self, context: NodeContext, queue: AdmissionQueue, accepts_voters: Callable[[], bool]
+    ) -> None:
         self._context = context
         self._queue = queue
+        self._accepts_voters = accepts_voters
         self._queried_peers: set[int] = set()
         self._peer_waits_s: dict[int, float] = {}
         context.runtime.subscribe(QueueWaitRequest, self._handle_request)
@@ -45,17 +50,20 @@ class QueueBalancer:
             self._queried_peers.add(peer)
             runtime.send(peer, QueueWaitRequest())
 
-    def should_redirect(self, wait_s: float) -> bool:
-        """Return whether to leave a cast that has waited `wait_s` to another gateway."""
-        waits_s = self._peer_waits_s.values()
-        ahead_count = sum(peer_wait_s + MIN_DIFFERENCE_S < wait_s for peer_wait_s in waits_s)
-        rng = self._context.runtime.rng
-        return ahead_count > 0 and rng.random() < ahead_count / len(waits_s) / 2
+    def select_peer(self, wait_s: float) -> int | None:
+        """Return the gateway to which a cast that has waited `wait_s` should move, if any."""
+        waits_s, rng = self._peer_waits_s, self._context.runtime.rng
+        peers = [peer for peer in waits_s if waits_s[peer] + MIN_DIFFERENCE_S < wait_s]
+        # This share lets the gateways that are ahead serve as many voters as the others.
+        if peers and rng.random() < len(peers) / (len(peers) + len(waits_s)):
+            return rng.choice(peers)
+        return None
 
     def _handle_request(self, sender: int, _request: QueueWaitRequest) -> None:
-        runtime = self._context.runtime
-        wait_s = self._queue.get_wait_s(runtime.get_monotonic_s())
-        runtime.send(sender, QueueWaitReply(int(wait_s * 1000)))
+        if self._accepts_voters():
+            runtime = self._context.runtime
+            wait_s = self._queue.get_wait_s(runtime.get_monotonic_s())
+            runtime.send(sender, QueueWaitReply(int(wait_s * 1000)))
 
     def _handle_reply(self, sender: int, reply: QueueWaitReply) -> None:
         if sender in self._queried_peers:

@@ -102,8 +102,8 @@ class Session:
         self._is_hello_expected, self._heartbeat_due_s = True, inf
         self._reply_due_s = self._runtime.get_monotonic_s() + HELLO_TIMEOUT_S
 
-    def redirect(self, delay_s: float = 0.0) -> None:
-        """Tell the device to try another server after `delay_s`, and close the connection."""
+    def redirect(self, delay_s: float = 0.0, server_index: int | None = None) -> None:
+        """Send the device to `server_index`, or to any other server, after `delay_s`."""
         self.finish(frames.RetryAfter(int(delay_s * 1000)))
 
     def finish(self, frame: frames.Counted | frames.Refused | frames.RetryAfter) -> None:
