@@ -10,7 +10,7 @@ from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.serialization import Record
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import MAX_CLOCK_ERROR_S
+from tests.simulation.final_checks import MAX_CLOCK_ERROR_S, MAX_CLOCK_RATE
 from tests.simulation.ledger_monitor import PROMISED_HOLDER_COUNT, has_evidence
 from tests.simulation.world import Disk, Host
 
@@ -58,7 +58,7 @@ class FaultInjector:
         actions = [
             *(self._crash_hosts, self._pause_hosts, self._partition_hosts, self._wipe_disks),
             *(self._roll_back_disks, self._slow_disks, self._skew_clocks, self._degrade_network),
-            self._reset_connections,
+            *(self._reset_connections, self._cut_follower_links),
         ]
         self._actions = self._rng.sample(actions, self._rng.randint(2, len(actions)))
         self._mean_gap_s = mean_gap_s
@@ -138,7 +138,7 @@ class FaultInjector:
         is_power_loss = self._rng.random() < 0.5
         for host in hosts:
             self._election.crash_server(host.index, is_power_loss)
-            host.clock_rate = self._rng.uniform(0.98, 1.02)
+            host.clock_rate = self._rng.uniform(2 - MAX_CLOCK_RATE, MAX_CLOCK_RATE)
         return lambda: _apply_to_each(hosts, Host.start)
 
     def _pause_hosts(self, hosts: list[Host]) -> Revert:
@@ -154,6 +154,12 @@ class FaultInjector:
         directions = rng.sample([(inside, outside), (outside, inside)], rng.randint(1, 2))
         reverts = [self._world.block_links(*direction) for direction in directions]
         return lambda: _apply_to_each(reverts, lambda revert: revert())
+
+    def _cut_follower_links(self, hosts: list[Host]) -> Revert:
+        """Let `hosts` send only to the leader, so that the ledger shows no fault."""
+        leader = self._election.find_leader()
+        followers = [host.index for host in self._world.hosts if host.index != leader]
+        return self._world.block_links([h.index for h in hosts if h.index != leader], followers)
 
     def _wipe_disks(self, hosts: list[Host]) -> Revert:
         return self._replace_disks(hosts, lambda host: Disk())

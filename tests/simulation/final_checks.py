@@ -41,7 +41,7 @@ def count_lost_voters(election: SimulatedElection) -> Counter[str]:
         for device in election.devices
         if device.row.behavior == "honest"
         and not device.has_vanished
-        and device.row.arrival_s < election.close_s - MAX_CLOCK_ERROR_S
+        and device.row.arrival_s < election.close_s
         and state.get_receipt_index(device.row.voter_index) is None
     }
     unexposed_voters = sorted(lost_voters.difference(election.list_exposed_voters()))
@@ -101,10 +101,10 @@ def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> Non
         EVIDENCE_REPAIR_TIMEOUT_S,
         "evidence on every holder",
     )
-    election_key, roll = election.fetch_election_key(), election.configuration.roll
+    election_key, electorate = election.fetch_election_key(), election.configuration.electorate
     for stored in dict.fromkeys(read_evidence(host.disk, cluster_id) for host in hosts):
         evidence = encode_evidence(stored.draft, stored.completion)
-        verify_evidence(election.manifest, election_key, entry.subtotal, evidence, roll)
+        verify_evidence(election.manifest, election_key, entry.subtotal, evidence, electorate)
 
 
 def _build_history(row_index: int, device: SimulatedDevice) -> DeviceHistory:

@@ -3,11 +3,14 @@
 from tests.simulation import misbehaviors
 from tests.simulation.election import SimulatedElection
 from tests.simulation.faults import FaultInjector
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import count_lost_voters, finish_election, wait_for_receipts
+from tests.simulation.violations import ViolationError
 
 SERVER_COUNTS = (3, 4, 5, 9, 25)
 MALICIOUS_BEHAVIORS = ("invalid_ballot", "bad_shares", "bad_partial_sum")
 RECOVERY_TIMEOUT_S = 30
+# Long enough for a stalled last cluster and its replacement.
+GRACE_S = 150
 # A remainder of fewer than 10 unexposed voters can only finish together with later arrivals.
 LATE_BURST_SIZE = 22
 LATE_BURST_INTERVAL_S = 40
@@ -16,7 +19,7 @@ LATE_BURST_INTERVAL_S = 40
 def create_election(seed: int) -> SimulatedElection:
     """Return the election of `seed`. Consecutive seeds cycle through SERVER_COUNTS."""
     option_count = 3 if seed % 7 == 0 else 2
-    return SimulatedElection(seed, SERVER_COUNTS[seed % len(SERVER_COUNTS)], option_count)
+    return SimulatedElection(seed, SERVER_COUNTS[seed % len(SERVER_COUNTS)], option_count, GRACE_S)
 
 
 def run_election(election: SimulatedElection) -> None:
@@ -42,23 +45,45 @@ def run_election(election: SimulatedElection) -> None:
     if rng.random() < 0.2:
         misbehaviors.resubmit_counted_ballots(election)
 
-    election.schedule_close(delay_s=3)
-    if rng.random() < 0.6:
-        _add_mixed_devices(election, rng.randint(5, 30), spread_s=rng.choice([1, 4]))
-    world.run_for(rng.uniform(0, 7))
+    _close_under_faults(election, injector)
+
+
+def _close_under_faults(election: SimulatedElection, injector: FaultInjector) -> None:
+    """Require that timely voters are counted, and that voters after the grace are not."""
+    rng, world = election.rng, election.world
+    close_delay_s = rng.choice([3, 10, 30])
+    election.schedule_close(close_delay_s)
+    if rng.random() < 0.8:
+        _add_mixed_devices(election, rng.randint(5, 60), close_delay_s + 1, may_vote_again=True)
+    fault_start_s = rng.choice([0, 0, 0, GRACE_S]) + close_delay_s + rng.uniform(-10, 25)
+    world.run_for(max(0, fault_start_s))
     injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
-    world.run_for(rng.uniform(4, 14))
+    fault_duration_s = rng.uniform(4, rng.choice([14, 14, 60]))
+    world.run_for(fault_duration_s)
     injector.heal_faults()
+    deadline_s = election.close_s + GRACE_S + fault_duration_s + RECOVERY_TIMEOUT_S
+    # Their slow clocks make these clients claim to be in time.
+    late_devices = election.add_devices(12, arrival_s=deadline_s, clock_offset_s=-3600)
     finish_election(election)
+    if any(device.has_receipt for device in late_devices):
+        raise ViolationError("grace", f"a ballot that was cast at {deadline_s:.1f} s is counted")
+    election.lost_voter_counts = count_lost_voters(election)
 
 
-def _add_mixed_devices(election: SimulatedElection, count: int, spread_s: float) -> None:
+def _add_mixed_devices(
+    election: SimulatedElection, count: int, spread_s: float, may_vote_again: bool = False
+) -> None:
     rng = election.rng
     dropout_probability = rng.choice([0, 0.03, 0.1, 0.3])
     malicious_probability = rng.choice([0, 0, 0.05])
     second_device_probability = rng.choice([0, 0.05, 0.2])
+    early_open_probability = rng.choice([0, 0.5, 1])
     for _ in range(count):
         columns: dict[str, object] = {}
+        if rng.random() < early_open_probability:
+            columns["reading_s"] = rng.choice([0, rng.uniform(0, 3)])
+        if may_vote_again:
+            columns["vote_again_after_s"] = rng.uniform(1, 20)
         if rng.random() < dropout_probability:
             columns["vanish_at"] = rng.random()
             columns["return_after_s"] = rng.choice([None, rng.uniform(0, 2), rng.uniform(0, 15)])

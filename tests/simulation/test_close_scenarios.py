@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted
+from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM
 from ruvera.ledger.state import ElectionState
-from ruvera.node.gateway.concurrency_limit import ConcurrencyLimit
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.frames import ClusterReply, Proposal, Report
 from ruvera.protocol.member import Member
@@ -14,6 +14,7 @@ from ruvera.serialization import Record, encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.gateways import limit_capacity
 from tests.simulation.outages import end_outage, start_outage
 
 
@@ -40,7 +41,7 @@ def test_resumed_server_starts_no_cluster_from_stale_tickets(
     finish_election(election)
 
 
-def test_eight_dealers_of_invalid_shares_do_not_exhaust_the_drain(
+def test_eight_dealers_of_invalid_shares_do_not_exhaust_the_grace(
     election: SimulatedElection,
 ) -> None:
     election.schedule_close(delay_s=5)
@@ -73,11 +74,13 @@ def test_slow_members_join_the_replacement_of_a_dissolved_remainder(
 
 
 def test_survivors_of_a_stalled_cluster_join_the_last_one(election: SimulatedElection) -> None:
-    election.add_devices(8, vanish_at=6 / 8, rtt_ms=70)  # They never release.
-    survivors = election.add_devices(12, rtt_ms=70)
+    election.add_devices(9, vanish_at=6 / 8, rtt_ms=70)  # They never release.
+    survivors = election.add_devices(11, rtt_ms=70)
     election.wait_until(lambda: election.get_state().open_clusters, 30, "open cluster")
     election.schedule_close(delay_s=4)
-    wait_for_receipts(election, survivors + election.add_devices(10))
+    companions = election.add_devices(UNEXPOSED_PER_SECOND_SUM * (len(survivors) + 1), reading_s=40)
+    wait_for_receipts(election, survivors + companions)
+    assert len(election.list_exposed_voters()) == 20
     finish_election(election)
 
 
@@ -86,8 +89,8 @@ def test_stalled_last_cluster_is_counted_only_if_its_members_return(
     election: SimulatedElection, return_after_s: float | None, expected_count: int
 ) -> None:
     election.schedule_close(delay_s=3)
-    election.add_devices(8, vanish_at=6 / 8, return_after_s=return_after_s, rtt_ms=70)
-    election.add_devices(12, rtt_ms=70)
+    election.add_devices(9, vanish_at=6 / 8, return_after_s=return_after_s, rtt_ms=70)
+    election.add_devices(11, rtt_ms=70)
     election.wait_for_devices(election.devices)
     finish_election(election)
     assert election.get_state().ballot_count == expected_count
@@ -104,10 +107,11 @@ def test_outage_across_close_refuses_only_late_voters(
     start_outage(election, action)
     if action != "power_loss":
         devices += election.add_devices(20, region=3)  # Server 3 runs, but is unavailable.
-    election.world.run_for(8)
-    late_devices = election.add_devices(20, spread_s=outage_s)
-    election.world.run_for(outage_s - 8)
+    election.world.run_for(outage_s)
     end_outage(election)
+    election.wait_until_open()
+    election.world.run_for(2)
+    late_devices = election.add_devices(20, spread_s=outage_s)
     wait_for_receipts(election, devices)
     finish_election(election)
     assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
@@ -140,15 +144,14 @@ def test_devices_in_their_longest_backoff_get_receipts_after_close(
     finish_election(election)
 
 
-def test_voters_redirected_under_overload_get_receipts_after_close(
+def test_voters_queued_under_overload_get_receipts_after_close(
     election: SimulatedElection, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     election.schedule_close(delay_s=20)
     devices = election.add_devices(12)
     election.world.run_for(3)
-    monkeypatch.setattr(
-        ConcurrencyLimit, "admits_voter", lambda *_: election.world.now_s >= election.close_s
-    )
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    election.world.schedule_at(election.close_s, monkeypatch.undo)
     wait_for_receipts(election, devices + election.add_devices(8))
     finish_election(election)
 
@@ -184,6 +187,7 @@ def test_server_failure_admits_no_voter_five_seconds_after_close(
     assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
 
 
+@pytest.mark.parametrize("grace_s", [120])
 def test_election_closes_although_each_leader_is_killed(election: SimulatedElection) -> None:
     election.schedule_close(delay_s=1)
     while election.get_state().closed_index is None:
@@ -200,7 +204,8 @@ def test_election_closes_although_each_leader_is_killed(election: SimulatedElect
     ("fault", "lobby_clock_offset_s"),
     [("power_loss", 0), ("wiped_lobby", 0), ("wiped_lobby", -200)],
 )
-def test_restart_in_a_long_drain_neither_prolongs_it_nor_refuses_the_remainder(
+@pytest.mark.parametrize("grace_s", [150])
+def test_restart_in_the_grace_neither_prolongs_it_nor_refuses_the_remainder(
     election: SimulatedElection, fault: str, lobby_clock_offset_s: float
 ) -> None:
     world = election.world
@@ -265,8 +270,8 @@ def test_falsely_reported_voter_joins_the_last_cluster(
 
     monkeypatch.setattr(Member, "confirm_set", report_falsely)
     election.schedule_close(delay_s=5)
-    election.add_devices(4, vanish_at=2 / 8)  # Without spare members, one report dissolves.
-    devices = election.add_devices(14)
+    election.add_devices(3, vanish_at=2 / 8)  # Without spare members, one report dissolves.
+    devices = election.add_devices(15)
     wait_for_receipts(election, devices)
     state = election.get_state()
     assert sum(state.get_report_count(device.row.voter_index) for device in devices) == 1
@@ -300,6 +305,7 @@ def test_reported_dealers_dissolve_at_most_two_clusters_after_close(
     finish_election(election)
 
 
+@pytest.mark.parametrize("grace_s", [60])
 def test_voter_who_invents_clusters_delays_neither_receipts_nor_close_without_bound(
     election: SimulatedElection,
 ) -> None:
@@ -319,6 +325,7 @@ def test_voter_who_invents_clusters_delays_neither_receipts_nor_close_without_bo
 
 
 @pytest.mark.parametrize(("dropout_count", "malicious_count"), [(9, 0), (30, 3)])
+@pytest.mark.parametrize("grace_s", [20])
 def test_ordinary_traffic_has_its_result_within_thirty_seconds(
     election: SimulatedElection, dropout_count: int, malicious_count: int
 ) -> None:

@@ -1,0 +1,133 @@
+"""Replays a trace on servers that share one core: python -m benchmarks.overload (Linux).
+
+It reports goodput, the order of service, and whether status requests and page loads succeed.
+"""
+
+import asyncio
+import json
+import os
+import time
+from collections.abc import Awaitable, Callable
+from itertools import count
+from pathlib import Path
+from statistics import median
+
+import click
+import uvloop
+
+from ruvera.client.api import ApiClient
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import VoterClient
+from ruvera.errors import RuveraError
+from ruvera.simulator.local_cluster import LocalCluster
+from ruvera.simulator.simulation import Simulation, SimulationOptions
+from ruvera.simulator.tasks import run_with_background
+from ruvera.simulator.workload import read_trace
+
+PROBE_INTERVAL_S = 0.5
+PROBE_TIMEOUT_S = 10.0
+GROUP_COUNT = 6
+
+
+class PinnedCluster(LocalCluster):
+    """Runs every server on the first of this process's cores, and leaves it the others."""
+
+    async def start(self, *arguments, **options) -> None:
+        cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, {min(cores)})
+        await super().start(*arguments, **options)
+        os.sched_setaffinity(0, cores - {min(cores)} or cores)
+
+
+class ProbedSimulation(Simulation):
+    """`probe_durations_s` has the duration of each probe by name, or None for a failed one."""
+
+    cluster_class = PinnedCluster
+
+    def __init__(self, options: SimulationOptions) -> None:
+        super().__init__(options, print)
+        self.probe_durations_s: dict[str, list[float | None]] = {"status": [], "page_load": []}
+
+    async def _run_election(self, cluster, *arguments):
+        election = super()._run_election(cluster, *arguments)
+        return await run_with_background(election, self._run_probes(cluster))
+
+    async def _run_probes(self, cluster: LocalCluster) -> None:
+        async def fetch_status(_index: int) -> None:
+            async with ApiClient(cluster.manifest) as client:
+                await client.get_status()
+
+        async def load_page(index: int) -> None:
+            credential = cluster.get_credential(index % cluster.manifest.roll_size)
+            async with VoterClient(
+                cluster.manifest, None, credential, MemoryStateStore()
+            ) as client:
+                await client.wait_for_status()
+
+        async with asyncio.TaskGroup() as probes:
+            for index in count():
+                probes.create_task(self._time_probe("status", fetch_status, index))
+                probes.create_task(self._time_probe("page_load", load_page, index))
+                await asyncio.sleep(PROBE_INTERVAL_S)
+
+    async def _time_probe(
+        self, name: str, probe: Callable[[int], Awaitable[None]], index: int
+    ) -> None:
+        start_s = time.monotonic()
+        try:
+            await asyncio.wait_for(probe(index), PROBE_TIMEOUT_S)
+            self.probe_durations_s[name].append(time.monotonic() - start_s)
+        except (OSError, RuveraError):
+            self.probe_durations_s[name].append(None)
+
+
+def print_service_order(history_path: Path) -> None:
+    """Print the goodput, and the receipt times of equal groups in the order of their casts."""
+    histories = map(json.loads, history_path.read_text().splitlines())
+    casts = sorted(
+        (item["cast_s"], item["finish_s"], item["outcome"] in ("receipt", "already_voted"))
+        for item in histories
+        if not item["vanished"]
+    )
+    # The last 2% include the lobby's reserve, which waits for the closing time.
+    receipt_times_s = sorted(finish_s for _, finish_s, has_receipt in casts if has_receipt)
+    receipt_count = int(0.98 * len(receipt_times_s))
+    print(f"goodput: {receipt_count / receipt_times_s[receipt_count]:.1f} receipts/s")
+    for index in range(GROUP_COUNT):
+        group = casts[index * len(casts) // GROUP_COUNT : (index + 1) * len(casts) // GROUP_COUNT]
+        times_s = sorted(finish_s for _, finish_s, _ in group)
+        print(
+            f"cast at {group[0][0]:.0f} to {group[-1][0]:.0f} s: answered at "
+            f"{times_s[len(times_s) // 20]:.0f} / {median(times_s):.0f} / "
+            f"{times_s[-len(times_s) // 20]:.0f} s (p5 / p50 / p95), "
+            f"{sum(not item[2] for item in group)} of {len(group)} without a receipt"
+        )
+
+
+@click.command()
+@click.option("--trace", "trace_path", type=click.Path(exists=True, path_type=Path), required=True)
+@click.option("--output", "output_directory", type=click.Path(path_type=Path), required=True)
+@click.option("--servers", "server_count", default=4)
+@click.option("--workers", "worker_count", default=3)
+def main(trace_path: Path, output_directory: Path, server_count: int, worker_count: int) -> None:
+    """Replay the trace, and close right after its last cast."""
+    rows = read_trace(trace_path)
+    options = SimulationOptions(
+        server_count=server_count,
+        rows=rows,
+        output_directory=output_directory,
+        close_s=max(row.arrival_s for row in rows.values()) + 1,
+        worker_count=worker_count,
+    )
+    simulation = ProbedSimulation(options)
+    uvloop.run(simulation.run())
+    print_service_order(output_directory / "history.jsonl")
+    for name, durations_s in simulation.probe_durations_s.items():
+        print(
+            f"{name}: {durations_s.count(None)} of {len(durations_s)} failed, "
+            f"the slowest took {max(filter(None, durations_s), default=0):.2f} s"
+        )
+
+
+if __name__ == "__main__":
+    main()

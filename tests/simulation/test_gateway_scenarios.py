@@ -1,0 +1,365 @@
+"""A gateway's early connections, queue, availability and distrust of its peers."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
+from ruvera.node.gateway import gateway as gateway_module
+from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
+from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.node.routing import Envelope
+from ruvera.protocol import frames
+from ruvera.protocol.digests import compute_join_id
+from ruvera.protocol.frames import Period, RefusalReason, WaitReason
+from ruvera.serialization import encode
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.gateways import RawDevice, create_open, limit_capacity
+from tests.simulation.outages import end_outage, start_outage
+
+
+def record_frames(election, frame_type):
+    """Return a list that receives (server index, frame) for each frame of `frame_type`."""
+    records = []
+
+    def record_frame(socket, frame):
+        if isinstance(frame, frame_type):
+            records.append((socket.host.index, frame))
+
+    election.frame_observers.append(record_frame)
+    return records
+
+
+def select_follower(election):
+    """Return a host that neither leads nor shares its region."""
+    return election.world.hosts[2 if election.find_leader() == 3 else 3]
+
+
+def test_page_stays_open_for_twelve_minutes_on_one_connection_with_few_frames(election):
+    records = record_frames(election, object)
+    devices = election.add_devices(25, reading_s=720, rtt_ms=70)
+    election.world.run_for(719)
+    assert len(records) <= (2 + 720 // 45) * len(devices)
+    wait_for_receipts(election, devices, timeout_s=10)
+    assert len(election.sockets) == len(devices)
+
+
+@pytest.mark.parametrize("action", ["kill", "power_loss", "partition"])
+def test_open_pages_cast_after_the_loss_of_their_gateway(election, action):
+    host = select_follower(election)
+    devices = election.add_devices(25, reading_s=20, region=host.region, rtt_ms=70)
+    election.world.run_for(10)
+    assert host.program.gateway.idle_count == len(devices)
+    if action == "partition":
+        election.world.isolate_servers([host.index])
+        election.world.run_for(5)
+        assert host.program.gateway.session_count == 0
+    else:
+        election.crash_server(host.index, is_power_loss=action == "power_loss")
+    wait_for_receipts(election, devices, timeout_s=20)
+
+
+@pytest.mark.parametrize("grace_s", [10])
+def test_open_page_is_told_of_each_period_with_its_proof(election):
+    page = RawDevice(election, 1, create_open(election, 0))
+    election.schedule_close(delay_s=2)
+    election.world.run_for(20)
+    states = [(item.period, item.grace_entry is not None) for item in page.received]
+    assert (states[0], states[-1]) == ((Period.OPEN, False), (Period.CLOSED, True))
+    assert (Period.GRACE, True) in states
+
+
+def test_welcome_has_the_receipt_of_a_counted_voter_and_no_key_outside_the_roll(election):
+    wait_for_receipts(election, election.add_devices(20))
+    election.world.run_for(1)
+    counted, uncounted, unknown = (
+        RawDevice(election, 1, create_open(election, index)).received[0]
+        for index in (0, 20, 2**31 - 1)
+    )
+    assert (counted.receipt.voter_index, uncounted.receipt) == (0, None)
+    assert uncounted.voter_key == election.configuration.roll.get_public_key(20)
+    assert (unknown.voter_key, unknown.receipt) == (None, None)
+
+
+def test_cast_waits_for_a_key_generation_that_misses_the_opening_time():
+    with SimulatedElection(0, 5) as election:
+        election.crash_server(4)
+        devices = election.add_devices(20, reading_s=0, rtt_ms=20)
+        election.world.hosts[3].extra_fsync_s = 1
+        wait_for_receipts(election, devices)
+
+
+def test_invalid_open_is_refused(election):
+    frame = create_open(election, 0)
+    for sent_frames, expected_reason in [
+        ([replace(frame, version=2)], RefusalReason.UNSUPPORTED_VERSION),
+        ([replace(frame, manifest_digest=bytes(32))], RefusalReason.WRONG_ELECTION),
+        ([frame, frame], RefusalReason.MALFORMED_FRAME),
+        ([election.create_hello(0), frame], RefusalReason.MALFORMED_FRAME),
+    ]:
+        assert RawDevice(election, 1, *sent_frames).received[-1].reason is expected_reason
+    assert election.world.hosts[1].program.gateway.session_count == 0
+
+
+def test_restarted_gateway_prioritizes_its_replay_and_answers_no_device(election):
+    host, first_frames = (
+        election.world.hosts[1],
+        (create_open(election, 0), election.create_hello(0)),
+    )
+    election.crash_server(host.index)
+    host.start()
+    assert host.program.gateway.should_prioritize_replay
+    for frame in first_frames:
+        assert RawDevice(election, host.index, frame).received == [frames.RetryAfter(0)]
+    election.world.run_for(1)
+    assert not host.program.gateway.should_prioritize_replay
+
+
+@pytest.mark.parametrize("max_session_count", [5000, 40])
+def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
+    election, monkeypatch, max_session_count
+):
+    monkeypatch.setattr(gateway_module, "MAX_SESSION_COUNT", max_session_count)
+    limit_capacity(election, monkeypatch, voters_per_s=2.5)
+    start_s, admission_times_s = election.world.now_s, {}
+
+    def record_admission(_sender, _receiver, message):
+        for ticket in message.tickets if isinstance(message, SubmitTickets) else ():
+            admission_times_s.setdefault(ticket.join.header.voter_index, election.world.now_s)
+        return True
+
+    election.world.message_filters.append(record_admission)
+    for region, count in enumerate((160, 120, 80, 40)):
+        election.add_devices(count, spread_s=32, region=region)
+    election.schedule_close(delay_s=32)
+    wait_for_receipts(election, election.devices)
+    drain_s = len(election.devices) / 2.5
+    assert max(admission_times_s.values()) - start_s < drain_s / 0.9
+    for rank, device in enumerate(sorted(election.devices, key=lambda item: item.row.arrival_s)):
+        turn_error_s = admission_times_s[device.row.voter_index] - start_s - rank / 2.5
+        assert turn_error_s < 0.2 * drain_s
+
+
+def test_full_gateway_evicts_open_pages_then_the_latest_casts_and_no_seated_member(
+    election, monkeypatch
+):
+    monkeypatch.setattr(gateway_module, "MAX_SESSION_COUNT", 3)
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+
+    def cast_ballot(voter_index, **fields):
+        return RawDevice(election, 1, replace(election.create_hello(voter_index), **fields))
+
+    early, page = (
+        cast_ballot(0, earlier_wait_ms=9000),
+        RawDevice(election, 1, create_open(election, 1)),
+    )
+    late, middle = cast_ballot(2), cast_ballot(3, earlier_wait_ms=5000)
+    assert (page.is_redirected, late.received[-1].reason) == (True, WaitReason.QUEUED)
+    seated = cast_ballot(4, cluster_id=bytes(32))
+    assert [item.is_redirected for item in (late, middle, early, seated)] == [True] + 3 * [False]
+    assert election.world.hosts[1].program.gateway.queued_count == 2
+    welcome, retry = RawDevice(election, 1, create_open(election, 5)).received
+    assert welcome.opening_entry is not None
+    assert retry.delay_ms > 0
+
+
+def test_silent_connections_evict_only_each_other(election, monkeypatch):
+    monkeypatch.setattr(gateway_module, "MAX_PENDING_COUNT", 2)
+    devices = [RawDevice(election, 1, create_open(election, 0))]
+    devices += [RawDevice(election, 1) for _ in range(3)]
+    assert [item.is_redirected for item in devices] == [False, True, False, False]
+    election.world.run_for(21)
+    assert [item.is_redirected for item in devices] == [False, True, True, True]
+
+
+def test_one_voter_cannot_fill_the_queue(election, monkeypatch):
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    for hello in [election.create_hello(0)] * 5 + [election.create_hello(1) for _ in range(5)]:
+        RawDevice(election, 1, hello)
+    assert election.world.hosts[1].program.gateway.queued_count == 1 + 3
+
+
+@pytest.mark.parametrize("voters_per_s", [0, 1000], ids=["queue", "lobby"])
+def test_silent_device_loses_its_position(election, monkeypatch, voters_per_s):
+    limit_capacity(election, monkeypatch, voters_per_s)
+    election.schedule_close()
+    silent, present = (RawDevice(election, 1, election.create_hello(index)) for index in (0, 1))
+    silent.answers_heartbeats = False
+    election.world.run_for(15)
+    assert (silent.is_redirected, present.is_redirected) == (True, False)
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_cast_that_is_about_to_time_out_gets_no_seat(election, monkeypatch, is_queued):
+    limit_capacity(election, monkeypatch, voters_per_s=0 if is_queued else 1000)
+    device = RawDevice(election, 1, replace(election.create_hello(0), earlier_wait_ms=260_000))
+    election.world.run_for(9)
+    assert isinstance(device.received[-1], frames.Waiting)
+    election.world.run_for(2)
+    monkeypatch.undo()
+    election.world.run_for(1)
+    too_few_voters = frames.Refused(RefusalReason.TOO_FEW_VOTERS)
+    assert device.received[-1] == (frames.RetryAfter(60_000) if is_queued else too_few_voters)
+
+
+def test_queue_survives_a_short_outage_and_leaves_in_a_long_one(election, monkeypatch):
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    host = select_follower(election)
+    hello = replace(election.create_hello(0), earlier_wait_ms=100_000)
+    device = RawDevice(election, host.index, hello)
+    election.world.isolate_servers([host.index])
+    election.world.run_for(8)
+    assert device.received[-1].reason is WaitReason.OUTAGE
+    election.world.run_for(4)
+    assert device.is_redirected
+
+
+def test_backlog_of_voters_near_close_adds_nothing_to_what_the_leader_sends(election, monkeypatch):
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    leader, message_sizes = election.find_leader(), []
+
+    def record_size(sender, _receiver, message):
+        message_sizes.append(len(encode(message)) * (sender == leader))
+        return True
+
+    election.schedule_close(delay_s=18)
+    election.world.message_filters.append(record_size)
+    election.world.run_for(5)
+    idle_bytes = sum(message_sizes)
+    for voter_index in range(1000):
+        RawDevice(election, leader - 1, election.create_hello(voter_index))
+    election.world.run_for(5)
+    assert sum(message_sizes) - idle_bytes == pytest.approx(idle_bytes, rel=0.2)
+
+
+def test_congested_gateway_queues_voters_until_it_recovers(election):
+    host = select_follower(election)
+    host.program.gateway.event_loop_lag_s = host.extra_fsync_s = 0.8
+    retries = record_frames(election, frames.RetryAfter)
+    devices = election.add_devices(300, spread_s=4, region=host.region, rtt_ms=200)
+    election.world.run_for(4)
+    nodes = election.world.list_programs()
+    assert [node for node in nodes if node.gateway.queued_count] == [host.program]
+    assert retries == []
+    host.program.gateway.event_loop_lag_s = host.extra_fsync_s = 0
+    election.schedule_close(delay_s=15)
+    wait_for_receipts(election, devices)
+    assert not host.program.gateway.is_overloaded
+    finish_election(election)
+
+
+@pytest.mark.parametrize("server_count", [20])
+def test_congested_leader_of_a_large_region_sends_new_voters_elsewhere(election):
+    leader = election.find_leader()
+    election.world.run_for(1)
+    admitted = RawDevice(election, leader, election.create_hello(0))
+    election.world.hosts[leader].program.gateway.event_loop_lag_s = 0.03
+    election.world.run_for(1)
+    assert RawDevice(election, leader, election.create_hello(1)).received == [frames.RetryAfter(0)]
+    assert not admitted.is_redirected
+
+
+@pytest.mark.parametrize("fsync_s", [1, 2.5])
+def test_gateway_with_slow_fsyncs_does_not_slow_its_voters(election, fsync_s):
+    host, world = select_follower(election), election.world
+
+    def measure_latency_s():
+        election.add_devices(150, spread_s=8, region=1, rtt_ms=70)
+        devices = election.add_devices(60, spread_s=3, region=host.region, rtt_ms=70, reading_s=1)
+        world.run_for(8)
+        wait_for_receipts(election, devices)
+        return sorted(item.finish_s - item.row.arrival_s for item in devices)[-2]
+
+    healthy_latency_s = measure_latency_s()
+    host.extra_fsync_s = fsync_s
+    election.add_devices(100, spread_s=8, region=1, rtt_ms=70)
+    world.run_for(8)
+    assert measure_latency_s() < 1.2 * healthy_latency_s
+
+
+def test_gateway_without_any_route_to_the_lobby_sends_its_voters_elsewhere(election):
+    world, host, leader = election.world, select_follower(election), election.find_leader()
+    others = [item for item in world.hosts[1:4] if item.index not in (leader, host.index)]
+    wait_for_receipts(election, election.add_devices(50, region=others[0].region, rtt_ms=70))
+    world.block_links([host.index], [item.index for item in world.hosts if item.index != leader])
+    world.message_filters.append(lambda *arguments: not isinstance(arguments[2], Envelope))
+    devices = election.add_devices(10, region=host.region)
+    devices += election.add_devices(10, region=others[0].region)
+    wait_for_receipts(election, devices, timeout_s=40)
+
+
+def test_gateways_isolated_for_minutes_do_not_dissolve_a_healthy_cluster(election):
+    election.world.isolate_servers([2, 3])
+    election.world.run_for(125)
+    dissolves, hellos = (record_frames(election, item) for item in (frames.Dissolve, frames.Hello))
+    reset_voters = set()
+
+    def reset_connection(socket, frame):
+        if isinstance(frame, frames.Confirm) and socket.hello.join not in reset_voters:
+            reset_voters.add(socket.hello.join)
+            socket.close_server_side()
+
+    election.frame_observers.append(reset_connection)
+    wait_for_receipts(election, election.add_devices(20, region=1, rtt_ms=70), timeout_s=30)
+    assert any(server in (2, 3) and hello.cluster_id for server, hello in hellos)
+    assert (dissolves, election.list_exposed_voters()) == ([], [])
+
+
+def test_cluster_that_a_long_outage_interrupts_is_dissolved_without_its_devices(election):
+    deals, devices = record_frames(election, frames.Deal), election.add_devices(20, rtt_ms=70)
+    election.world.run_until(lambda: deals, 30, poll_interval_s=0.001)
+    start_outage(election, "partition")
+    election.wait_for_devices(devices)
+    end_outage(election)
+    election.world.run_for(30)
+    assert any(verdict.is_dissolved for _, _, verdict in election.ledger.entries)
+    assert election.list_exposed_voters() == []
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        encode(frames.Refused(RefusalReason.TOO_FEW_VOTERS)),
+        encode(frames.RetryAfter(60_000)),
+        encode(frames.Waiting(60_000, False)),
+        encode(frames.Roster(bytes(32), (), bytes(frames.MAX_SERVER_FRAME_BYTES))),
+        b"\xc1",
+    ],
+    ids=["refused", "retry_after", "waiting", "oversized", "malformed"],
+)
+@pytest.mark.parametrize("is_roster", [False, True])
+def test_peer_cannot_speak_for_the_gateway(election, frame, is_roster):
+    hello = replace(election.create_hello(0), cluster_id=None if is_roster else bytes(32))
+    join_id = compute_join_id(election.manifest.digest, hello.join.header)
+    device = RawDevice(election, 1, hello)
+    election.world.hosts[2].runtime.send(1, ForwardRequest(bytes(32), (join_id,), frame, is_roster))
+    election.world.run_for(0.5)
+    assert device.received == []
+
+
+def test_peer_cannot_take_over_a_member_of_a_cluster_that_is_not_opened_yet(election):
+    world, cluster_id, receivers = election.world, bytes(32), []
+    hello = replace(election.create_hello(0), cluster_id=cluster_id)
+    join_ids = (compute_join_id(election.manifest.digest, hello.join.header),)
+    device = RawDevice(election, 1, hello)
+    for sender, frame in ((2, frames.Poll(cluster_id)), (3, frames.DissolveRequest(cluster_id))):
+        world.hosts[sender].runtime.send(
+            1, ForwardRequest(cluster_id, join_ids, encode(frame), False)
+        )
+        world.run_for(0.1)
+    world.message_filters.append(
+        lambda _, receiver, item: not isinstance(item, ForwardReply) or receivers.append(receiver)
+    )
+    device.send_frame(frames.Complaint(cluster_id))
+    assert (device.received, receivers) == ([frames.Poll(cluster_id)], [2])
+
+
+def test_unrequested_queue_reports_move_no_voter(election, monkeypatch):
+    world = election.world
+    limit_capacity(election, monkeypatch, voters_per_s=10)
+    world.message_filters.append(lambda *arguments: not isinstance(arguments[2], QueueWaitRequest))
+    hellos = [replace(election.create_hello(index), earlier_wait_ms=20_000) for index in range(9)]
+    devices = [RawDevice(election, 1, hello) for hello in hellos]
+    world.hosts[2].runtime.send(1, QueueWaitReply(0))
+    world.run_for(5)
+    assert not any(device.is_redirected for device in devices)
