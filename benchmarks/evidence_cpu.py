@@ -20,9 +20,9 @@ def measure_steps(option_count: int) -> None:
     cluster.collect_deals()
     cluster.certify_set(cluster.members)
     cluster.collect_releases(ledger.rng.sample(list(cluster.members), CLUSTER_SIZE))
-    key, roll = ledger.state.election_key, ledger.election.roll
+    key, electorate = ledger.state.election_key, ledger.election.electorate
     draft, completion = encode(cluster.draft), encode(cluster.completion)
-    verified_draft = verify_draft(ledger.manifest, key, draft, roll)
+    verified_draft = verify_draft(ledger.manifest, key, draft, electorate)
 
     def collect_deals() -> None:
         joins = [voter.join for voter in voters]
@@ -33,7 +33,7 @@ def measure_steps(option_count: int) -> None:
 
     operations = {
         "deals": collect_deals,
-        "draft": lambda: verify_draft(ledger.manifest, key, draft, roll),
+        "draft": lambda: verify_draft(ledger.manifest, key, draft, electorate),
         "completion": lambda: verified_draft.verify_completion(completion),
     }
     steps = []
