@@ -3,15 +3,19 @@
 import pytest
 from msgspec.structs import replace
 
+from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
+from ruvera.errors import VerificationError
 from ruvera.node.evidence import store
 from ruvera.node.evidence.copies import has_committed_digests, read_evidence
+from ruvera.node.evidence.fetcher import Search
 from ruvera.node.evidence.messages import EvidenceResponse, EvidenceStored, StoreEvidence
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.runtime import DeleteRange, Put, Table
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
+from tests.support.elections import OFFICER_KEY
 
 CLUSTER_ID = b"c" * 32
 DELETE_ALL_EVIDENCE = DeleteRange(Table.EVIDENCE, b"", b"\xff" * 80)
@@ -250,3 +254,65 @@ def test_readiness_waits_while_live_holders_do_not_answer(election):
     election.wait_until(lambda: repair.is_restored, 60, "restored evidence")
     assert has_valid_copy(election.world.hosts[entry.holders[0]], entry)
     assert not repair.missing_clusters
+
+
+@pytest.mark.parametrize("server_count", [17])
+@pytest.mark.parametrize("attestation", [None, bytes(64)])
+def test_f_holders_that_withhold_or_forge_attestations_are_replaced(election, attestation):
+    world, malicious_servers = election.world, set()
+
+    def replace_attestation(sender, receiver, message):
+        if not isinstance(message, EvidenceStored) or message.attestation in (None, attestation):
+            return True
+        if len(malicious_servers) < election.manifest.fault_limit:
+            malicious_servers.add(sender)
+        if sender in malicious_servers:
+            forgery = replace(message, attestation=attestation)
+            world.schedule(0, world.hosts[sender].runtime.send, receiver, forgery)
+        return sender not in malicious_servers
+
+    world.message_filters.append(replace_attestation)
+    entry = commit_subtotal(election)
+    assert len(malicious_servers) == 4 and not election.list_exposed_voters()
+    assert malicious_servers.isdisjoint(item.server_index for item in entry.attestations)
+
+
+def test_draft_with_a_withdrawn_key_is_refused(election):
+    entry = commit_subtotal(election)
+    host, cluster_id = election.world.hosts[entry.holders[0]], entry.subtotal.cluster_id
+    context, draft = host.program.context, read_evidence(host.disk, cluster_id).draft
+    store.verify_cluster_draft(context, cluster_id, draft)
+    voter = entry.subtotal.voter_indexes[0]
+    amendment = sign_amendment(
+        election.manifest, OFFICER_KEY, 1, AmendmentKind.REVOKE, voter_index=voter
+    )
+    context.state.amendments.append(amendment)
+    with pytest.raises(VerificationError, match="withdrawn"):
+        store.verify_cluster_draft(context, cluster_id, draft)
+
+
+def test_acknowledgement_of_the_draft_alone_does_not_make_a_holder(election):
+    world, incomplete_servers = election.world, []
+
+    def remove_completion(sender, receiver, message):
+        is_complete = isinstance(message, EvidenceStored) and message.is_complete
+        if not is_complete or sender == receiver or incomplete_servers[:1] not in ([], [sender]):
+            return True
+        incomplete_servers.append(sender)
+        incomplete = replace(message, completion_digest=None, attestation=None)
+        world.schedule(0, world.hosts[sender].runtime.send, receiver, incomplete)
+        return False
+
+    world.message_filters.append(remove_completion)
+    entry = commit_subtotal(election)
+    assert incomplete_servers[0] not in entry.holders
+
+
+def test_search_examines_one_response_from_each_server_that_it_asked(election):
+    responses = []
+    search = Search(CLUSTER_ID, [1, 2], responses.append, lambda: None)
+    election.world.hosts[2].pause()
+    election.world.hosts[0].program.evidence.start_search(search)
+    for sender in (3, 1):
+        send_messages(election, sender, *[EvidenceResponse(CLUSTER_ID, b"false", None)] * 5)
+    assert responses == [EvidenceResponse(CLUSTER_ID, None, None)]

@@ -1,6 +1,8 @@
 import json
 import logging
 
+from ruvera.ledger.errors import LedgerError, SupersededError
+from ruvera.server.fatal import abort_process
 from ruvera.server.logs import MAX_RECORDS_PER_WINDOW, WINDOW_S, JsonFormatter, RateLimitFilter
 
 
@@ -31,3 +33,9 @@ def test_each_statement_is_rate_limited_and_reports_the_suppressed_count():
     later_record = create_record(created_s=WINDOW_S)
     assert rate_limit.filter(later_record)
     assert json.loads(JsonFormatter("server-0").format(later_record))["suppressed_count"] == 7
+
+
+def test_only_a_superseded_process_exits_with_the_status_that_prevents_a_restart(exit_statuses):
+    abort_process(SupersededError.__new__(SupersededError))
+    abort_process(LedgerError("unusable"))
+    assert [exit_statuses.pop(0), exit_statuses.pop(0)] == [3, 1]

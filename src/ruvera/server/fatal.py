@@ -6,22 +6,26 @@ from collections.abc import Callable
 from typing import NoReturn, TypeVar, TypeVarTuple
 
 from ruvera.errors import RuveraError
+from ruvera.ledger.errors import SupersededError
 
 logger = logging.getLogger(__name__)
+
+# deploy/ruvera-tally.service does not restart after this status: two processes would alternate.
+SUPERSEDED_EXIT_STATUS = 3
 
 ArgumentsT = TypeVarTuple("ArgumentsT")
 ResultT = TypeVar("ResultT")
 
 
 def abort_process(error: Exception) -> NoReturn:
-    """Log `error` and exit with status 1.
+    """Log `error` and exit with status 1, or with SUPERSEDED_EXIT_STATUS.
 
     An orderly shutdown would run queued callbacks on state that may be half updated, and could
     acknowledge a write that failed. To the other servers this exit is a crash, which is safe.
     """
     traceback_source = None if isinstance(error, RuveraError) else error
     logger.critical("server stopped: %s", error, exc_info=traceback_source)
-    os._exit(1)
+    os._exit(SUPERSEDED_EXIT_STATUS if isinstance(error, SupersededError) else 1)
 
 
 def call_or_abort(callback: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT) -> ResultT:

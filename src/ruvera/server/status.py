@@ -144,7 +144,7 @@ class StatusBuilder:
             has_majority = len(replica.live_servers) >= manifest.majority
             if replica.is_replaying or (replica.leader_index is not None and has_majority):
                 return "catching_up", None
-            return "no_majority", manifest.majority
+            return "no_majority", replica.required_server_count
         state = self._context.state
         match state.phase:
             case Phase.KEY_GENERATION:

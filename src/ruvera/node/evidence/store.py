@@ -46,7 +46,6 @@ def verify_cluster_draft(context: NodeContext, cluster_id: bytes, data: bytes) -
     )
     if draft.cluster.cluster_id != cluster_id:
         raise VerificationError(f"the draft is not for cluster {cluster_id.hex()}")
-    draft.verify_current_keys(context.electorate)
     return draft
 
 

@@ -1,0 +1,55 @@
+"""The status of simulated servers under faults. Times are virtual."""
+
+import pytest
+
+from ruvera.server.status import StatusBuilder
+from tests.simulation.election import SimulatedElection
+
+
+@pytest.fixture
+def election():
+    with SimulatedElection(seed=0, server_count=5) as election:
+        election.wait_until_open()
+        yield election
+
+
+def build_statuses(election):
+    return [StatusBuilder(node, {}).build_status() for node in election.world.list_programs()]
+
+
+def test_lobby_host_says_why_voters_wait(election):
+    assert not any(status.wait_reasons for status in build_statuses(election))
+    election.add_devices(3)
+    election.world.run_for(10)
+    reasons = [reason for status in build_statuses(election) for reason in status.wait_reasons]
+    assert reasons == ["too_few_voters"]
+
+
+def test_follower_with_a_slow_disk_is_named(election, monkeypatch):
+    slow_index = (election.find_leader() + 1) % 5
+    context = election.world.hosts[slow_index].program.context
+    write = context.storage.write
+
+    def write_slowly(*arguments):
+        context.runtime.call_later(2.5, lambda: write(*arguments))
+
+    monkeypatch.setattr(context.storage, "write", write_slowly)
+    election.add_devices(100, spread_s=8)
+    election.world.run_for(10)
+    for status in build_statuses(election):
+        if status.server_index != slow_index:
+            [warning] = status.warnings
+            assert warning.code == "lagging_servers"
+            assert warning.message.startswith(f"{election.manifest.servers[slow_index].name}:")
+
+
+def test_cold_start_states_how_many_servers_it_needs(election):
+    for host in election.world.hosts:
+        host.crash()
+    for host in election.world.hosts[:3]:
+        host.start()
+    election.world.run_for(20)
+    for status in build_statuses(election):
+        [blocker] = status.blocker_details
+        assert (blocker.code, blocker.required_server_count) == ("no_majority", 4)
+        assert status.live_server_count == 0
