@@ -12,8 +12,10 @@ from ruvera.crypto.group import ORDER, Point
 from ruvera.crypto.proofs import prove_sealed
 from ruvera.crypto.sharing import evaluate_polynomial, generate_polynomial
 from ruvera.crypto.signing import SigningKey
+from ruvera.election.amendments import AmendmentLog
 from ruvera.election.cluster import MemberSignature
 from ruvera.election.credentials import Credential
+from ruvera.election.electorate import Electorate
 from ruvera.election.entries import Subtotal, SubtotalCommitted
 from ruvera.election.manifest import Manifest
 from ruvera.election.record import RecordChunk, generate_archive, generate_record
@@ -61,7 +63,8 @@ def create_evidence(
     completion = encode(
         evidence.Completion(tuple(confirmations[: cluster.threshold]), partial_sums)
     )
-    subtotal = evidence.verify_draft(manifest, key, draft, roll).verify_completion(completion)
+    electorate = Electorate(roll, AmendmentLog(manifest))
+    subtotal = evidence.verify_draft(manifest, key, draft, electorate).verify_completion(completion)
     return subtotal, evidence.encode_evidence(draft, completion)
 
 
