@@ -130,6 +130,14 @@ def test_next_leader_has_the_time_to_commit_a_withheld_subtotal(ceremony):
     assert ceremony.wait_for_leader().state.ballot_count == 10
 
 
+def test_repeated_leader_changes_do_not_prevent_an_abort(ceremony):
+    ceremony.commit_entries(open_cluster(ceremony)[1])
+    for _ in range(5):
+        replace_leader(ceremony)
+        ceremony.world.run_for(7)
+    assert not ceremony.wait_for_leader().state.open_clusters
+
+
 def test_close_by_a_minority_releases_no_decryption_share(ceremony):
     ceremony.count_ballots(range(10), yes_count=3)
     root = ceremony.wait_for_leader().state.compute_closing_root()
@@ -143,7 +151,7 @@ def test_bare_majority_does_not_close_and_names_the_closing_quorum(ceremony):
     *_, first, second = ceremony.list_hosts_from_leader()
     first.crash()
     second.crash()
-    ceremony.run_until_time(GRACE_END_S + 30)
+    ceremony.run_until_time(GRACE_END_S + 45)
     assert "signatures of 4 servers" in ceremony.wait_for_leader().lifecycle.describe_blocker()
     first.start()
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=10)
@@ -172,6 +180,16 @@ def test_split_prepare_signatures_do_not_block_the_result(ceremony):
     for host in ceremony.list_hosts_from_leader()[1:3]:
         record = ClosingRecord().prepare_root(OTHER_ROOT, host.program.replica.term, None)
         ceremony.closing_stores[host.index].record = record
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=GRACE_END_S + 60)
+
+
+def test_leader_that_hides_live_servers_does_not_block_the_result(ceremony, monkeypatch):
+    leader_host, *followers = ceremony.list_hosts_from_leader()
+    leader_host.program.lifecycle.exchange._sources.clear()
+    leader_host.program.key_generation.get_key_share = lambda: None
+    live_servers = tuple(sorted(host.index for host in (leader_host, *followers[:2])))
+    detector = leader_host.program.replica._leader._detector
+    monkeypatch.setattr(detector, "list_live_servers", lambda *_: live_servers)
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=GRACE_END_S + 60)
 
 

@@ -98,6 +98,15 @@ def test_clocks_that_are_wrong_at_different_times_do_not_start_the_grace(ceremon
     assert not ceremony.list_entries(GraceStarted)
 
 
+@pytest.mark.parametrize("age_s", [100, -100, math.nan])
+def test_reply_to_no_recent_request_is_ignored(ceremony, age_s):
+    host, *peers = ceremony.hosts
+    for peer in peers:
+        peer.runtime.send(0, TimeReply(host.runtime.get_monotonic_s() - age_s, 0.0))
+    ceremony.world.run_for(0.1)
+    assert abs(host.program.clock.get_time_s() - host.runtime.get_wall_time_s()) < 0.1
+
+
 @pytest.mark.parametrize("wall_time_s", [math.nan, math.inf, -1.0])
 def test_time_reply_must_hold_a_time(wall_time_s):
     with pytest.raises(VerificationError):

@@ -58,16 +58,23 @@ class ElectionClock:
         """Return whether a majority's clocks are before the opening time, as a refusal requires."""
         return self._time.is_majority_before(self._context.manifest.opens_at_s)
 
-    def is_grace_start_due(self) -> bool:
-        """Return whether this server may state that the closing time has passed."""
-        return self._has_passed(self._context.state.closes_at_s)
-
-    def is_grace_end_due(self) -> bool:
-        """Return whether this server may state that the grace, with all its pauses, has passed."""
-        has_passed = self._has_passed(self._context.state.compute_grace_end_s())
-        return has_passed and self._downtime.get_recent_downtime() is None
-
-    def _has_passed(self, time_s: float) -> bool:
+    def is_transition_due(self) -> bool:
+        """Return whether this server may state that the grace starts or, once started, ends."""
+        if (
+            self._context.state.grace_started_index is not None
+            and self._downtime.get_recent_downtime()
+        ):
+            return False
         # A majority's statements imply a majority's clocks in either case.
-        has_own_clock_passed = self._context.runtime.get_wall_time_s() >= time_s
-        return has_own_clock_passed or self._time.is_majority_past(time_s)
+        has_own_clock_passed = self._context.runtime.get_wall_time_s() >= self._get_transition_s()
+        return has_own_clock_passed or self.is_transition_overdue(0.0)
+
+    def is_transition_overdue(self, delay_s: float) -> bool:
+        """Return whether a majority's clocks are `delay_s` past the grace's start or end."""
+        return self._time.is_majority_past(self._get_transition_s() + delay_s)
+
+    def _get_transition_s(self) -> float:
+        state = self._context.state
+        return (
+            state.closes_at_s if state.grace_started_index is None else state.compute_grace_end_s()
+        )

@@ -66,7 +66,8 @@ class Decryption:
         if is_stored or state.phase is not Phase.CLOSED:
             return
         context.runtime.call_later(TICK_INTERVAL_S, self._submit_share)
-        if not context.replica.is_live:
+        # The leader decides who is live, and must not be able to suppress a share that way.
+        if not context.replica.is_ready:
             return
         try:
             self._payload = self._payload or encode_entry(self._create_share())

@@ -26,6 +26,7 @@ class Lifecycle:
         self.clock.start()
         self.exchange.start()
         self.key_generation.start()
+        self.closing.start()
 
     def describe_blocker(self) -> str | None:
         """Return what keeps the election from its next phase, or None."""

@@ -64,7 +64,7 @@ class StatementExchange:
     """Sends this server's statements to the leader.
 
     If an entry stays uncommitted, the servers request the statements in turn and submit it
-    themselves. So a leader can block it only by ignoring submissions, for which it is deposed.
+    themselves. A leader that ignores these submissions is deposed.
     """
 
     def __init__(self, context: NodeContext) -> None:
