@@ -12,7 +12,7 @@ ROOT_A, ROOT_B = b"a" * 32, b"b" * 32
 
 
 def test_one_root_is_prepared_in_a_term():
-    record = ClosingRecord().prepare_root(ROOT_A, 5, None)
+    record = ClosingRecord().prepare_root(ROOT_A, 0, None).prepare_root(ROOT_A, 5, None)
     assert record.prepare_root(ROOT_B, 5, None) is None
     assert record.prepare_root(ROOT_B, 6, None).prepare_root(ROOT_B, 5, None) is None
 

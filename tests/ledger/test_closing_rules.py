@@ -74,11 +74,13 @@ def test_extension_returns_a_started_grace_to_open_and_voids_its_statements(ledg
     assert ledger.append_amendment(AmendmentKind.EXTEND, closes_at_s=2000).is_accepted
     ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10, 20)))
     assert (ledger.state.grace_started_index, ledger.state.grace_ballot_count) == (None, 0)
-    assert get_rejection(ledger, GRACE_STARTED) == Rejection.WRONG_TIME
+    for entry in (GRACE_STARTED, GraceStarted(2_000_001)):
+        assert get_rejection(ledger, entry) == Rejection.WRONG_TIME
     replayed = replace(add_statements(ELECTION, GRACE_STARTED), closes_at_ms=2_000_000)
     assert ledger.append_entry(replayed).rejection == Rejection.VERIFICATION_FAILED
     assert ledger.start_grace().is_accepted
     assert get_rejection(ledger, GRACE_ENDED) == Rejection.WRONG_TIME
+    assert get_rejection(ledger, GraceEnded(2_300_001)) == Rejection.WRONG_TIME
     assert get_rejection(ledger, GraceEnded(2_300_000)) is None
     assert not ledger.append_amendment(AmendmentKind.EXTEND, closes_at_s=3000).is_accepted
 
@@ -100,9 +102,19 @@ def test_downtime_report_cannot_be_forged_replayed_or_empty(ledger):
     assert ledger.append_signed_entry(report, 0).rejection == Rejection.VERIFICATION_FAILED
     assert ledger.append_signed_entry(report, 1).is_accepted
     assert ledger.append_signed_entry(report, 1).rejection == Rejection.DUPLICATE
-    assert ledger.report_downtime(1, 7, 7).rejection == Rejection.WRONG_TIME
+    assert not ledger.append_signed_entry(replace(report, sequence=2), 1).is_accepted
+    for ended_at_s in (6, 7):
+        assert ledger.report_downtime(1, 7, ended_at_s).rejection == Rejection.WRONG_TIME
     for sequence in (1, 2):
         assert ledger.append_signed_entry(replace(report, sequence=sequence), 1).is_accepted
+
+
+def test_only_the_latest_four_downtimes_of_a_server_are_kept(ledger):
+    for start_s in range(200, 700, 100):
+        ledger.report_downtime(0, start_s, start_s + 1)
+    for server in (1, 2):
+        ledger.report_downtime(server, 0, 1000)
+    assert [outage.started_at_s for outage in ledger.state.outages] == [300, 400, 500, 600]
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -126,7 +138,7 @@ def test_outages_are_the_seconds_after_opening_in_which_a_majority_was_down(ledg
         ([(900, 1100)], 1400),
         ([(1390, 1400), (1100, 1200)], 1410),
         ([(1100, 1200), (1150, 1200)], 1400),
-        ([(1300, 1400)], 1300),
+        ([(1300, 1400), (1500, 1600)], 1300),
         ([(1100, 3000), (3001, 9000)], 4900),
     ],
 )
@@ -152,10 +164,12 @@ def test_close_needs_a_prepare_and_a_commit_certificate_of_the_same_root(ledger)
     assert get_rejection(ledger, closed) == Rejection.WRONG_PHASE
     check_quorum(ledger, prepared, 4)
     assert get_rejection(ledger, prepared) == Rejection.DUPLICATE
-    assert get_rejection(ledger, ClosePrepared(7, root)) is None
+    assert get_rejection(ledger, ClosePrepared(7, root), range(5)) is None
+    assert get_rejection(ledger, prepared) == Rejection.DUPLICATE
     reused = replace(closed, statements=add_statements(ELECTION, prepared).statements)
     assert ledger.append_entry(reused).rejection == Rejection.VERIFICATION_FAILED
-    assert get_rejection(ledger, replace(closed, root=bytes(32))) == Rejection.WRONG_ROOT
+    for other_root in (bytes(32), b"\xff" * 32):
+        assert get_rejection(ledger, replace(closed, root=other_root)) == Rejection.WRONG_ROOT
     assert ledger.append_decryption_share(0).rejection == Rejection.WRONG_PHASE
     check_quorum(ledger, closed, 4)
     assert ledger.append_decryption_share(0).is_accepted

@@ -55,7 +55,13 @@ def test_only_free_voters_are_reserved(ledger):
 
 @pytest.mark.parametrize(
     "fields",
-    [{"coordinator": 5}, {"voter_indexes": (60,)}, {"voter_indexes": (1, 1)}, {"holders": (5,)}],
+    [
+        {"coordinator": 5},
+        {"voter_indexes": (60,)},
+        {"voter_indexes": (1, 1)},
+        {"holders": (5,)},
+        {"holders": (6,)},
+    ],
 )
 def test_cluster_with_an_invalid_index_is_rejected(ledger, fields):
     entry = replace(ClusterOpened(CLUSTER_ID, 0, (0, 1), (0,)), **fields)
@@ -140,7 +146,13 @@ def test_subtotal_needs_three_distinct_attestations_of_its_content(ledger):
 
 
 @pytest.mark.parametrize(
-    "fields", [{"ciphertexts": b"\x04" * 130}, {"ciphertexts": b""}, {"commitment_digests": b""}]
+    "fields",
+    [
+        {"ciphertexts": b"\x04" * 130},
+        {"ciphertexts": b""},
+        {"commitment_digests": b""},
+        {"commitment_digests": bytes(352)},
+    ],
 )
 def test_attested_but_malformed_subtotal_is_refused(ledger, fields):
     entry = ledger.create_subtotal_entry(ledger.open_cluster(range(10)), range(10))
@@ -266,7 +278,7 @@ def test_only_the_leader_reassigns_a_cluster_and_only_to_a_server(ledger):
 @pytest.mark.parametrize(("server_count", "expected_count"), [(5, 270), (4, 400)])
 def test_invented_clusters_expose_a_bounded_number_of_voters(server_count, expected_count):
     ledger = open_ledger(create_test_election(server_count, 1000))
-    ledger.append_entry(TermStarted(3, 3))
+    ledger.append_entry(TermStarted(2, 2))
 
     def count_exposures(voters, coordinator, requester, is_reassigned=False):
         for offset in range(0, len(voters), 10):
@@ -280,9 +292,13 @@ def test_invented_clusters_expose_a_bounded_number_of_voters(server_count, expec
 
     assert count_exposures(range(400), coordinator=0, requester=0) == expected_count
     # Neither naming server 1 nor making it the successor uses up its own budget.
-    assert count_exposures(range(400, 800), coordinator=1, requester=3) == expected_count
+    assert count_exposures(range(400, 800), coordinator=1, requester=2) == expected_count
     assert count_exposures(range(800, 810), 0, 1, is_reassigned=True) == 10 * (server_count == 4)
-    assert count_exposures(range(810, 820), coordinator=1, requester=1) == 10
+    assert count_exposures(range(810, 820), coordinator=3, requester=2) == 10 * (server_count == 4)
+    assert count_exposures(range(820, 825), coordinator=1, requester=1) == 5
+    assert (
+        count_exposures(range(1000), coordinator=1, requester=1) == {5: 815, 4: 1825}[server_count]
+    )
 
 
 def test_reservations_follow_the_amended_electorate(ledger):

@@ -54,8 +54,9 @@ def test_opening_needs_the_quorum_and_the_joint_key():
     assert ledger.confirm_key_share(0).rejection == Rejection.DUPLICATE
     assert ledger.append_opening().rejection == Rejection.NO_QUORUM
     ledger.confirm_key_share(8)
-    wrong_key = entries.ElectionOpened(BASE.encode())
-    assert ledger.append_joint_entry(wrong_key).rejection == Rejection.VERIFICATION_FAILED
+    for wrong_key in (BASE.encode(), b"", b"\xff"):
+        verdict = ledger.append_joint_entry(entries.ElectionOpened(wrong_key))
+        assert verdict.rejection == Rejection.VERIFICATION_FAILED
     opening = entries.ElectionOpened(ledger.state.get_joint_key().public_key.encode())
     assert ledger.append_joint_entry(opening, [0, 1]).rejection == Rejection.NO_QUORUM
     assert ledger.append_opening().is_accepted

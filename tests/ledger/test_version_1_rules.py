@@ -89,7 +89,7 @@ def test_close_needs_a_majority_and_ends_open_clusters(ledger):
     for signers, expected in [
         (range(8), Rejection.NO_QUORUM),
         ([*range(8), 0], Rejection.VERIFICATION_FAILED),
-        (range(9), None),
+        (range(10), None),
     ]:
         entry = entries.ElectionClosed(sign_as_servers(ledger.election, digest, signers))
         assert ledger.append_entry(entry).rejection == expected
