@@ -91,7 +91,7 @@ def omit_freshness_rule() -> Iterator[None]:
     """Treat every voter as unexposed, on the device and in the ledger."""
 
     def start_attempt(original: Callable, device: Device, choice: int) -> None:
-        device._state.is_exposed = False
+        device._state.exposure_count = 0
         original(device, choice)
 
     with (
