@@ -5,8 +5,10 @@ import json
 import socket
 import subprocess
 import sys
+import threading
 import time
 
+import click
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
@@ -138,9 +140,8 @@ async def test_status_prefers_a_server_with_a_quorum(tmp_path, monkeypatch):
         (["vote", "--code", UNKNOWN_CODE, "--choice", "1"], "expected one of 'Option 0'"),
         (["vote", "--region", "centre"], "expected one of 'north'"),
         (["vote", "--output", __file__], "already exists"),
-        (["vote", "--code", UNKNOWN_CODE, "--choice", "option 1"], "no server is available"),
         (["receipt", "--code", format_code(Credential(60, bytes(12)))], "not on the roll"),
-        (["receipt", "--voter", "60"], "expected 0 to 59"),
+        (["receipt", "--voter", "-1"], "voter index is -1, expected 0 to"),
         (["receipt", __file__], f"{__file__}: malformed receipt"),
         (["status", "--server", "3"], "expected 0 to 2"),
         (["status"], "connection refused"),
@@ -151,6 +152,31 @@ def test_error_names_its_cause(ledger, tmp_path, arguments, message):
     result = run_command(tmp_path, *arguments)
     assert (result.exit_code, result.stdout) == (1, "")
     assert message in result.stderr
+
+
+def test_vote_keeps_trying_without_a_server_and_then_says_to_vote_again(
+    ledger, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 0.5)
+    result = run_command(tmp_path, "vote", "--code", UNKNOWN_CODE, "--choice", "option 1")
+    assert (result.exit_code, result.stdout) == (3, "")
+    assert "connecting" in result.stderr and "Vote again" in result.stderr
+
+
+def test_vote_connects_while_it_prompts(ledger, tmp_path, monkeypatch):
+    async def refuse_connection(_server):
+        has_connected.set()
+        raise ConnectionRefusedError
+
+    def abort_prompt(*_arguments, **_options):
+        assert has_connected.wait(60)
+        raise click.Abort
+
+    has_connected = threading.Event()
+    monkeypatch.setitem(VoterClient.__init__.__kwdefaults__, "connector", refuse_connection)
+    monkeypatch.setattr(click, "prompt", abort_prompt)
+    result = run_command(tmp_path, "vote", "--code", UNKNOWN_CODE)
+    assert result.exit_code == 1 and "Aborted" in result.stderr
 
 
 def test_receipt_file_is_checked_offline(ledger, tmp_path):

@@ -9,13 +9,21 @@ from random import Random
 import pytest
 
 from ruvera.client.failover import UnreachableError, iterate_servers, run_hedged
+from ruvera.client.gateway_link import FRAME_SLACK_S
 from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import CAST_TIMEOUT_S, FRAME_SLACK_S, READ_GRACE_S, VoterClient
+from ruvera.client.voter import VoterClient
 from ruvera.errors import RuveraError
 from ruvera.protocol import frames
+from ruvera.protocol.device import CAST_TIMEOUT_S
+from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
-from tests.support.clusters import ScriptedCluster, create_open_ledger, create_receipt, start_voters
+from tests.support.clusters import (
+    ScriptedCluster,
+    create_open_ledger,
+    create_receipt,
+    start_voters,
+)
 
 NEVER_S = 10_000
 
@@ -71,7 +79,7 @@ class MockNetwork:
             assert not any(connection.is_open for connection in self.connections)
             loop.close()
 
-    def create_client(self, create_connection, store=None, **options):
+    def create_client(self, create_connection, store=None, has_key=True, **options):
         async def open_connection(server):
             connection = create_connection(server)
             connection.start_s = self.clock.now_s
@@ -83,7 +91,9 @@ class MockNetwork:
             return connection
 
         ledger = self.ledger
-        voter = (ledger.manifest, ledger.state.election_key, ledger.election.credentials[0])
+        election_key = ledger.state.election_key if has_key else None
+        voter = (ledger.manifest, election_key, ledger.election.credentials[0])
+        options["wall_clock"] = lambda: self.clock.now_s
         store = store or MemoryStateStore()
         return VoterClient(
             *voter, store, region=0, connector=open_connection, rng=Random(0), **options
@@ -137,7 +147,7 @@ def test_healthy_server_needs_one_connection(network):
         pytest.param(MockConnection([ConnectionResetError()]), 0.21, id="reset"),
         pytest.param(MockConnection(["not a frame"]), 0.21, id="malformed_frame"),
         pytest.param(MockConnection([], NEVER_S), 1.0, id="silent_before_handshake"),
-        pytest.param(MockConnection([]), 3.08, id="silent_after_handshake"),
+        pytest.param(MockConnection([]), 1.78, id="silent_after_handshake"),
     ],
 )
 def test_failed_region_costs_a_bounded_time(network, faulty_connection, expected_cost_s):
@@ -206,31 +216,25 @@ def test_cancellation_releases_every_connection(network, timeout_s):
 def test_outage_ends_with_vote_again_at_the_deadline(network, create_connection):
     assert network.cast_ballot(create_connection).outcome is Outcome.VOTE_AGAIN
     assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
+    assert max(network.compute_intervals_s(), default=0) < frames.MAX_BACKOFF_S + 0.01
 
 
 def test_outage_is_polled_with_bounded_jittered_backoff(network):
     network.cast_ballot(lambda _: MockConnection([frames.RetryAfter(0)]))
     intervals_s = network.compute_intervals_s()[8:]
-    assert 3 < min(intervals_s) < 4 < 5 < max(intervals_s) < 7
+    assert 2.5 < min(intervals_s) < 3 < 4.5 < max(intervals_s) < frames.MAX_BACKOFF_S + 0.22
 
 
-def test_overload_backoff_honours_retry_after_and_grows(network):
-    network.cast_ballot(lambda _: MockConnection([frames.RetryAfter(2000)]))
-    for interval_s, minimum_s in zip(
-        network.compute_intervals_s()[:6], [2, 4, 8, 10, 10, 10], strict=True
-    ):
-        assert minimum_s < interval_s < 2 * minimum_s + 1
+def test_retry_after_is_obeyed_with_little_jitter(network):
+    network.cast_ballot(lambda _: MockConnection([frames.RetryAfter(20_000)]))
+    intervals_s = network.compute_intervals_s()
+    assert 20 < min(intervals_s) < max(intervals_s) - 1 < 24
 
 
-def test_reset_before_tls_causes_overload_backoff(network):
-    network.cast_ballot(lambda _: MockConnection([], connect_error=ConnectionResetError()))
-    assert 2 < sum(connection.start_s < 10 for connection in network.connections) <= 5
-
-
-def test_hedging_does_not_shorten_the_backoff_after_a_reset(network):
+def test_reset_before_tls_is_never_retried_at_once(network):
     network.cast_ballot(lambda _: MockConnection([], connect_error=ConnectionResetError()))
     for interval_s, minimum_s in zip(
-        network.compute_intervals_s()[:5], [0.5, 2, 8, 20, 20], strict=True
+        network.compute_intervals_s()[:6], [0.25, 0.5, 1, 2, 2.5, 2.5], strict=True
     ):
         assert minimum_s < interval_s < 2 * minimum_s
 
@@ -281,7 +285,7 @@ def test_frame_timeout_follows_the_last_heartbeat(network, announced_ms):
     network.cast_ballot(lambda _: MockConnection(next(scripts), 0.4))
     # Two round trips to connect, one for each heartbeat, and two in the timeout.
     expected_s = (4 + len(announced_ms)) * 0.4 + announced_ms[-1] / 1000
-    expected_s += FRAME_SLACK_S + READ_GRACE_S
+    expected_s += FRAME_SLACK_S
     assert network.compute_intervals_s() == pytest.approx([expected_s])
 
 
@@ -295,7 +299,30 @@ def test_frame_that_is_read_after_a_pause_keeps_the_connection(network):
         return await network.create_client(lambda _: MockConnection(script)).cast(0)
 
     assert network.run_coroutine(cast_with_pause()).receipt
-    assert len(network.connections) == 1
+    assert not any(connection.sent for connection in network.connections[1:])
+
+
+def test_resumed_cast_keeps_its_deadline(network):
+    def create_client():
+        return network.create_client(lambda _: MockConnection([], NEVER_S), store)
+
+    async def cast_with_restart():
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(create_client().cast(0), 200)
+        return await create_client().cast(None)
+
+    store = MemoryStateStore()
+    assert network.run_coroutine(cast_with_restart()).reason == "no_receipt"
+    assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
+
+
+def test_slow_frames_get_a_growing_slack(network):
+    class NarrowConnection(MockConnection):
+        async def receive(self):
+            await asyncio.sleep(4)
+            return await super().receive()
+
+    assert network.cast_ballot(lambda _: NarrowConnection([network.counted])).receipt
 
 
 def test_failover_after_the_deal_resumes_the_cluster(network, ledger):
@@ -309,7 +336,7 @@ def test_failover_after_the_deal_resumes_the_cluster(network, ledger):
 def test_deal_is_not_sent_if_the_state_cannot_be_saved(network, ledger):
     class FullDiskStore(MemoryStateStore):
         def save(self, state):
-            if state != self.state:
+            if decode_device_state(state).attempt.seat:
                 raise OSError("No space left on device")
 
     cluster = ScriptedCluster(start_voters(ledger, range(10)))

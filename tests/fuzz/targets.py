@@ -192,13 +192,13 @@ def fuzz_evidence(rng: Random) -> Iterator[None]:
     """Verify mutated evidence against a subtotal that names the mutated draft."""
     cluster = create_decrypted_cluster()
     ledger = cluster.ledger
-    key, roll = ledger.state.election_key, ledger.election.roll
+    key, electorate = ledger.state.election_key, ledger.election.electorate
     while True:
         evidence = mutate_input(cluster.evidence, rng)
         with suppress(VerificationError):
             digest = compute_draft_digest(decode_evidence(evidence).draft)
             subtotal = replace(cluster.subtotal, draft_digest=digest)
-            verify_evidence(ledger.manifest, key, subtotal, evidence, roll)
+            verify_evidence(ledger.manifest, key, subtotal, evidence, electorate)
         yield
 
 

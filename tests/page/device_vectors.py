@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ruvera.crypto.signing import SigningKey
+from ruvera.election.amendments import AmendmentKind
 from ruvera.election.credentials import format_code
 from ruvera.election.entries import ClusterAborted
 from ruvera.errors import VerificationError
@@ -18,7 +19,10 @@ from ruvera.serialization import encode
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
+    append_amendment,
     create_receipt,
+    create_welcome,
+    grant_code,
     replace_members,
     start_voters,
 )
@@ -29,9 +33,10 @@ RANDOMIZED_REPLIES = ("hello", "deal", "release")
 
 
 def observe_device(
-    device: Device, state: bytes, choice: int | None, server_frames: Sequence[bytes]
+    device: Device, state: bytes, choice: int | None, server_frames: Sequence[bytes], time_s: float
 ) -> dict | None:
     """Return the reaction to the last of `server_frames`, or None if the device refuses it."""
+    device.wall_clock = lambda: time_s
     if choice is not None:
         device.cast(choice)
     for frame in server_frames[:-1]:
@@ -46,12 +51,14 @@ def observe_device(
         {
             "replyTag": reply_tag,
             "reply": None if reply_tag in RANDOMIZED_REPLIES else reply,
-            "reason": step.result and step.result.reason,
+            "reason": step.result.reason if step.result and step.state else None,
             "retryAfterMs": step.retry_after_s and step.retry_after_s * 1000,
             "nextFrameMs": step.next_frame_s * 1000,
             "stage": device.stage.value,
             "isPersisted": step.state is not None,
-            "isExposed": msgspec.msgpack.decode(step.state or state)["is_exposed"],
+            "exposureCount": msgspec.msgpack.decode(step.state or state)["exposure_count"],
+            "refusal": device.status and device.status.refusal,
+            "closesAtS": device.status.closes_at_s if device.status and not step.result else None,
         }
     )
 
@@ -66,7 +73,7 @@ class InconsistentDealer(Device):
 
 class ExposedDevice(Device):
     def cast(self, choice):
-        self._state.is_exposed = True
+        self._state.exposure_count = 1
         return super().cast(choice)
 
 
@@ -96,18 +103,19 @@ class Recorder:
 
     def _add_case(self, name: str, server_frames: Sequence, choice: int | None) -> dict | None:
         # The page never stores the choice, so a vector that needs one casts it again.
-        state = encode(msgspec.msgpack.decode(self.voters[0].state) | {"choice": None})
+        state = encode(msgspec.msgpack.decode(self.voters[0].state) | {"encrypted_choice": b""})
         if state not in self.states:
             self.states.append(state)
         ledger, data = self.ledger, [encode(frame) for frame in server_frames]
         credential = ledger.election.credentials[0]
         device = Device(ledger.manifest, ledger.state.election_key, credential, state, Random(0))
-        expected = observe_device(device, state, choice, data)
+        expected = observe_device(device, state, choice, data, self.voters[0].wall_time_s)
         self.cases.append(
             {
                 "name": name,
                 "stateIndex": self.states.index(state),
                 "choice": choice,
+                "timeS": self.voters[0].wall_time_s,
                 "frames": data,
                 "expected": expected,
             }
@@ -120,17 +128,81 @@ def record_lobby(recorder: Recorder) -> None:
     recorder.add_valid("heartbeat", frames.Waiting(5000, False))
     recorder.add_valid("heartbeat that requires a reply", frames.Waiting(1500, True))
     recorder.add_valid("overload", frames.RetryAfter(750))
-    recorder.add_valid("arrival token", frames.ArrivalToken(1, bytes(range(64))))
-    recorder.add_invalid("short arrival token", ["arrival_token", 1, bytes(63)])
+    recorder.add_valid("queued", frames.Waiting(5000, False, frames.WaitReason.QUEUED))
     for reason in frames.RefusalReason:
-        recorder.add_valid(f"refusal {reason.value}", frames.Refused(reason))
-    recorder.add_valid("repeated clock refusal", *[frames.Refused(frames.RefusalReason.CLOSED)] * 2)
+        add_case = recorder.add_invalid if reason.value == "closed" else recorder.add_valid
+        add_case(f"refusal {reason.value}", frames.Refused(reason))
+    recorder.add_valid("repeated refusal", *[frames.Refused(frames.RefusalReason.NOT_OPEN)] * 2)
     recorder.add_invalid("unknown tag", ["unknown"])
     recorder.add_invalid("missing field", ["waiting", 1])
-    recorder.add_invalid("extra field", ["waiting", 1, True, 1])
-    recorder.add_invalid("delay out of range", ["retry_after", 30_001])
+    recorder.add_invalid("extra field", ["waiting", 1, True, "idle", 1])
+    recorder.add_invalid("delay out of range", ["retry_after", 60_001])
     recorder.add_invalid("truncated array", msgspec.Raw(b"\xdd\xff\xff\xff\xff"))
     recorder.add_invalid("request before the roster", frames.Poll(cluster.cluster_id))
+
+
+def record_welcomes(recorder: Recorder) -> None:
+    roster = recorder.start_cluster().roster
+    ledger, closes_at_s = recorder.ledger, recorder.ledger.manifest.closes_at_s
+
+    def begin_voter(time_s: float) -> None:
+        voter = recorder.voters[0] = LocalVoter(ledger, 0)
+        voter.wall_time_s = time_s
+        voter.apply_step(voter.load_device().open())
+        voter.wall_time_s += 20
+
+    def prove_last_entry():
+        return ledger.prove_entry(len(ledger.log) - 1)
+
+    begin_voter(closes_at_s - 10)
+    welcome = create_welcome(ledger)
+    recorder.add_valid("welcome", welcome)
+    recorder.add_invalid("roster before the cast", welcome, roster)
+    recorder.add_invalid("welcome with another voter's key", create_welcome(ledger, 1))
+    for name, changes in {
+        "without a key": {"voter_key": None},
+        "before the opening": {"period": frames.Period.BEFORE_OPENING},
+    }.items():
+        recorder.add_valid(f"one welcome {name}", replace(welcome, **changes))
+        recorder.add_valid(f"two welcomes {name}", *[replace(welcome, **changes)] * 2)
+    ledger.start_grace()
+    unproven = replace(welcome, period=frames.Period.GRACE, time_until_close_ms=-30_000)
+    grace = replace(unproven, grace_entry=prove_last_entry())
+    recorder.add_valid("grace after a timely start", grace)
+    begin_voter(closes_at_s + 10)
+    recorder.add_valid("grace after a late start", grace)
+    recorder.add_valid("cast in the grace after a late start", grace, choice=1)
+    recorder.add_valid("unproven grace after a late start", unproven, choice=1)
+    recorder.add_valid("grace on a fast device clock", replace(grace, time_until_close_ms=-15_000))
+    recorder.add_invalid("wrong grace entry", replace(grace, grace_entry=grace.opening_entry))
+    refusal = frames.Refused(frames.RefusalReason.CLOSED, grace.grace_entry)
+    recorder.add_invalid("refusal at the start of the grace", refusal)
+    extension = append_amendment(ledger, AmendmentKind.EXTEND, closes_at_s=closes_at_s + 5)
+    recorder.add_valid("superseded grace", replace(welcome, extension=extension), grace)
+    forged = replace(extension, closes_at_s=closes_at_s + 6)
+    recorder.add_invalid("forged extension", replace(welcome, extension=forged))
+    grant = grant_code(LocalVoter(ledger, 0), AmendmentKind.REISSUE)
+    recorder.add_invalid("grant as an extension", replace(welcome, extension=grant))
+    recorder.add_valid("reissued code", *[create_welcome(ledger)] * 2)
+    ledger.end_grace()
+    begin_voter(closes_at_s - 10)
+    recorder.add_valid("end of the grace", replace(grace, grace_entry=prove_last_entry()))
+    recorder.add_valid("proven refusal", replace(refusal, entry=prove_last_entry()), choice=1)
+
+
+def record_grants(recorder: Recorder) -> None:
+    recorder.start_cluster()
+    added_voter = LocalVoter(recorder.ledger, recorder.ledger.manifest.roll_size)
+    grant = grant_code(added_voter, AmendmentKind.ADD)
+    added_voter.cast_ballot(0)
+    roster = ScriptedCluster([*recorder.voters, added_voter]).roster
+    recorder.add_valid("roster with a grant", roster)
+    for name, grants in {
+        "missing": (),
+        "forged": (replace(grant, sequence=2),),
+        "foreign": (grant_code(added_voter, AmendmentKind.REISSUE),),
+    }.items():
+        recorder.add_invalid(f"roster with a {name} grant", replace(roster, grants=grants))
 
 
 def record_rosters(recorder: Recorder) -> None:
@@ -281,18 +353,20 @@ def record_aborts(recorder: Recorder) -> None:
         proof = cluster.collect_dissolves(range(2, 2 + signature_count))
         recorder.ledger.open_cluster(range(MEMBER_COUNT), cluster.cluster_id)
         entry = ClusterAborted(cluster.cluster_id, proof if signature_count else None, (), ())
-        recorder.ledger.append_entry(entry)
+        recorder.ledger.append_joint_entry(entry)
         name = f"abort with {signature_count} dissolve signatures"
         recorder.add_valid(name, cluster.build_exclusion(), choice=0)
-    recorder.ledger.append_entry(entry)
+    recorder.ledger.append_joint_entry(entry)
     recorder.add_invalid("rejected abort", cluster.build_exclusion())
-    recorder.ledger.append_entry(replace(entry, cluster_id=recorder.ledger.open_cluster([])))
+    recorder.ledger.append_joint_entry(replace(entry, cluster_id=recorder.ledger.open_cluster([])))
     recorder.add_invalid("abort of another cluster", cluster.build_exclusion())
 
 
 def generate_device_vectors(create_ledger: Callable[[], LedgerBuilder]) -> dict:
     recorder = Recorder(create_ledger)
     record_lobby(recorder)
+    record_welcomes(recorder)
+    record_grants(recorder)
     record_rosters(recorder)
     record_complete_round(recorder)
     record_confirmation_macs(recorder)

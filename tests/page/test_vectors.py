@@ -92,6 +92,30 @@ def test_device(vector):
     state = b64decode(VECTORS["device"]["states"][vector["stateIndex"]])
     device = Device(MANIFEST, ELECTION_KEY, parse_code(VECTORS["device"]["code"]), state, Random(1))
     server_frames = [b64decode(frame) for frame in vector["frames"]]
-    assert observe_device(device, state, vector["choice"], server_frames) == vector["expected"], (
+    reaction = observe_device(device, state, vector["choice"], server_frames, vector["timeS"])
+    assert reaction == vector["expected"], (
         "the device changed: port the change to web/src/protocol and regenerate the vectors"
     )
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_refusal"),
+    [
+        ("one welcome without a key", None),
+        ("two welcomes without a key", "wrong_code"),
+        ("reissued code", "wrong_code"),
+        ("one welcome before the opening", None),
+        ("two welcomes before the opening", "not_open"),
+        ("grace after a timely start", None),
+        ("grace after a late start", "closed"),
+        ("cast in the grace after a late start", "closed"),
+        ("unproven grace after a late start", None),
+        ("grace on a fast device clock", None),
+        ("superseded grace", None),
+        ("end of the grace", "closed"),
+        ("proven refusal", "closed"),
+    ],
+)
+def test_recorded_refusal_is_the_specified_one(name, expected_refusal):
+    [vector] = [item for item in VECTORS["device"]["cases"] if item["name"] == name]
+    assert vector["expected"]["refusal"] == expected_refusal

@@ -15,6 +15,7 @@ from ruvera.protocol import frames
 from ruvera.protocol.device import CAST_TIMEOUT_S, Step
 from ruvera.protocol.upgrade import HELLO_HEADER, decode_hello_header
 from ruvera.serialization import encode
+from tests.privacy.typescript_voter import TypeScriptVoter, start_device_process
 from tests.support.clusters import LocalVoter, create_open_ledger, start_voters
 from tests.support.elections import HOST
 from tests.support.https import start_https_server
@@ -98,9 +99,26 @@ def start_network_voters(tmp_path, caplog, monkeypatch):
             runner.run(server.cleanup())
 
 
-@pytest.fixture(params=["client_over_tls", "restarting_device"])
+@pytest.fixture(scope="session")
+def create_typescript_voter(tmp_path_factory):
+    with start_device_process(tmp_path_factory.mktemp("typescript")) as process:
+        yield partial(TypeScriptVoter, process)
+
+
+@pytest.fixture(params=["python", "typescript"])
+def create_voter(request):
+    """The constructor of a voter whose stored state the test can read."""
+    if request.param == "python":
+        return LocalVoter
+    return request.getfixturevalue("create_typescript_voter")
+
+
+@pytest.fixture(params=["client_over_tls", "restarting_device", "typescript_device"])
 def connect_voters(request):
     """A function that starts the voters with the given indexes."""
     if request.param == "client_over_tls":
         return request.getfixturevalue("start_network_voters")
-    return partial(start_voters, create_open_ledger(SERVER_COUNT))
+    create_voter = LocalVoter
+    if request.param == "typescript_device":
+        create_voter = request.getfixturevalue("create_typescript_voter")
+    return partial(start_voters, create_open_ledger(SERVER_COUNT), create_voter=create_voter)

@@ -109,8 +109,8 @@ def test_successor_finishes_after_a_release_on_macs_with_forged_signatures(clust
     assert signatures == cluster.certificate.signatures
     cluster.collect_releases()
     ledger = cluster.ledger
-    key, roll = ledger.state.election_key, ledger.election.roll
-    draft = verify_draft(ledger.manifest, key, encode(cluster.draft), roll)
+    key = ledger.state.election_key
+    draft = verify_draft(ledger.manifest, key, encode(cluster.draft), cluster.electorate)
     assert draft.verify_completion(encode(cluster.completion)) == cluster.subtotal
     with pytest.raises(VerificationError, match="signature is invalid"):
         draft.verify_completion(
@@ -128,7 +128,7 @@ def test_forged_certificate_for_a_set_without_the_voter_leaves_the_voter_exposed
     assert_refused(cluster, forged)
     assert_refused(cluster, cluster.build_exclusion(forged))
     cluster.members[RECEIVER].deliver_frame(cluster.build_exclusion())
-    assert cluster.members[RECEIVER].join.header.is_exposed
+    assert cluster.members[RECEIVER].join.header.exposure_count
 
 
 def test_real_coordinator_gives_each_member_a_valid_mac_of_every_signer(monkeypatch):

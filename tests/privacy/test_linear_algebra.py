@@ -77,8 +77,8 @@ def test_releases_reveal_one_sum_at_the_threshold_and_nothing_else(release_count
     assert len(derive_scripted_sums(voters)) == sum_count
 
 
-def test_adversary_reads_a_ballot_without_the_freshness_rule(monkeypatch):
-    monkeypatch.setattr(roster, "verify_freshness", lambda *_: None)
+def test_adversary_reads_a_ballot_without_the_exposure_balance(monkeypatch):
+    monkeypatch.setattr(roster, "compute_required_unexposed", lambda _: 0)
     voters = start_voters(create_open_ledger(), range(12))
     for members in (voters, voters[:11]):
         cluster = ScriptedCluster(members)
@@ -89,7 +89,7 @@ def test_adversary_reads_a_ballot_without_the_freshness_rule(monkeypatch):
 
 def test_adversary_reads_a_ballot_if_devices_confirm_two_sets(monkeypatch):
     def confirm_any_set(member, proposal, confirm_set=Member.confirm_set):
-        member.seat.confirmed_positions = member.seat.certified_set = None
+        member.seat.confirmed_positions = member.seat.certified_positions = None
         return confirm_set(member, proposal)
 
     monkeypatch.setattr(Member, "confirm_set", confirm_any_set)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ruvera.crypto.channel import ExchangeKey
 from ruvera.crypto.group import BASE
 from ruvera.crypto.signing import SigningKey
-from ruvera.election.entries import Rejection
+from ruvera.election.entries import ElectionClosed, Rejection
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.join import sign_header
@@ -104,7 +104,7 @@ def test_subtotal_that_falsely_omits_a_voter_leaves_the_voter_exposed(cluster, v
     assert_refused(voters[10:], cluster.build_exclusion(forged_certificate), "signature")
     voters[10].deliver_frame(cluster.build_exclusion())
     voters[11].deliver_frame(cluster.build_exclusion(cluster.certificate))
-    assert all(voter.join.header.is_exposed for voter in voters[10:])
+    assert all(voter.join.header.exposure_count for voter in voters[10:])
 
 
 def test_dissolved_member_never_releases(cluster):
@@ -146,7 +146,7 @@ def test_member_outside_the_multiproof_is_refused(voters, voter_index):
     [
         {"exchange_key": ExchangeKey(SERVER_KEY.seed).public_key},
         {"signing_key": SERVER_KEY.public_key},
-        {"is_exposed": False},
+        {"exposure_count": 0},
     ],
     ids=",".join,
 )
@@ -187,7 +187,8 @@ def test_provoked_complaint_reveals_nothing_and_accuses_no_honest_dealer(cluster
 def test_early_close_is_refused(cluster, voters):
     assert_refused(voters, frames.Refused(frames.RefusalReason.CLOSED), "unproven refusal")
     cluster.ledger.count_ballots(range(20, 30))
-    assert not cluster.ledger.close_election(server_indexes=[0]).is_accepted
+    closing = ElectionClosed(term=1, root=cluster.ledger.state.compute_closing_root())
+    assert not cluster.ledger.append_joint_entry(closing, server_indexes=[0]).is_accepted
     assert_refused(voters, cluster.build_exclusion(), "was rejected")
     assert cluster.ledger.append_decryption_share(0).rejection == Rejection.WRONG_PHASE
 

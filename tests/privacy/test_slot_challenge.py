@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from ruvera.crypto.channel import encrypt_once
 from ruvera.crypto.group import encode_points
 from ruvera.crypto.sharing import evaluate_commitments
 from ruvera.protocol import frames
-from ruvera.protocol.device_state import load_device_state
-from ruvera.protocol.shares import ShareExchange, decode_coefficients
+from ruvera.protocol.device_state import decode_device_state
+from ruvera.protocol.shares import ShareExchange, decode_coefficients, encode_openings
 from tests.support.clusters import ScriptedCluster, create_open_ledger, start_voters
 
 SLOT_COUNT = 3
@@ -24,9 +25,9 @@ def cluster():
 
 def create_exchange(cluster, position):
     ledger, voter = cluster.ledger, cluster.members[position]
-    seat = load_device_state(voter.state, ledger.manifest.digest, voter.voter_index).attempt.seat
+    seat = decode_device_state(voter.state).attempt.seat
     key = ledger.state.election_key
-    return ShareExchange(key, SLOT_COUNT, seat.cluster, position, seat.pair_secrets)
+    return ShareExchange(key, SLOT_COUNT, seat.cluster, position, seat.pair_keys)
 
 
 @pytest.mark.parametrize(
@@ -45,7 +46,8 @@ def test_wrong_share_is_detected_in_any_slot(cluster, choose_errors):
     share = [
         (value + error, blinding) for (value, blinding), error in zip(share, errors, strict=True)
     ]
-    shares = create_exchange(cluster, DEALER).encrypt_shares([share] * 12)
+    key = create_exchange(cluster, 1).pair_keys[DEALER - 1].incoming_share_key
+    shares = encrypt_once(key, encode_openings(share)) * 12
     deals = ScriptedCluster(list(cluster.members.values())).deals
     for position, deal in cluster.deals.deals.items():
         deals.add_deal(position, replace(deal, shares=shares) if position == DEALER else deal)

@@ -6,6 +6,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from ruvera.election import limits
+from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import ClusterAborted
 from ruvera.errors import InputError, VerificationError
 from ruvera.protocol import frames
@@ -17,6 +19,8 @@ from tests.support.clusters import (
     ScriptedCluster,
     create_open_ledger,
     create_receipt,
+    grant_code,
+    start_exposed_voters,
     start_voters,
 )
 from tests.support.ledgers import attest_subtotal
@@ -82,7 +86,7 @@ def test_receipt_erases_the_choice_and_answers_later_casts(cluster):
     assert deliver_receipt(voter) is Outcome.RECEIPT
     receipt = voter.result.receipt
     state = msgspec.msgpack.decode(voter.state)
-    assert (state["choice"], state["attempt"]) == (None, None)
+    assert (state["encrypted_choice"], state["attempt"]) == (b"", None)
     voter.cast_ballot(0)
     assert (voter.result.outcome, voter.result.receipt) == (Outcome.ALREADY_VOTED, receipt)
 
@@ -113,7 +117,7 @@ def test_retry_after_a_dissolve_counts_the_latest_choice(cluster, ledger):
 @pytest.mark.parametrize(("signature_count", "is_exposed"), [(7, True), (8, False)])
 def test_abort_exposes_members_without_a_dissolve_quorum(cluster, signature_count, is_exposed):
     cluster.abort_cluster(cluster.collect_dissolves(range(1, signature_count + 1)))
-    assert {voter.join.header.is_exposed for voter in cluster.members.values()} == {is_exposed}
+    assert {voter.join.header.exposure_count for voter in cluster.members.values()} == {is_exposed}
 
 
 def test_exposure_outlasts_a_later_dissolve_and_a_timeout(cluster):
@@ -124,7 +128,7 @@ def test_exposure_outlasts_a_later_dissolve_and_a_timeout(cluster):
     voter = cluster.members[1]
     voter.apply_step(voter.load_device().give_up())
     voter.cast_ballot(0)
-    assert voter.join.header.is_exposed
+    assert voter.join.header.exposure_count
 
 
 def test_late_dealer_rejoins_unexposed(cluster):
@@ -133,7 +137,7 @@ def test_late_dealer_rejoins_unexposed(cluster):
     cluster.commit_subtotal()
     exclusion = cluster.build_exclusion(cluster.certificate)
     hello = cluster.members[12].deliver_frame(exclusion)
-    assert (hello.cluster_id, hello.join.header.attempt, hello.join.header.is_exposed) == (
+    assert (hello.cluster_id, hello.join.header.attempt, hello.join.header.exposure_count) == (
         None,
         1,
         False,
@@ -152,7 +156,7 @@ def test_timeout_erases_the_choice_and_keeps_the_dealt_attempt(cluster):
     voter = cluster.members[1]
     voter.apply_step(voter.load_device().give_up())
     assert voter.result.outcome is Outcome.VOTE_AGAIN
-    assert msgspec.msgpack.decode(voter.state)["choice"] is None
+    assert msgspec.msgpack.decode(voter.state)["encrypted_choice"] == b""
     voter.cast_ballot(1)
     assert voter.traffic[-1].cluster_id == cluster.cluster_id
 
@@ -173,11 +177,102 @@ def test_invalid_receipts_are_refused(cluster, ledger):
             cluster.members[1].deliver_frame(frames.Counted(invalid_receipt))
 
 
-@pytest.mark.parametrize("reason", [frames.RefusalReason.CLOSED, frames.RefusalReason.NOT_OPEN])
-def test_one_gateway_clock_cannot_end_a_cast(ledger, reason):
-    device = start_voters(ledger, [0])[0].load_device()
-    assert device.handle_frame(encode(frames.Refused(reason))).retry_after_s == 0
-    assert device.handle_frame(encode(frames.Refused(reason))).result.reason == reason.value
+@pytest.mark.parametrize(("server_count", "required_count"), [(3, 2), (9, 3)])
+@pytest.mark.parametrize("reason", ["not_open", "wrong_code", "invalid_ballot", "wrong_election"])
+def test_unproven_refusal_needs_more_servers_than_may_lie(reason, server_count, required_count):
+    device = start_voters(create_open_ledger(server_count), [0])[0].load_device()
+    refusal = encode(frames.Refused(frames.RefusalReason(reason)))
+    *retries, last = (device.handle_frame(refusal) for _ in range(required_count))
+    assert {(step.retry_after_s, step.result) for step in retries} == {(0, None)}
+    assert last.result.reason == reason
+
+
+def expose_voter(voter, first_index):
+    """Abort a cluster of `voter` and nine new voters without a dissolve proof."""
+    others = start_voters(voter.ledger, range(first_index, first_index + 9))
+    cluster = ScriptedCluster([voter, *others])
+    cluster.collect_deals([1])
+    cluster.abort_cluster()
+
+
+def test_cast_that_follows_an_unresolved_seat_gets_its_own_sum(ledger):
+    voters = start_exposed_voters(ledger, [1] * 10)
+    cluster, voter = ScriptedCluster(voters), voters[0]
+    cluster.collect_deals([1])
+    voter.apply_step(voter.load_device().give_up())
+    voter.cast_ballot(0)
+    cluster.abort_cluster()
+    assert (voter.result, voter.join.header.exposure_count) == (None, 2)
+    expose_voter(voter, 10)
+    assert (voter.result.outcome, voter.result.reason) == (Outcome.VOTE_AGAIN, "exposed")
+
+
+def test_dissolve_uses_up_no_sum(ledger):
+    cluster = ScriptedCluster(start_exposed_voters(ledger, [2] * 10))
+    cluster.collect_deals()
+    cluster.abort_cluster(cluster.collect_dissolves())
+    voter = cluster.members[1]
+    assert voter.result is None
+    assert (voter.join.header.attempt, voter.join.header.exposure_count) == (1, 2)
+
+
+def test_restart_and_dissolve_keep_the_wait_of_the_cast(ledger):
+    cluster = ScriptedCluster(start_voters(ledger, range(12)))
+    voter = cluster.members[1]
+    cluster.collect_deals()
+    voter.wall_time_s += 100
+    voter.cast_ballot(None)
+    assert voter.traffic[-1].earlier_wait_ms == 100_000
+    voter.wall_time_s += 50
+    cluster.abort_cluster(cluster.collect_dissolves())
+    assert (voter.traffic[-1].earlier_wait_ms, voter.traffic[-1].seated_ms) == (150_000, 0)
+    voter.wall_time_s += 3600
+    voter.cast_ballot(None)
+    assert voter.traffic[-1].earlier_wait_ms == 0
+
+
+def test_hello_states_the_time_since_the_deal(ledger):
+    cluster = ScriptedCluster(start_voters(ledger, range(12)))
+    voter, device = cluster.members[1], cluster.members[1].load_device()
+    voter.wall_time_s += 130
+    device.handle_frame(encode(cluster.roster))
+    voter.wall_time_s += 2
+    hello = frames.decode_device_frame(device.build_hello(0))
+    assert (hello.earlier_wait_ms, hello.seated_ms) == (132_000, 2000)
+
+
+def test_reissued_and_added_members_are_counted(ledger):
+    granted = [LocalVoter(ledger, 20), LocalVoter(ledger, ledger.manifest.roll_size)]
+    for voter, kind in zip(granted, (AmendmentKind.REISSUE, AmendmentKind.ADD), strict=True):
+        grant_code(voter, kind)
+        voter.cast_ballot(1)
+    cluster = ScriptedCluster([*start_voters(ledger, range(8)), *granted])
+    grant, other_grant = cluster.roster.grants
+    for grants in [(grant,), (grant, replace(other_grant, signature=grant.signature))]:
+        with pytest.raises(VerificationError):
+            cluster.members[1].deliver_frame(replace(cluster.roster, grants=grants))
+    cluster.assemble_subtotal()
+    cluster.commit_subtotal()
+    assert {deliver_receipt(voter) for voter in granted} == {Outcome.RECEIPT}
+
+
+def test_reissued_code_abandons_the_stored_seat_and_counts_its_sum(cluster):
+    voter = cluster.members[1]
+    grant_code(voter, AmendmentKind.REISSUE)
+    voter.cast_ballot(0)
+    assert (voter.traffic[-1].cluster_id, voter.join.header.exposure_count) == (None, 1)
+
+
+@pytest.mark.parametrize("member_count", range(10, 51))
+def test_quorums_need_four_accomplices_and_survive_a_quarter(ledger, member_count):
+    threshold = limits.compute_threshold(ledger.manifest, member_count)
+    assert 2 * threshold - member_count in (4, 5)
+    assert (
+        threshold + limits.compute_dissolve_quorum(ledger.manifest, member_count) - member_count
+        == 4
+    )
+    spare_count = limits.compute_confirmation_quorum(ledger.manifest, member_count) - threshold
+    assert spare_count < member_count / 4 <= spare_count + 1 <= member_count - threshold
 
 
 def test_complaint_identifies_the_dealer_of_an_invalid_share(ledger):
@@ -204,7 +299,7 @@ def test_invalid_choice_is_an_input_error(ledger, choice, message):
 
 
 @pytest.mark.parametrize(
-    ("change", "message"), [({"version": 2}, "version 2"), ({"voter_index": 1}, "another")]
+    ("change", "message"), [({"version": 3}, "version 3"), ({"voter_index": 1}, "another")]
 )
 def test_incompatible_state_is_an_input_error(ledger, change, message):
     [voter] = start_voters(ledger, [0])

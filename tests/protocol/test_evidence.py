@@ -1,5 +1,6 @@
 """The coordinator's checks of deals and releases, and the verification of evidence."""
 
+import dataclasses
 from random import Random
 
 import pytest
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from ruvera.crypto.elgamal import encode_ciphertexts, seal
 from ruvera.crypto.group import BASE
 from ruvera.crypto.proofs import prove_sealed
+from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
@@ -16,10 +18,19 @@ from ruvera.protocol.evidence import (
     PartialSum,
     compute_draft_digest,
     encode_evidence,
+    verify_draft,
     verify_evidence,
 )
 from ruvera.serialization import encode
-from tests.support.clusters import LocalVoter, ScriptedCluster, create_open_ledger, start_voters
+from tests.support.clusters import (
+    LocalVoter,
+    ScriptedCluster,
+    create_open_ledger,
+    start_exposed_voters,
+    start_voters,
+)
+from tests.support.elections import OFFICER_KEY, create_test_election
+from tests.support.ledgers import LedgerBuilder
 
 
 class InflatedBallotDevice(Device):
@@ -52,7 +63,7 @@ def verify_cluster(cluster, draft=None, completion=None, **subtotal_changes):
     evidence = encode_evidence(draft_data, encode(completion or cluster.completion))
     subtotal = replace(cluster.subtotal, **changes)
     verify_evidence(
-        ledger.manifest, ledger.state.election_key, subtotal, evidence, ledger.election.roll
+        ledger.manifest, ledger.state.election_key, subtotal, evidence, ledger.election.electorate
     )
 
 
@@ -99,9 +110,56 @@ def test_changed_dropped_or_duplicated_item_is_rejected(cluster, part_name, list
             verify_cluster(cluster, **{part_name: replace(part, **{list_name: variant})})
 
 
-def test_unknown_version_is_rejected(cluster):
-    with pytest.raises(VerificationError, match="version 2"):
-        verify_cluster(cluster, draft=replace(cluster.draft, version=2))
+@pytest.mark.parametrize("version", [0, 1, 3])
+def test_version_that_the_manifest_does_not_allow_is_rejected(cluster, version):
+    with pytest.raises(VerificationError, match=f"evidence has version {version}"):
+        verify_cluster(cluster, draft=replace(cluster.draft, version=version))
+
+
+def verify_first_draft(cluster, positions, electorate, **changes):
+    ledger, draft = cluster.ledger, replace(cluster.deals.build_draft(positions), **changes)
+    return verify_draft(ledger.manifest, ledger.state.election_key, encode(draft), electorate)
+
+
+def test_unbalanced_draft_is_rejected():
+    ledger = create_open_ledger()
+    cluster = ScriptedCluster(start_exposed_voters(ledger, [0] * 11 + [1] * 3))
+    cluster.collect_deals()
+    verify_first_draft(cluster, range(1, 14), ledger.election.electorate)
+    with pytest.raises(VerificationError, match="11 unexposed members, expected at least 12"):
+        verify_first_draft(cluster, range(1, 15), ledger.election.electorate)
+
+
+def test_version_1_draft_needs_only_ten_unexposed_members():
+    election = create_test_election(3, 20)
+    manifest = replace(election.manifest, version=1, officer_key=None)
+    ledger = LedgerBuilder(dataclasses.replace(election, manifest=manifest))
+    ledger.open_election()
+    cluster = ScriptedCluster(start_exposed_voters(ledger, [0] * 10 + [1] * 10))
+    cluster.collect_deals()
+    electorate = ledger.election.electorate
+    assert verify_first_draft(cluster, range(1, 21), electorate, version=1).cluster.threshold == 14
+    with pytest.raises(VerificationError, match="9 unexposed"):
+        verify_first_draft(cluster, range(2, 21), electorate, version=1)
+    with pytest.raises(VerificationError, match="10 unexposed"):
+        verify_first_draft(cluster, range(1, 21), electorate)
+
+
+def test_voter_with_a_revoked_code_may_be_in_the_roster_but_not_in_the_set(cluster):
+    manifest, electorate = cluster.ledger.manifest, cluster.ledger.election.electorate
+    revocation = sign_amendment(manifest, OFFICER_KEY, 1, AmendmentKind.REVOKE, voter_index=1)
+    electorate.amendments.append(revocation)
+    verify_first_draft(cluster, [1, *range(3, 13)], electorate)
+    with pytest.raises(VerificationError, match="voter 1 joined with a code that was withdrawn"):
+        verify_first_draft(cluster, [2, *range(4, 13)], electorate)
+
+
+def test_header_with_a_forged_signature_is_rejected_outside_the_set_too(cluster):
+    *headers, last = cluster.draft.headers
+    headers = (*headers, replace(last, signature=headers[0].signature))
+    electorate = cluster.ledger.election.electorate
+    with pytest.raises(VerificationError, match="join of voter 11"):
+        verify_first_draft(cluster, range(1, 12), electorate, headers=headers)
 
 
 def test_evidence_with_an_incorrect_release_is_rejected(cluster):

@@ -1,8 +1,12 @@
 """Privacy invariants, checked from every frame that devices send and receive."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import takewhile
 from math import ceil
+from operator import is_not
 
 from ruvera.election.manifest import Manifest
 from ruvera.protocol import frames
@@ -15,6 +19,8 @@ from tests.simulation.world import Disk
 
 # The threat model lets this many members of a cluster give their partial sums to the servers.
 TOLERATED_ACCOMPLICE_COUNT = 3
+# The unexposed members that the threat model promises for a first, second and later sum.
+PROMISED_WEIGHTS = (0, 4, 20)
 SHARE_PREFIX_BYTES = 32
 
 
@@ -32,7 +38,7 @@ class ObservedCluster:
     @property
     def is_sum_available(self) -> bool:
         """Whether the servers and the tolerated accomplices could assemble the certified sum."""
-        threshold = ceil(2 * len(self.roster.members) / 3)
+        threshold = ceil((len(self.roster.members) + TOLERATED_ACCOMPLICE_COUNT + 1) / 2)
         return len(self.released_voters) + TOLERATED_ACCOMPLICE_COUNT >= threshold
 
 
@@ -45,6 +51,7 @@ class PrivacyMonitor:
         self._manifest = manifest
         self._roster_nonces: set[bytes] = set()
         self._dealt_clusters: dict[frames.JoinHeader, bytes] = {}
+        self._seats: defaultdict[int, list[ObservedCluster]] = defaultdict(list)
         self._certified_clusters: list[ObservedCluster] = []
 
     def check_frame(self, socket: DeviceSocket, frame: Frame) -> None:
@@ -79,6 +86,8 @@ class PrivacyMonitor:
         cluster, voter = self.clusters[reply.cluster_id], header.voter_index
         match reply:
             case frames.Deal():
+                if voter not in cluster.deals:
+                    self._seats[voter].append(cluster)
                 cluster.deals[voter] = reply
                 if self._dealt_clusters.setdefault(header, reply.cluster_id) != reply.cluster_id:
                     raise ViolationError("P2", f"voter {voter} dealt one join in two clusters")
@@ -87,24 +96,31 @@ class PrivacyMonitor:
                 if cluster.confirmations.setdefault(voter, reply.signature) != reply.signature:
                     raise ViolationError("P2", f"voter {voter} confirmed two sets of one cluster")
             case frames.Release():
+                was_available = cluster.is_sum_available
                 cluster.released_voters.add(voter)
-                self._check_freshness()
+                if cluster.is_sum_available and not was_available:
+                    self._check_balance()
             case frames.Dissolve():
                 cluster.dissolved_voters.add(voter)
         if voter in cluster.released_voters and voter in cluster.dissolved_voters:
             raise ViolationError("P2", f"voter {voter} both released and dissolved")
 
-    def _check_freshness(self) -> None:
-        """Check that every linear combination of the available sums spans at least 10 voters.
+    def _check_balance(self) -> None:
+        """Check the exposure balance of each available sum, from the true number of earlier ones.
 
-        That holds if, repeatedly, some sum can be removed that has 10 voters of no other sum.
+        A voter's sums are ordered by the deals, since a device holds one seat at a time.
         """
-        sets = [item.certified_voters for item in self._certified_clusters if item.is_sum_available]
-        while sets:
-            for index in reversed(range(len(sets))):
-                unique_voters = sets[index].difference(*sets[:index], *sets[index + 1 :])
-                if len(unique_voters) >= PROMISED_MIN_SET_SIZE:
-                    del sets[index]
-                    break
-            else:
-                raise ViolationError("P2", f"sums permit differencing: {list(map(sorted, sets))}")
+        available = [item for item in self._certified_clusters if item.is_sum_available]
+        for cluster in available:
+            counts = [
+                sum(
+                    earlier.is_sum_available and voter in earlier.certified_voters
+                    for earlier in takewhile(partial(is_not, cluster), self._seats[voter])
+                )
+                for voter in cluster.certified_voters
+            ]
+            weight_sum = sum(PROMISED_WEIGHTS[min(count, 2)] for count in counts)
+            if counts.count(0) < max(PROMISED_MIN_SET_SIZE, weight_sum):
+                raise ViolationError(
+                    "P2", f"sums permit differencing: a set has the exposure counts {counts}"
+                )

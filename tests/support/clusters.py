@@ -3,17 +3,23 @@
 from collections.abc import Iterable, Sequence
 from random import Random
 
+from msgspec.structs import replace
+
+from ruvera.election.amendments import Amended, AmendmentKind, sign_amendment
 from ruvera.election.cluster import DissolveProof
+from ruvera.election.credentials import Credential, generate_credential
+from ruvera.election.electorate import Electorate
 from ruvera.election.entries import ClusterAborted
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
 from ruvera.protocol import frames
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector, ReleaseCollector
 from ruvera.protocol.device import Device, Step
+from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.evidence import encode_evidence, verify_draft
 from ruvera.protocol.outcome import CastResult
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
-from tests.support.elections import create_test_election
+from tests.support.elections import OFFICER_KEY, create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.records import commit_subtotal
 
@@ -48,6 +54,7 @@ class LocalVoter:
     def __init__(self, ledger: LedgerBuilder, voter_index: int, device_class=Device) -> None:
         self.ledger = ledger
         self.voter_index = voter_index
+        self.credential: Credential | None = None
         self.state: bytes | None = None
         self.result: CastResult | None = None
         self.traffic: list[frames.ServerFrame | frames.DeviceFrame] = []
@@ -61,7 +68,7 @@ class LocalVoter:
 
     def load_device(self) -> Device:
         ledger = self.ledger
-        credential = ledger.election.credentials[self.voter_index]
+        credential = self.credential or ledger.election.credentials[self.voter_index]
         key = ledger.state.election_key
         device = self._device_class(ledger.manifest, key, credential, self.state, ledger.rng)
         device.wall_clock = lambda: self.wall_time_s
@@ -92,6 +99,50 @@ def start_voters(ledger: LedgerBuilder, indexes: Iterable[int], create_voter=Loc
     return voters
 
 
+def start_exposed_voters(ledger: LedgerBuilder, exposure_counts: Iterable[int], first_index=0):
+    """Return consecutive voters who have cast, with `exposure_counts` in their stored states."""
+    voters = []
+    for index, exposure_count in enumerate(exposure_counts, first_index):
+        voter = LocalVoter(ledger, index)
+        state = decode_device_state(voter.load_device().open().state)
+        voter.state = encode(replace(state, exposure_count=exposure_count))
+        voter.cast_ballot(0)
+        voters.append(voter)
+    return voters
+
+
+def create_welcome(ledger: LedgerBuilder, voter_index: int = 0, **changes) -> frames.Welcome:
+    """Return an honest gateway's Welcome while voting is open, with `changes`."""
+    electorate = Electorate(ledger.election.roll, ledger.state.amendments)
+    voter_key = electorate.get_public_key(voter_index)
+    welcome = frames.Welcome(
+        next_frame_ms=45_000,
+        period=frames.Period.OPEN,
+        time_until_close_ms=3_600_000,
+        voter_key=voter_key,
+        **electorate.prove_keys({voter_index: voter_key})._asdict(),
+        extension=ledger.state.amendments.latest_extension,
+        opening_entry=ledger.prove_entry(ledger.state.opened_index),
+    )
+    return replace(welcome, **changes)
+
+
+def append_amendment(ledger: LedgerBuilder, kind: AmendmentKind, **fields) -> Amended:
+    sequence = ledger.state.amendments.next_sequence
+    amendment = sign_amendment(ledger.manifest, OFFICER_KEY, sequence, kind, **fields)
+    assert ledger.append_entry(amendment).is_accepted
+    return amendment
+
+
+def grant_code(voter: LocalVoter, kind: AmendmentKind) -> Amended:
+    """Give `voter` a new code by the amendment `kind`."""
+    voter.credential = generate_credential(voter.voter_index, voter.ledger.rng)
+    public_key = voter.credential.derive_signing_key().public_key
+    return append_amendment(
+        voter.ledger, kind, voter_index=voter.voter_index, public_key=public_key
+    )
+
+
 class ScriptedCluster:
     """The coordinator of `voters`. A step goes to the positions `receivers`, by default to all."""
 
@@ -101,7 +152,9 @@ class ScriptedCluster:
         nonce = Random(seed).randbytes(32)
         self.deals = DealCollector(self.ledger.manifest, nonce, [voter.join for voter in voters])
         self.cluster_id = self.deals.cluster.cluster_id
-        self.roster = build_roster(self.ledger.election.electorate, nonce, self.deals.headers)
+        electorate = Electorate(self.ledger.election.roll, self.ledger.state.amendments)
+        self.electorate = electorate
+        self.roster = build_roster(electorate, nonce, self.deals.headers)
 
     def broadcast_frame(self, frame, receivers: Iterable[int] | None = None) -> dict:
         """Return the replies to `frame` by position."""
@@ -133,7 +186,7 @@ class ScriptedCluster:
 
     def create_release_collector(self) -> ReleaseCollector:
         ledger = self.ledger
-        key, electorate = ledger.state.election_key, ledger.election.electorate
+        key, electorate = ledger.state.election_key, self.electorate
         draft = verify_draft(ledger.manifest, key, encode(self.draft), electorate)
         return ReleaseCollector(draft, self.certificate)
 
@@ -164,7 +217,8 @@ class ScriptedCluster:
         """Abort in the ledger and tell the members, who then send new joins."""
         voter_indexes = [voter.voter_index for voter in self.members.values()]
         self.ledger.open_cluster(voter_indexes, self.cluster_id)
-        assert self.ledger.append_entry(ClusterAborted(self.cluster_id, proof, (), ())).is_accepted
+        entry = ClusterAborted(self.cluster_id, proof, (), ())
+        assert self.ledger.append_joint_entry(entry).is_accepted
         self.broadcast_frame(self.build_exclusion(), self.deals.deals)
 
     def build_exclusion(self, certificate: frames.Certificate | None = None) -> frames.Excluded:

@@ -18,7 +18,7 @@ from ruvera.cli.client_support import (
 from ruvera.client.api import UnreachableError
 from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.files import write_new_file
-from ruvera.election.manifest import Manifest
+from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
 from ruvera.election.receipt import Receipt, encode_receipt, load_receipt, verify_receipt
 from ruvera.election.roll import ROLL_FILE, Roll, verify_membership
 from ruvera.errors import InputError, RuveraError, VerificationError
@@ -76,7 +76,7 @@ def show_receipt(
     """Fetch and verify a voter's receipt, or check RECEIPT_FILE offline.
 
     With both a file and a voter, the file must be that voter's receipt. A code is checked against
-    roll.bin beside the manifest or, without that file, against a server's roll.
+    roll.bin beside the manifest or, if that does not have it, against a server's roll.
     """
     if receipt_file is not None:
         if voter_index is None and code is not None:
@@ -153,12 +153,22 @@ def _identify_file_owner(
 def _check_credential(manifest: Manifest, server_index: int | None, credential: Credential) -> None:
     # The index in a code of another election would select a different member's receipt.
     roll_path = get_election_directory() / ROLL_FILE
+    message = "this voting code is not on the roll of this election"
     if roll_path.is_file():
-        is_on_roll = _is_on_local_roll(manifest, roll_path, credential)
-    else:
+        if _is_on_local_roll(manifest, roll_path, credential):
+            return
+        if manifest.officer_key is None:
+            raise InputError(message)
+    try:
         is_on_roll = query_api(manifest, server_index, lambda api: api.is_on_roll(credential))
+    except UnreachableError as error:
+        if not roll_path.is_file():
+            raise
+        raise InputError(
+            f"{message}, and no server answers whether the officer has issued it since"
+        ) from error
     if not is_on_roll:
-        raise InputError("this voting code is not on the roll of this election")
+        raise InputError(message)
 
 
 def _is_on_local_roll(manifest: Manifest, roll_path: Path, credential: Credential) -> bool:
@@ -174,8 +184,10 @@ def _is_on_local_roll(manifest: Manifest, roll_path: Path, credential: Credentia
 
 
 def _fetch_receipt(manifest: Manifest, server_index: int | None, voter_index: int) -> Receipt:
-    if not 0 <= voter_index < manifest.roll_size:
-        raise InputError(f"voter index is {voter_index}, expected 0 to {manifest.roll_size - 1}")
+    # The officer can add members after the end of the roll.
+    index_count = manifest.roll_size if manifest.officer_key is None else MAX_ROLL_SIZE
+    if not 0 <= voter_index < index_count:
+        raise InputError(f"voter index is {voter_index}, expected 0 to {index_count - 1}")
     receipt = query_api(manifest, server_index, lambda api: api.get_receipt(voter_index))
     if receipt is None:
         raise RuveraError(f"no receipt: the server has no saved ballot of voter {voter_index}")

@@ -10,7 +10,6 @@ import click
 
 from ruvera.cli.client_support import (
     code_option,
-    format_time,
     json_option,
     manifest_option,
     print_json,
@@ -26,6 +25,7 @@ from ruvera.election.manifest import Manifest, normalize_label
 from ruvera.errors import InputError, RuveraError
 from ruvera.protocol.device import Stage
 from ruvera.protocol.outcome import CastResult, Outcome
+from ruvera.time_format import format_time
 
 EXIT_CODES = {
     Outcome.RECEIPT: 0,

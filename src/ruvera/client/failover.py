@@ -68,6 +68,8 @@ class Backoff:
 
         A server that has no free connection resets it at that point, so no retry is immediate.
         """
+        if isinstance(error, TimeoutError):
+            return 0.0
         if isinstance(error, ConnectionResetError):
             self._failure_count = max(self._failure_count, IMMEDIATE_RETRY_COUNT)
         return self.record_failure()

@@ -206,8 +206,6 @@ class Device:
                     next_frame_s=frame.next_frame_ms / 1000 + slack_s,
                     wait_reason=frame.reason,
                 )
-            case frames.ArrivalToken():
-                return Step()
             case frames.RetryAfter():
                 return Step(retry_after_s=frame.delay_ms / 1000)
             case frames.Refused():
@@ -252,14 +250,13 @@ class Device:
         # A join may already hold a seat, so only the answer to its Hello can end it.
         if (state.attempt is None or not self.is_casting) and self._is_closed(welcome):
             return self._refuse(RefusalReason.CLOSED, welcome.period)
-        if state.attempt is None:
-            if not is_own_key or welcome.period is Period.BEFORE_OPENING:
-                reason = RefusalReason.NOT_OPEN if is_own_key else RefusalReason.WRONG_CODE
-                if not self._confirm_refusal(reason):
-                    return Step(retry_after_s=0.0)
-                if self.is_casting or not is_own_key:
-                    return self._refuse(reason, welcome.period)
-                status = replace(status, refusal=reason)
+        if state.attempt is None and (not is_own_key or welcome.period is Period.BEFORE_OPENING):
+            reason = RefusalReason.NOT_OPEN if is_own_key else RefusalReason.WRONG_CODE
+            if not self._confirm_refusal(reason):
+                return Step(retry_after_s=0.0)
+            if self.is_casting or not is_own_key:
+                return self._refuse(reason, welcome.period)
+            status = replace(status, refusal=reason)
         if self._election_key is None and status.refusal is None:
             return Step(retry_after_s=0.0)
         self.status, had_attempt = status, state.attempt is not None

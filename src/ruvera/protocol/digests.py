@@ -28,11 +28,6 @@ def compute_join_id(manifest_digest: bytes, header: JoinHeader) -> bytes:
     )
 
 
-def compute_arrival_digest(manifest_digest: bytes, voter_index: int) -> bytes:
-    """Return the digest that a gateway signs for a voter who arrived before close."""
-    return hash_fields("arrival", manifest_digest, voter_index)
-
-
 def compute_ballot_context(manifest_digest: bytes, voter_index: int, signing_key: bytes) -> bytes:
     """Return the context of a join's proofs, so that no other voter or attempt can reuse them."""
     return hash_fields("ballot-context", manifest_digest, voter_index, signing_key)

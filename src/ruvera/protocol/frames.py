@@ -49,11 +49,6 @@ class JoinHeader(Record, frozen=True):
     ballot_digest: Bytes32
     signature: Signature
 
-    @property
-    def is_exposed(self) -> bool:
-        """Whether `exposure_count` is positive."""
-        return self.exposure_count > 0
-
 
 class SealedBallot(Record, frozen=True):
     """For each slot, the ballot commitment and the share sealed under the election key."""
@@ -229,13 +224,6 @@ class Waiting(Record, frozen=True, tag="waiting"):
     reason: WaitReason = WaitReason.LOBBY
 
 
-class ArrivalToken(Record, frozen=True, tag="arrival_token"):
-    """A gateway's statement that the voter arrived before close. Each later Hello repeats it."""
-
-    server_index: Index
-    signature: Signature
-
-
 # Frames from the device.
 
 
@@ -260,7 +248,6 @@ class Hello(Record, frozen=True, tag="hello"):
     join: Join
     cluster_id: Bytes32 | None
     response_time_ms: Index
-    arrival_token: ArrivalToken | None = None
     earlier_wait_ms: Index = 0
     seated_ms: Index = 0
 
@@ -325,9 +312,7 @@ class Present(Record, frozen=True, tag="present"):
 
 
 ClusterRequest = Proposal | Certificate | DealerCommitments | Poll | DissolveRequest | Excluded
-ServerFrame = (
-    Welcome | Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting | ArrivalToken
-)
+ServerFrame = Welcome | Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting
 ClusterReply = Deal | Confirm | Release | Complaint | Report | Progress | Dissolve
 DeviceFrame = Open | Hello | ClusterReply | Present
 

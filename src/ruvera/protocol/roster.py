@@ -9,7 +9,6 @@ from ruvera.election.electorate import Electorate, verify_member_keys
 from ruvera.election.exposure import compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
 from ruvera.election.manifest import Manifest
-from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_join_id, compute_set_digest
 from ruvera.protocol.frames import Certificate, JoinHeader, Roster, RosterMember
@@ -68,21 +67,8 @@ def map_positions(headers: Sequence[JoinHeader]) -> dict[int, int]:
     return {header.voter_index: position for position, header in enumerate(headers, 1)}
 
 
-def get_voter_key(roll: Roll, voter_index: int) -> bytes:
-    """Return the roll key of an untrusted `voter_index`."""
-    if voter_index >= roll.size:
-        raise VerificationError(f"voter {voter_index} is not on the roll of {roll.size} members")
-    return roll.get_public_key(voter_index)
-
-
-def build_roster(
-    electorate: Electorate | Roll, nonce: bytes, headers: Sequence[JoinHeader]
-) -> Roster:
+def build_roster(electorate: Electorate, nonce: bytes, headers: Sequence[JoinHeader]) -> Roster:
     """Return the roster frame for `headers`."""
-    if isinstance(electorate, Roll):
-        roll = electorate
-        items = (RosterMember(item, get_voter_key(roll, item.voter_index)) for item in headers)
-        return Roster(nonce, tuple(items), roll.prove_members(map_positions(headers)))
     members = tuple(RosterMember(header, find_join_key(electorate, header)) for header in headers)
     return Roster(nonce, members, *electorate.prove_keys(_map_voter_keys(members)))
 

@@ -67,6 +67,7 @@ export class ServerRotation {
       const stopSignal = AbortSignal.any([signal, finished.signal]);
       while (requests.length < MAX_HEDGED_REQUESTS && !stopSignal.aborted) {
         const delayMs = hedgeDelayMs * HEDGE_DELAY_FACTOR ** requests.length;
+        const startMs = performance.now();
         const index = this.#index++;
         const controller = new AbortController();
         controllers.add(controller);
@@ -78,7 +79,8 @@ export class ServerRotation {
         const hedgeDelay = sleep(Math.min(delayMs, MAX_HEDGE_DELAY_MS), stopSignal);
         const failure = pending.catch(() => {
           if (stopSignal.aborted) return;
-          retryDelay = sleep(backoff.recordFailure(0), stopSignal);
+          const elapsedMs = performance.now() - startMs;
+          retryDelay = sleep(backoff.recordFailure(0) - elapsedMs, stopSignal);
         });
         if (requests.length === MAX_HEDGED_REQUESTS) break;
         await Promise.race([failure, hedgeDelay]);

@@ -97,10 +97,11 @@ export class GatewayLink {
   async #connect(): Promise<void> {
     const controller = (this.#connecting = new AbortController());
     while (this.#connecting === controller) {
+      const timeout = AbortSignal.any([controller.signal, AbortSignal.timeout(CONNECT_TIMEOUT_MS)]);
       const connection = await this.rotation
         .runHedged(
           (server, signal) => Connection.open(server, signal, this.getFirstFrame()),
-          AbortSignal.any([controller.signal, AbortSignal.timeout(CONNECT_TIMEOUT_MS)]),
+          timeout,
           this.backoff,
           CONNECT_HEDGE_DELAY_MS,
         )
@@ -113,7 +114,7 @@ export class GatewayLink {
         connection.onActivity();
         return;
       } else {
-        await sleep(this.backoff.recordFailure(0), controller.signal);
+        await sleep(this.backoff.recordFailure(0), timeout);
       }
     }
   }

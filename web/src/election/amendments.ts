@@ -9,6 +9,7 @@ import { verifySignature } from "../crypto/signing.ts";
 import { VerificationError } from "../errors.ts";
 import { Base64Bytes, Bytes, type BytesSchema, defineRecord, Index } from "../serialization.ts";
 import type { Manifest } from "./manifest.ts";
+import { verifyNamed } from "./verification.ts";
 
 function defineAmended(bytes: BytesSchema) {
   return defineRecord({
@@ -67,5 +68,7 @@ export async function verifyMemberKeys(
   }
   if (rollKeys.size === 0) return;
   const leafHashes = new Map([...rollKeys].map(([index, key]) => [index, hashLeaf(key)]));
-  verifyMultiproof(leafHashes, manifest.rollSize, rollProof, manifest.rollRoot);
+  await verifyNamed(`voter ${[...rollKeys.keys()].join(" or ")} is not on the roll`, () => {
+    verifyMultiproof(leafHashes, manifest.rollSize, rollProof, manifest.rollRoot);
+  });
 }

@@ -311,12 +311,10 @@ export class Device {
     if ((!this.#state.attempt || !this.isActive) && (await this.#isClosed(welcome))) {
       return this.#refuse("closed", period);
     }
-    if (!this.#state.attempt) {
-      if (!isOwnKey || period === "before_opening") {
-        refusal = isOwnKey ? "not_open" : "wrong_code";
-        if (!this.#confirmRefusal(refusal)) return { retryAfterMs: 0 };
-        if (this.isActive || !isOwnKey) return this.#refuse(refusal, period);
-      }
+    if (!this.#state.attempt && (!isOwnKey || period === "before_opening")) {
+      refusal = isOwnKey ? "not_open" : "wrong_code";
+      if (!this.#confirmRefusal(refusal)) return { retryAfterMs: 0 };
+      if (this.isActive || !isOwnKey) return this.#refuse(refusal, period);
     }
     if (!this.election && !refusal) return { retryAfterMs: 0 };
     this.#setStatus(period, { refusal });
@@ -339,11 +337,11 @@ export class Device {
     return period === "closed" || (period === "grace" && isLate);
   }
 
-  /** Creates the next join, if the election key and the choice are known. */
+  /** Creates a join if there is none, and the election key and the choice are known. */
   async #startAttempt(): Promise<void> {
     const { election, credential } = this;
     const state = this.#state;
-    if (!election || this.#choice === null) return;
+    if (!election || state.attempt || this.#choice === null) return;
     const prepared = this.#preparedJoin ?? (await prepareJoin(election, credential.voterIndex));
     this.#preparedJoin = null;
     state.attempt = await createAttempt(election, credential, state, prepared, this.#choice);

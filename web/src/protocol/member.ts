@@ -7,6 +7,7 @@ import { importKeyPair, type KeyPair } from "../crypto/key-pair.ts";
 import { sealWithProof } from "../crypto/proofs.ts";
 import { signMessage, verifySignature } from "../crypto/signing.ts";
 import { computeDissolveDigest } from "../election/cluster.ts";
+import { verifyNamed } from "../election/verification.ts";
 import { VerificationError } from "../errors.ts";
 import { authenticateSigners, computeMacs } from "./confirmation-macs.ts";
 import type { ElectionContext } from "./context.ts";
@@ -122,7 +123,10 @@ export class Member {
     const invalidPositions: number[] = [];
     for (const [{ position, commitments, signature }, share] of zipArrays(dealers, shares)) {
       const digest = computeDealDigest(clusterId, position, commitments);
-      await verifySignature(getItem(cluster.keys.signingKeys, position - 1), digest, signature);
+      const key = getItem(cluster.keys.signingKeys, position - 1);
+      await verifyNamed(`deal of position ${position}`, () =>
+        verifySignature(key, digest, signature),
+      );
       if (!this.#exchange.matchesCommitments(this.#exchange.sumShares([share]), commitments)) {
         invalidPositions.push(position);
       }

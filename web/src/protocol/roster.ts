@@ -20,6 +20,7 @@ import {
   MIN_SET_SIZE,
 } from "../election/limits.ts";
 import type { Manifest } from "../election/manifest.ts";
+import { verifyNamed } from "../election/verification.ts";
 import { VerificationError } from "../errors.ts";
 import { Bytes32, defineRecord, Index } from "../serialization.ts";
 import { computeJoinId, computeSetDigest } from "./digests.ts";
@@ -68,7 +69,10 @@ export async function verifyMembers(manifest: Manifest, roster: Roster): Promise
   await verifyMemberKeys(manifest, voterKeys, roster.rollProof, roster.grants);
   await Promise.all(
     roster.members.map(async ({ header, voterKey }) => {
-      await verifySignature(voterKey, computeJoinId(manifest.digest, header), header.signature);
+      const joinId = computeJoinId(manifest.digest, header);
+      await verifyNamed(`join of voter ${header.voterIndex}`, () =>
+        verifySignature(voterKey, joinId, header.signature),
+      );
     }),
   );
 }
@@ -78,6 +82,11 @@ export function verifySet(cluster: Cluster, positions: readonly number[]): void 
   const size = getClusterSize(cluster);
   if (!isStrictlyAscending([0, ...positions, size + 1])) {
     throw new VerificationError(`positions are not strictly ascending within 1 to ${size}`);
+  }
+  if (positions.length < MIN_SET_SIZE) {
+    throw new VerificationError(
+      `set has ${positions.length} members, expected at least ${MIN_SET_SIZE}`,
+    );
   }
   const counts = positions.map((position) => getItem(cluster.exposureCounts, position - 1));
   const unexposedCount = counts.filter((count) => count === 0).length;

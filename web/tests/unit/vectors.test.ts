@@ -99,10 +99,13 @@ test.for(vectors.receipts)("receipt: $name", async ({ file, isValid }) => {
 
 test.for(vectors.device.cases)(
   "device: $name",
-  async ({ stateIndex, choice, frames, expected }) => {
+  async ({ stateIndex, choice, timeS, frames, expected }) => {
     const state = base64.decode(getItem(vectors.device.states, stateIndex));
-    const device = new Device(election, credential, state);
+    vi.spyOn(Date, "now").mockReturnValue(1000 * timeS);
+    const device = new Device(manifest, credential, election);
+    await device.load(state);
     if (choice !== null) await device.cast(choice);
+    else if (device.isCasting) device.resume();
     for (const frame of frames.slice(0, -1)) await device.handleFrame(base64.decode(frame));
     const pendingStep = device.handleFrame(base64.decode(getItem(frames, frames.length - 1)));
     if (!expected) {
@@ -118,7 +121,10 @@ test.for(vectors.device.cases)(
       nextFrameMs: step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS,
       stage: device.stage,
       isPersisted: step.state !== undefined,
-      isExposed: loadDeviceState(step.state ?? state, manifest.digest, 0).is_exposed,
+      exposureCount: (await loadDeviceState(step.state ?? state, manifest.digest, credential))
+        .exposure_count,
+      refusal: device.status?.refusal ?? null,
+      closesAtS: step.result || step.isFinalStatus ? null : (device.status?.closesAtS ?? null),
     }).toEqual(expected);
   },
 );

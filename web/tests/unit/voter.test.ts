@@ -1,0 +1,238 @@
+/** VoterClient against mock WebSockets, on fake timers. */
+
+import { decode, encode } from "@msgpack/msgpack";
+import { base64 } from "@scure/base";
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
+import { Lookup } from "../../src/client/lookup.ts";
+import { StorageError } from "../../src/client/state-store.ts";
+import { VoterClient } from "../../src/client/voter.ts";
+import { decryptSecrets, minimizeDeviceState } from "../../src/protocol/device-state.ts";
+import { CAST_TIMEOUT_MS, Device } from "../../src/protocol/device.ts";
+import { credential, election, getDeviceVector, manifest, vectors } from "../support/vectors.ts";
+
+const WELCOME = getDeviceVector("welcome").frame;
+const REFUSAL = getDeviceVector("refusal too_few_voters").frame;
+const options = { signal: new AbortController().signal, onProgress: () => undefined };
+const setRealTimeout = setTimeout;
+
+let sockets: MockSocket[];
+let isReachable: () => boolean;
+let getReply: (tag: string, socketIndex: number) => Uint8Array | undefined;
+let client: VoterClient;
+let savedState: Uint8Array;
+
+class MockSocket {
+  static readonly OPEN = 1;
+  readonly sent: unknown[][] = [];
+  readonly startMs = Date.now();
+  readyState = 0;
+  onopen?: () => void;
+  onclose?: () => void;
+  onmessage?: (event: { data: ArrayBuffer }) => void;
+
+  constructor(url: string) {
+    sockets.push(this);
+    const frame = new URL(url, "ws://localhost").searchParams.get("frame");
+    queueMicrotask(() => {
+      if (!isReachable()) {
+        this.close();
+        return;
+      }
+      this.readyState = MockSocket.OPEN;
+      this.onopen?.();
+      if (frame) this.send(base64.decode(frame));
+    });
+  }
+
+  send(data: Uint8Array): void {
+    const frame = decode(data) as [string];
+    this.sent.push(frame);
+    const reply = getReply(frame[0], sockets.indexOf(this));
+    if (reply) this.deliverFrame(reply);
+  }
+
+  deliverFrame(frame: Uint8Array): void {
+    this.onmessage?.({ data: frame.slice().buffer });
+  }
+
+  close(): void {
+    if (this.readyState === 3) return;
+    this.readyState = 3;
+    this.onclose?.();
+  }
+}
+
+beforeEach(() => {
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "Date", "performance"], now: 0 });
+  vi.spyOn(console, "info").mockReturnValue();
+  vi.stubGlobal("fetch", () => Promise.reject(new TypeError("offline")));
+  vi.stubGlobal("WebSocket", MockSocket);
+  sockets = [];
+  isReachable = () => true;
+  getReply = (tag) => (tag === "open" ? WELCOME : REFUSAL);
+});
+afterEach(() => {
+  client.close();
+  vi.useRealTimers();
+});
+
+async function loadClient(state: Uint8Array | null = null) {
+  const save = vi.fn((data: Uint8Array) => {
+    savedState = data;
+    return Promise.resolve();
+  });
+  client = new VoterClient(new Lookup(manifest, new ServerRotation(manifest.servers)), credential);
+  await client.load({ save }, state);
+  return save;
+}
+
+/** Waits for `promise` while fake time advances by `stepMs` for each real millisecond. */
+async function waitForResult<T>(promise: Promise<T>, stepMs = 1): Promise<T> {
+  const onSettled = vi.fn();
+  promise.then(onSettled, onSettled);
+  while (onSettled.mock.calls.length === 0) {
+    await vi.advanceTimersByTimeAsync(stepMs);
+    await new Promise((resolve) => setRealTimeout(resolve));
+  }
+  return promise;
+}
+
+function listSentTags(): unknown[][] {
+  return sockets.map((socket) => socket.sent.map((frame) => frame[0]));
+}
+
+test("casts on the connection that it opened ten minutes earlier, and stores nothing before", async () => {
+  const save = await loadClient();
+  expect(await client.open()).toMatchObject({ period: "open", receipt: null, refusal: null });
+  for (let index = 0; index < 15; index++) {
+    await vi.advanceTimersByTimeAsync(40_000);
+    sockets[0]?.deliverFrame(encode(["waiting", 45_000, false, "idle"]));
+  }
+  expect(save).toHaveBeenCalledOnce();
+  expect(await client.cast(1, options)).toEqual({ reason: "too_few_voters" });
+  expect(listSentTags()).toEqual([["open", "hello"]]);
+});
+
+test("leaves a silently dead connection 250 ms after the cast", async () => {
+  await loadClient();
+  await client.open();
+  const helloSent = new Promise<void>((resolve) => {
+    getReply = (_tag, socketIndex) => {
+      resolve();
+      return socketIndex > 0 ? REFUSAL : undefined;
+    };
+  });
+  const result = client.cast(1, options);
+  await helloSent;
+  await vi.advanceTimersByTimeAsync(250);
+  expect(await result).toEqual({ reason: "too_few_voters" });
+  expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
+  expect(sockets[1]?.sent[0]?.at(-2)).toBe(250);
+});
+
+test("reconnects when an idle connection closes", async () => {
+  await loadClient();
+  const laterStatus = new Promise((resolve) => {
+    void client.open(resolve).then(() => sockets[0]?.close());
+  });
+  expect(await waitForResult(laterStatus)).toMatchObject({ refusal: null });
+  expect(listSentTags()).toEqual([["open"], ["open"]]);
+});
+
+test("fails over after an invalid frame", async () => {
+  const replies = [WELCOME, getDeviceVector("roster of nine").frame, REFUSAL];
+  getReply = () => replies.shift();
+  await loadClient();
+  expect(await waitForResult(client.cast(0, options))).toEqual({ reason: "too_few_voters" });
+  expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
+});
+
+test("sends no deal that it could not persist", async () => {
+  const { frame, state } = getDeviceVector("roster");
+  getReply = (tag) => (tag === "open" ? WELCOME : frame);
+  (await loadClient(state)).mockRejectedValue(new StorageError("disk full"));
+  await expect(client.resume(options)).rejects.toThrow(StorageError);
+  expect(listSentTags()).toEqual([["open", "hello"]]);
+});
+
+test("keeps trying without the election key, at bounded intervals", async () => {
+  isReachable = () => Date.now() > 200_000;
+  await loadClient();
+  const result = client.cast(1, options);
+  await vi.advanceTimersByTimeAsync(200_000);
+  const intervalsMs = sockets
+    .slice(1)
+    .map((item, index) => item.startMs - (sockets[index]?.startMs ?? 0));
+  expect(Math.max(...intervalsMs)).toBeLessThanOrEqual(MAX_BACKOFF_MS);
+  expect(Math.min(...intervalsMs.slice(8))).toBeGreaterThanOrEqual(MAX_BACKOFF_MS / 2);
+  expect(await waitForResult(result, 10)).toEqual({ reason: "too_few_voters" });
+});
+
+test("a reload keeps the deadline of the cast", async () => {
+  isReachable = () => false;
+  vi.stubGlobal("fetch", () => Promise.resolve(new Response(null, { status: 404 })));
+  vi.setSystemTime(200_000);
+  await loadClient(getDeviceVector("roster").state);
+  const result = client.resume(options);
+  await vi.advanceTimersByTimeAsync(CAST_TIMEOUT_MS - 200_001);
+  expect(client.device.isCasting).toBe(true);
+  await vi.advanceTimersByTimeAsync(1);
+  expect(await waitForResult(result, 10)).toEqual({ reason: "no_receipt" });
+  expect(Date.now()).toBeLessThan(300_000);
+});
+
+test("looks up the receipt at the deadline, and skips a server with an invalid one", async () => {
+  const files = [vectors.receipts.at(-1)?.file, vectors.receipts[0]?.file];
+  vi.stubGlobal("fetch", () => Promise.resolve(new Response(files.shift())));
+  vi.setSystemTime(CAST_TIMEOUT_MS);
+  await loadClient(getDeviceVector("roster").state);
+  expect(await waitForResult(client.resume(options))).toMatchObject({ reason: "already_voted" });
+  expect(files).toEqual([]);
+});
+
+test("an aborted cast throws the signal's reason and closes its connection", async () => {
+  const controller = new AbortController();
+  await loadClient();
+  await client.open();
+  getReply = () => void controller.abort(new Error("superseded"));
+  await expect(client.cast(1, { ...options, signal: controller.signal })).rejects.toThrow(
+    "superseded",
+  );
+  expect(sockets.map((socket) => socket.readyState)).toEqual([3]);
+});
+
+test("a version 1 state loses its plaintext secrets and can still deal", async () => {
+  const { frame, state } = getDeviceVector("roster");
+  const fields = decode(state) as { attempt: [unknown, unknown, Uint8Array] };
+  const [join, signingSeed, encryptedSecrets] = fields.attempt;
+  const secrets = await decryptSecrets(credential, encryptedSecrets);
+  const attempt = [join, signingSeed, secrets.slice(0, 32), secrets.slice(32), null];
+  await loadClient(encode({ ...fields, version: 1, is_exposed: true, attempt }));
+  expect(decode(savedState)).toMatchObject({ version: 2, exposure_count: 1 });
+  expect(Buffer.from(savedState).includes(Buffer.from(secrets.slice(32)))).toBe(false);
+  const device = new Device(manifest, credential, election);
+  await device.load(savedState);
+  device.resume();
+  expect((await device.handleFrame(frame)).frame?.tag).toBe("deal");
+});
+
+test("a version 1 seat loses its pair secrets and keeps its progress", async () => {
+  const fields = decode(getDeviceVector("receipt").state) as { attempt: unknown[][][] };
+  const [join, signingSeed, , [cluster = [], position, , deal, positions, sum] = []] =
+    fields.attempt;
+  const pairSecrets = Array<Uint8Array>(11).fill(new Uint8Array(32).fill(7));
+  const oldCluster = [...cluster.slice(0, 2), Array<boolean>(11).fill(false)];
+  const certificate = ["certificate", cluster[0], positions, []];
+  const seat = [oldCluster, position, pairSecrets, deal, positions, sum, certificate, true, false];
+  const attempt = [join, signingSeed, new Uint8Array(), new Uint8Array(), seat];
+  await loadClient(encode({ ...fields, version: 1, is_exposed: false, attempt }));
+  expect(client.device.stage).toBe("released");
+  expect(Buffer.from(savedState).includes(Buffer.alloc(32, 7))).toBe(false);
+});
+
+test("a minimized state keeps an unresolved seat, but no cast and no undealt join", async () => {
+  expect(minimizeDeviceState(getDeviceVector("roster").state)).toBeNull();
+  await loadClient(minimizeDeviceState(getDeviceVector("proposal").state));
+  expect([client.device.stage, client.device.isCasting]).toEqual(["dealt", false]);
+});
