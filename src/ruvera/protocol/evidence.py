@@ -19,12 +19,10 @@ from ruvera.crypto.group import Point, sum_points
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.proofs import verify_sealed
 from ruvera.crypto.sharing import interpolate_points
-from ruvera.election.amendments import AmendmentLog
 from ruvera.election.electorate import Electorate
 from ruvera.election.entries import Subtotal
 from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.manifest import Manifest
-from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import (
     compute_commitment_digest,
@@ -202,7 +200,7 @@ def verify_draft(
     manifest: Manifest,
     election_key: Point,
     data: bytes,
-    electorate: Electorate | Roll,
+    electorate: Electorate,
     verified_joins: Mapping[Join, BallotPoints] = _NO_JOINS,
 ) -> VerifiedDraft:
     """Verify the roster, the set, and each dealer's ballot and deal in the encoded draft `data`.
@@ -215,8 +213,6 @@ def verify_draft(
         raise VerificationError(
             f"evidence has version {draft.version}, but the manifest has version {manifest.version}"
         )
-    if isinstance(electorate, Roll):
-        electorate = Electorate(electorate, AmendmentLog(manifest))
     verify_set(cluster, draft.positions, is_version_1=draft.version == 1)
     unverified_headers = dict(enumerate(draft.headers, 1))
     ballots = []
@@ -250,7 +246,7 @@ def verify_evidence(
     election_key: Point,
     subtotal: Subtotal,
     evidence: bytes,
-    electorate: Electorate | Roll,
+    electorate: Electorate,
 ) -> None:
     """Verify that `evidence` is valid and yields exactly `subtotal`."""
     parts = decode_evidence(evidence)
