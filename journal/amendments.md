@@ -25,6 +25,11 @@ accomplice in a malicious server's roster, but cannot be counted.
   the coordinator's word. Building the roster with current keys would also have been wrong: the cluster ID
   covers the old join, so every clustermate would have refused the roster. The old join keeps its position
   under its old key, outside the set.
+- **The device has already dealt.** A simulation that sweeps the amendment's time across a cluster's round found
+  a case that we had missed. A device ignored every unproven refusal after its deal, so it waited 5 minutes and
+  then said "vote again". It now accepts "wrong code" from `f + 1` servers at that stage too. The sweep at first
+  passed without the coordinator's check, because the gateway had disconnected the device; it now also runs with
+  gateways that keep the cast.
 - **Replay.** Only the next sequence number is accepted. A server judges a posted amendment before it submits
   it, so replays add no ledger entries.
 - **An unconfirmed amendment** stays valid until another takes its number. All rejections are permanent except

@@ -65,7 +65,7 @@ def manifest(run_command):
         Path("election.toml").write_text(
             'question = "Merge?"\noptions = ["Yes", "No"]\nmotion_option = "Yes"\n'
             f"opens_at = {format_time_from_now(-60)}\ncloses_at = {format_time_from_now(3)}\n"
-            'majority = "4/5"\nquorum_percent = 80\ngrace_s = 20\n'
+            'majority = "4/5"\nquorum_percent = 80\ngrace_s = 30\n'
         )
         run_command(
             "manifest create election.toml --inventory inventory.toml --public-keys public "
@@ -96,6 +96,7 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
 
     withdrawn_votes = [(old_codes[f"M{index}"], 0) for index in range(4)]
     assert cast_ballots(manifest, withdrawn_votes) == {Outcome.REJECTED}
+    run_command(f"amend extend {format_time_from_now(15)} --election election --yes")
     votes = [(old_codes[f"M{index}"], 0) for index in range(10, 83)]
     votes += [(link, 1) for link in new_codes.values()]
     assert cast_ballots(manifest, votes) == {Outcome.RECEIPT}
@@ -124,7 +125,7 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
         'The motion passed: "Yes" has 73 of 76 votes (4/5 majority required).',
         "Electorate: 95 members (100 before amendments)",
         "Quorum: 76 ballots",
-        "extended: 1; code revoked: 2; code reissued: 2; member added: 1; member removed: 6",
+        "extended: 2; code revoked: 2; code reissued: 2; member added: 1; member removed: 6",
         "Grace: ended",
     ):
         assert text in output

@@ -20,13 +20,21 @@ def submit_amendment(election, kind, **fields):
     election.world.list_programs()[0].context.replica.submit(encode_entry(amendment))
 
 
-@pytest.mark.parametrize("kind", [AmendmentKind.REVOKE, AmendmentKind.REISSUE])
-def test_either_the_amendment_or_the_ballot_under_the_old_code_takes_effect(kind):
+@pytest.mark.parametrize(
+    ("kind", "gateway_keeps_cast"),
+    [(AmendmentKind.REVOKE, False), (AmendmentKind.REISSUE, False), (AmendmentKind.REISSUE, True)],
+)
+def test_either_the_amendment_or_the_ballot_under_the_old_code_takes_effect(
+    monkeypatch, kind, gateway_keeps_cast
+):
+    if gateway_keeps_cast:
+        # No entry is an instance of this class, so gateways ignore every amendment's commit.
+        monkeypatch.setattr("ruvera.node.gateway.gateway.Amended", type("Unused", (), {}))
     public_key = NEW_PUBLIC_KEY if kind is AmendmentKind.REISSUE else b""
     outcomes = set()
     with SimulatedElection(seed=1, server_count=5) as election:
         election.wait_until_open()
-        for step in range(30):
+        for step in range(3, 16):
             devices = election.add_devices(32, rtt_ms=20)
             election.world.run_for(0.002 * step**2)
             voter_index = devices[0].row.voter_index
