@@ -1,4 +1,5 @@
 import asyncio
+import gc
 import ssl
 from contextlib import closing
 from random import Random
@@ -12,9 +13,10 @@ from ruvera.election.identity import (
     save_identity,
 )
 from ruvera.errors import InputError
+from ruvera.server.logs import log_loop_exception
 from ruvera.server.sockets import TlsListener, create_listening_socket
 from ruvera.server.tls import BrowserCertificate, CertificateFiles, create_public_context
-from tests.server.support import wait_for_disconnect
+from tests.server.support import TIMEOUT_S, wait_for_disconnect
 from tests.support.elections import HOST
 
 PINNED_NAME, BROWSER_NAME = "pinned.test", "browser.test"
@@ -94,3 +96,23 @@ async def test_silent_connections_do_not_keep_a_client_out(tmp_path, files):
         reader, writer = await asyncio.open_connection(HOST, port)
         assert await fetch_certificate(port, "") == files[PINNED_NAME].certificate_path.read_text()
         await wait_for_disconnect(reader, writer)
+
+
+@pytest.mark.parametrize("data", [b"", b"\x16\x03", b"GET / HTTP/1.1\r\n\r\n"])
+async def test_failed_handshake_is_freed_without_a_garbage_collection(
+    tmp_path, files, data, request
+):
+    class TrackedProtocol(asyncio.Protocol):
+        def __del__(self):
+            freed.set()
+
+    freed = asyncio.Event()
+    asyncio.get_running_loop().set_exception_handler(log_loop_exception)
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    context = create_public_context(tmp_path / PINNED_NAME, None)
+    listening_socket = create_listening_socket(HOST, 0)
+    with closing(TlsListener(listening_socket, context, TrackedProtocol)):
+        with socket.create_connection(listening_socket.getsockname()) as client:
+            client.sendall(data)
+        await asyncio.wait_for(freed.wait(), TIMEOUT_S)

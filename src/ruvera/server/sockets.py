@@ -174,5 +174,7 @@ class TlsListener:
             )
         except OSError as error:
             logger.debug("TLS handshake failed: %r", error)
+            # The traceback forms a reference cycle that holds the TLS buffers until a collection.
+            error.__traceback__ = None
         else:
             self._transports.add(transport)
