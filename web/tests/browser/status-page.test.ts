@@ -2,7 +2,14 @@ import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { checkScreen, openDevice, overrideSiteData } from "../support/browser.ts";
 import { startSuite } from "../support/election.ts";
-import { manifest } from "../support/vectors.ts";
+
+const RULES = {
+  blankOption: 2,
+  areBlanksCounted: false,
+  tie: "pass",
+  quorumBallotCount: 20,
+  quorumFraction: null,
+};
 
 const { browser, election } = await startSuite();
 const statusUrl = `${election.siteUrl}status.html`;
@@ -22,11 +29,11 @@ async function openResult(
   page: Page,
   decision: string,
   counts: readonly [number, number, number],
-  rules: object,
+  requiredFraction: readonly string[] | null = ["1", "2"],
 ) {
   await overrideSiteData(page, {
     options: ["No", "Yes", "Blank"],
-    rules: { ...manifest.rules, blankOption: 2, ...rules },
+    rules: { ...RULES, requiredFraction },
   });
   const [noCount, count] = counts;
   const json = {
@@ -123,7 +130,7 @@ test("a long question leaves the state and the decision on the first screen", as
   await overrideSiteData(page, {
     question: "Whereas the roofs are flat, and the sun shines, ".repeat(100),
   });
-  await openResult(page, "passed", [1, 20, 0], {});
+  await openResult(page, "passed", [1, 20, 0]);
   const box = await page.getByText("The motion passed").boundingBox();
   expect(box?.y).toBeLessThan(600);
   await checkScreen(page, "status-long-question");
@@ -147,7 +154,7 @@ test.for([
   "explains the decision %s for %j",
   async ([decision, counts, requiredFraction, pattern]) => {
     const page = await openDevice(browser);
-    await openResult(page, decision, counts, { requiredFraction, tie: "pass" });
+    await openResult(page, decision, counts, requiredFraction);
     expect(await page.locator(".card:has(.counts)").textContent()).toMatch(pattern);
     await checkScreen(page, `status-result-${counts.join("-")}`);
   },
@@ -156,7 +163,7 @@ test.for([
 test("the winning option keeps its direction in a right-to-left page", async () => {
   const page = await openDevice(browser);
   await overrideSiteData(page, {}, { direction: "rtl" });
-  await openResult(page, "decided", [1, 20, 0], { requiredFraction: null });
+  await openResult(page, "decided", [1, 20, 0], null);
   expect(await page.locator(".figure:dir(rtl) > bdi:dir(ltr)").textContent()).toBe("Yes");
   await checkScreen(page, "status-rtl");
 });
@@ -170,7 +177,7 @@ test("the record download skips a dead and a busy server", async () => {
       ? route.abort()
       : route.fulfill({ status: requestCount === 2 ? 503 : 200 });
   });
-  await openResult(page, "passed", [1, 20, 0], {});
+  await openResult(page, "passed", [1, 20, 0]);
   const download = page.waitForEvent("download");
   await page.getByText("Download the election record").click();
   expect((await download).url()).toBe(urls[2]);

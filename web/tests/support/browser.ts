@@ -42,11 +42,18 @@ export async function openDevice(
   context.setDefaultTimeout(ACTION_TIMEOUT_MS);
   const errors: string[] = [];
   context.on("weberror", (error) => errors.push(error.error().message));
+  const messages: string[] = [];
   context.on("console", (message) => {
+    messages.push(message.text());
     if (message.text().includes("Content Security Policy")) errors.push(message.text());
   });
   context.on("dialog", (dialog) => void dialog.accept());
-  onTestFinished(async () => {
+  onTestFinished(async ({ task }) => {
+    if (task.result?.state === "fail") {
+      for (const page of context.pages())
+        console.log(await page.innerText("main", { timeout: 1000 }).catch(String));
+      console.log(messages.slice(-10).join("\n"));
+    }
     await context.close();
     expect(errors).toEqual([]);
   });
