@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import time
+from unittest.mock import Mock
 
 import click
 import pytest
@@ -218,6 +219,7 @@ def test_result_compares_all_servers(
         return build_result(manifest, last_counts if server_index == 2 else [4, 6])
 
     monkeypatch.setattr(result_module, "_fetch_result", fetch_result)
+    monkeypatch.setattr(result_module, "query_api", lambda *_: Mock(grace_ended_at_s=None))
     result = run_command(tmp_path, "result", "--all-servers")
     assert result.exit_code == exit_code and message in result.stderr
     assert ("60.0%" in result.stdout) == (exit_code == 0)

@@ -231,6 +231,17 @@ def test_retry_after_is_obeyed_with_little_jitter(network):
     assert 20 < min(intervals_s) < max(intervals_s) - 1 < 24
 
 
+def test_server_that_redirects_to_itself_refuses_only_once(network):
+    def create_connection(server):
+        names.append(server.name)
+        return MockConnection([replies.pop(0)])
+
+    redirect, refusal = frames.RetryAfter(0, 6), frames.Refused(frames.RefusalReason.WRONG_CODE)
+    names, replies = [], [*[redirect, refusal] * 3, network.counted]
+    assert network.cast_ballot(create_connection).receipt
+    assert names[1::2] == ["server-6"] * 3
+
+
 def test_reset_before_tls_is_never_retried_at_once(network):
     network.cast_ballot(lambda _: MockConnection([], connect_error=ConnectionResetError()))
     for interval_s, minimum_s in zip(

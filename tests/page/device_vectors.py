@@ -41,6 +41,7 @@ def observe_device(
         device.cast(choice)
     for frame in server_frames[:-1]:
         device.handle_frame(frame)
+    device.gateway_name = "the server of the last frame"
     try:
         step = device.handle_frame(server_frames[-1])
     except VerificationError:
@@ -128,6 +129,7 @@ def record_lobby(recorder: Recorder) -> None:
     recorder.add_valid("heartbeat", frames.Waiting(5000, False))
     recorder.add_valid("heartbeat that requires a reply", frames.Waiting(1500, True))
     recorder.add_valid("overload", frames.RetryAfter(750))
+    recorder.add_valid("redirect to an unknown server", frames.RetryAfter(750, 3))
     recorder.add_valid("queued", frames.Waiting(5000, False, frames.WaitReason.QUEUED))
     for reason in frames.RefusalReason:
         add_case = recorder.add_invalid if reason.value == "closed" else recorder.add_valid
@@ -240,6 +242,8 @@ def record_complete_round(recorder: Recorder) -> None:
     recorder.add_valid("repeated roster", cluster.roster)
     recorder.add_invalid("second roster", replace(cluster.roster, nonce=bytes(32)))
     recorder.add_invalid("refusal after the deal", frames.Refused(frames.RefusalReason.CLOSED))
+    wrong_code = frames.Refused(frames.RefusalReason.WRONG_CODE)
+    recorder.add_valid("replaced code after the deal", wrong_code, wrong_code)
     recorder.add_invalid("request for another cluster", frames.Poll(bytes(32)))
     recorder.add_valid("poll after the deal", poll)
     recorder.add_valid("proposal", proposal)

@@ -177,14 +177,17 @@ def test_invalid_receipts_are_refused(cluster, ledger):
             cluster.members[1].deliver_frame(frames.Counted(invalid_receipt))
 
 
-@pytest.mark.parametrize(("server_count", "required_count"), [(3, 2), (9, 3)])
+@pytest.mark.parametrize(("server_count", "required_count"), [(1, 1), (3, 2), (9, 3)])
 @pytest.mark.parametrize("reason", ["not_open", "wrong_code", "invalid_ballot", "wrong_election"])
 def test_unproven_refusal_needs_more_servers_than_may_lie(reason, server_count, required_count):
     device = start_voters(create_open_ledger(server_count), [0])[0].load_device()
     refusal = encode(frames.Refused(frames.RefusalReason(reason)))
-    *retries, last = (device.handle_frame(refusal) for _ in range(required_count))
-    assert {(step.retry_after_s, step.result) for step in retries} == {(0, None)}
-    assert last.result.reason == reason
+    for server_index in [*range(required_count - 1)] * 3:
+        device.gateway_name = f"server-{server_index}"
+        step = device.handle_frame(refusal)
+        assert (step.retry_after_s, step.result) == (0, None)
+    device.gateway_name = f"server-{required_count - 1}"
+    assert device.handle_frame(refusal).result.reason == reason
 
 
 def expose_voter(voter, first_index):

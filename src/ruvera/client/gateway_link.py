@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Iterator
+from itertools import chain
 from random import Random
 from typing import Any, NamedTuple
 
@@ -35,6 +36,7 @@ class GatewayLink:
     def __init__(self, servers: Iterator[ServerInfo], connector: Connector, rng: Random) -> None:
         self.gateway: Gateway | None = None
         self.backoff = Backoff(rng)
+        self.next_server: ServerInfo | None = None  # tried once, before the others
         self._servers = servers
         self._connector = connector
         self._loop = asyncio.get_running_loop()
@@ -89,10 +91,10 @@ class GatewayLink:
             if self.gateway is not None:
                 # With low bandwidth, a fixed slack would interrupt the same frame forever.
                 self._frame_slack_s = min(2 * self._frame_slack_s, MAX_FRAME_SLACK_S)
+            servers = chain([self.next_server] if self.next_server else [], self._servers)
+            self.next_server = None
             self._connect_task = asyncio.create_task(
-                run_hedged(
-                    self._servers, self._connect, _close_unused, self.backoff.record_connect_error
-                )
+                run_hedged(servers, self._connect, _close_unused, self.backoff.record_connect_error)
             )
 
     async def disconnect(self, reason: str, retry_after_s: float = 0.0) -> None:

@@ -161,6 +161,7 @@ class VoterClient:
     ) -> bool:
         """Use `gateway` until `link` leaves it. Return whether the client is done."""
         device, loop = self.device, asyncio.get_running_loop()
+        device.gateway_name = gateway.server.name
         response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
         has_sent_hello, has_answered = device.can_build_hello, False
         link.expect_frame(DEFAULT_NEXT_FRAME_S)
@@ -194,6 +195,7 @@ class VoterClient:
             self._result = step.result if was_casting else None
             return True
         if step.retry_after_s is not None:
+            link.next_server = step.next_server
             await link.disconnect("it cannot serve the device", step.retry_after_s)
             return False
         if self.device.stage is not previous_stage:

@@ -1,7 +1,7 @@
 """The state machine of a voter's device, from the opened ballot to the verified receipt."""
 
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import replace
 from enum import Enum
@@ -16,7 +16,7 @@ from ruvera.crypto.signing import SigningKey
 from ruvera.election.credentials import Credential
 from ruvera.election.entries import ElectionClosed
 from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
-from ruvera.election.manifest import Manifest
+from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import (
     Receipt,
     verify_election_key,
@@ -70,6 +70,7 @@ class Step(Struct, frozen=True):
     frames: tuple[bytes, ...] = ()
     result: CastResult | None = None
     retry_after_s: float | None = None
+    next_server: ServerInfo | None = None
     next_frame_s: float = DEFAULT_NEXT_FRAME_S
     wait_reason: WaitReason | None = None
 
@@ -79,6 +80,7 @@ class Device:
     VerificationError, after which the driver connects to another server.
 
     `status` is what the gateways have said since `open`. `wall_clock` returns Unix seconds.
+    The driver sets `gateway_name` to the name of the server whose frames it passes.
     """
 
     def __init__(
@@ -90,6 +92,7 @@ class Device:
         rng: Random,
     ) -> None:
         self.wall_clock: Callable[[], float] = time.time
+        self.gateway_name = ""
         self.status: BallotStatus | None = None
         self._manifest = manifest
         self._election_key = election_key
@@ -102,7 +105,7 @@ class Device:
         self.is_casting = self._state.cast_at_s is not None
         self._closes_at_s: float = manifest.closes_at_s
         self._prepared_join: PreparedJoin | None = None
-        self._refusal_counts: Counter[RefusalReason] = Counter()
+        self._refusing_servers: defaultdict[RefusalReason, set[str]] = defaultdict(set)
         self._response_time_ms = 0
         self._dealt_at_s = 0.0
 
@@ -138,7 +141,7 @@ class Device:
     def open(self) -> Step:
         """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""
         self.status, self.is_casting = None, False
-        self._refusal_counts.clear()
+        self._refusing_servers.clear()
         self._get_begin_time_s()
         return Step(encode(self._state))
 
@@ -207,7 +210,9 @@ class Device:
                     wait_reason=frame.reason,
                 )
             case frames.RetryAfter():
-                return Step(retry_after_s=frame.delay_ms / 1000)
+                servers, index = self._manifest.servers, frame.server_index
+                server = servers[index] if index is not None and index < len(servers) else None
+                return Step(retry_after_s=frame.delay_ms / 1000, next_server=server)
             case frames.Refused():
                 return self._handle_refusal(frame)
         if not self.can_build_hello:
@@ -396,8 +401,9 @@ class Device:
 
     def _handle_refusal(self, frame: frames.Refused) -> Step:
         attempt = self._state.attempt
-        if attempt is not None and attempt.seat is not None:
-            # Only an exclusion can show that a dealt ballot will not be counted.
+        is_seated = attempt is not None and attempt.seat is not None
+        if is_seated and frame.reason is not RefusalReason.WRONG_CODE:
+            # Only an exclusion or a replaced code shows that a dealt ballot will not be counted.
             raise VerificationError(f"unproven refusal after the deal: {frame.reason.value}")
         if frame.reason is RefusalReason.CLOSED:
             if verify_period(self._manifest, frame.entry, self._closes_at_s) is not Period.CLOSED:
@@ -408,12 +414,13 @@ class Device:
 
     def _confirm_refusal(self, reason: RefusalReason) -> bool:
         """Count one server's unproven refusal, and return whether to accept it."""
-        self._refusal_counts[reason] += 1
+        manifest, servers = self._manifest, self._refusing_servers[reason]
+        servers.add(self.gateway_name)
         return (
-            self._refusal_counts[reason] > max(1, self._manifest.fault_limit)
+            len(servers) >= min(max(2, manifest.fault_limit + 1), manifest.server_count)
             # This one only tells the voter to vote again.
             or (reason is RefusalReason.TOO_FEW_VOTERS and self.can_build_hello)
-            or (reason is RefusalReason.NOT_OPEN and self.wall_clock() < self._manifest.opens_at_s)
+            or (reason is RefusalReason.NOT_OPEN and self.wall_clock() < manifest.opens_at_s)
         )
 
     def _refuse(self, reason: RefusalReason, period: Period | None = None) -> Step:

@@ -201,9 +201,13 @@ class Refused(Record, frozen=True, tag="refused"):
 
 
 class RetryAfter(Record, frozen=True, tag="retry_after"):
-    """This server cannot serve the device. The delay is 0 if another server may do so at once."""
+    """This server cannot serve the device. The delay is 0 if another server may do so at once.
+
+    `server_index` names a server with a shorter queue, which the device tries first.
+    """
 
     delay_ms: DelayMs
+    server_index: Index | None = None
 
 
 class WaitReason(Enum):

@@ -14,6 +14,7 @@ export class Connection {
 
   private constructor(
     private readonly socket: WebSocket,
+    readonly server: Server,
     readonly roundTripMs: number,
   ) {
     socket.onmessage = ({ data }) => {
@@ -39,7 +40,9 @@ export class Connection {
       const socket = new WebSocket(`${server.url.replace(/^http/, "ws")}/v1/vote${query}`);
       socket.binaryType = "arraybuffer";
       socket.onopen = () => {
-        resolve(new Connection(socket, (performance.now() - startMs) / CONNECT_ROUND_TRIP_COUNT));
+        resolve(
+          new Connection(socket, server, (performance.now() - startMs) / CONNECT_ROUND_TRIP_COUNT),
+        );
       };
       signal.onabort = socket.onclose = () => {
         socket.close();

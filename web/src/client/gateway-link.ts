@@ -22,6 +22,7 @@ export class GatewayLink {
   #connecting: AbortController | null = null;
   #connectTimer: ReturnType<typeof setTimeout> | undefined;
   #frameSlackMs = FRAME_SLACK_MS;
+  #preferredServers: Server[] = [];
   #isInterrupted = false;
   #notifyReceiver?: () => void;
 
@@ -69,7 +70,8 @@ export class GatewayLink {
   }
 
   /** Leaves the gateway, and connects to the next after the backoff or `retryAfterMs`. */
-  disconnect(retryAfterMs = 0): void {
+  disconnect(retryAfterMs = 0, nextServer?: Server): void {
+    this.#preferredServers = nextServer ? [nextServer] : [];
     this.connection?.close();
     this.connection = null;
     this.#scheduleConnect(this.backoff.recordFailure(retryAfterMs));
@@ -100,7 +102,8 @@ export class GatewayLink {
       const timeout = AbortSignal.any([controller.signal, AbortSignal.timeout(CONNECT_TIMEOUT_MS)]);
       const connection = await this.rotation
         .runHedged(
-          (server, signal) => Connection.open(server, signal, this.getFirstFrame()),
+          (server, signal) =>
+            Connection.open(this.#preferredServers.pop() ?? server, signal, this.getFirstFrame()),
           timeout,
           this.backoff,
           CONNECT_HEDGE_DELAY_MS,

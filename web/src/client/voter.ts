@@ -185,8 +185,9 @@ export class VoterClient {
           else if (isSent) link.expectFrame(0);
         }
         const frame = await link.receive();
-        if (!frame) continue;
+        if (!frame || !connection) continue;
         answeringConnection = connection;
+        device.gatewayName = connection.server.name;
         const result = await this.#serialize(() => this.#handleFrame(link, frame));
         if (result) return result;
       }
@@ -222,7 +223,7 @@ export class VoterClient {
     if (step.result || step.isFinalStatus) {
       link.close();
     } else if (step.retryAfterMs !== undefined) {
-      link.disconnect(step.retryAfterMs);
+      link.disconnect(step.retryAfterMs, step.nextServer);
     } else {
       if (device.stage !== stage) link.backoff.reset();
       if (step.frame) link.connection?.send(encodeDeviceFrame(step.frame));

@@ -7,7 +7,7 @@ import { importKeyPair } from "../crypto/key-pair.ts";
 import { verifyProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
 import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
-import type { Manifest } from "../election/manifest.ts";
+import type { Manifest, Server } from "../election/manifest.ts";
 import {
   type Receipt,
   type ReceiptDetails,
@@ -68,6 +68,7 @@ export interface Step {
   frame?: DeviceFrame | null;
   result?: CastResult;
   retryAfterMs?: number;
+  nextServer?: Server | undefined;
   nextFrameMs?: number;
   waitReason?: WaitReason;
   isFinalStatus?: boolean;
@@ -86,7 +87,9 @@ export class Device {
   status: BallotStatus | null = null;
   /** Whether `cast` or `resume` was called since `open`. Only then does a frame change the state. */
   isActive = false;
-  readonly #refusalCounts = new Map<RefusalReason, number>();
+  /** The driver sets this to the name of the server whose frames it passes. */
+  gatewayName = "";
+  readonly #refusingServers = new Map<RefusalReason, Set<string>>();
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
   #state: DeviceState;
   #closesAtS: number;
@@ -163,7 +166,7 @@ export class Device {
   open(): void {
     this.status = null;
     this.isActive = false;
-    this.#refusalCounts.clear();
+    this.#refusingServers.clear();
   }
 
   /** Does one short part of the work that needs no choice. Returns false if none is left. */
@@ -250,7 +253,10 @@ export class Device {
           waitReason: frame.reason,
         };
       case "retry_after":
-        return { retryAfterMs: frame.delayMs };
+        return {
+          retryAfterMs: frame.delayMs,
+          nextServer: this.manifest.servers[frame.serverIndex ?? -1],
+        };
       case "refused":
         return this.#handleRefusal(frame);
     }
@@ -397,8 +403,8 @@ export class Device {
   }
 
   async #handleRefusal({ reason, entry }: Refused): Promise<Step> {
-    if (this.#state.attempt?.seat) {
-      // Only an exclusion can show that a dealt ballot will not be counted.
+    if (this.#state.attempt?.seat && reason !== "wrong_code") {
+      // Only an exclusion or a replaced code shows that a dealt ballot will not be counted.
       throw new VerificationError(`unproven refusal after the deal: ${reason}`);
     }
     if (reason !== "closed") {
@@ -411,10 +417,11 @@ export class Device {
 
   /** Counts one server's unproven refusal, and returns whether to accept it. */
   #confirmRefusal(reason: RefusalReason): boolean {
-    const count = (this.#refusalCounts.get(reason) ?? 0) + 1;
-    this.#refusalCounts.set(reason, count);
+    const { faultLimit, servers } = this.manifest;
+    const names = new Set(this.#refusingServers.get(reason)).add(this.gatewayName);
+    this.#refusingServers.set(reason, names);
     return (
-      count > Math.max(1, this.manifest.faultLimit) ||
+      names.size >= Math.min(Math.max(2, faultLimit + 1), servers.length) ||
       // This one only tells the voter to vote again.
       (reason === "too_few_voters" && this.canBuildHello) ||
       (reason === "not_open" && Date.now() < 1000 * this.manifest.opensAtS)

@@ -149,7 +149,7 @@ const ServerFrame = z.union([
   defineClusterFrame("dissolve_request", {}),
   Excluded,
   Refused,
-  defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs }),
+  defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs, serverIndex: z.nullable(Index) }),
 ]);
 type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;

@@ -107,6 +107,7 @@ test.for(vectors.device.cases)(
     if (choice !== null) await device.cast(choice);
     else if (device.isCasting) device.resume();
     for (const frame of frames.slice(0, -1)) await device.handleFrame(base64.decode(frame));
+    device.gatewayName = "the server of the last frame";
     const pendingStep = device.handleFrame(base64.decode(getItem(frames, frames.length - 1)));
     if (!expected) {
       await expect(pendingStep).rejects.toThrow(VerificationError);

@@ -31,7 +31,7 @@ class MockSocket {
   onclose?: () => void;
   onmessage?: (event: { data: ArrayBuffer }) => void;
 
-  constructor(url: string) {
+  constructor(readonly url: string) {
     sockets.push(this);
     const frame = new URL(url, "ws://localhost").searchParams.get("frame");
     queueMicrotask(() => {
@@ -146,6 +146,15 @@ test("fails over after an invalid frame", async () => {
   await loadClient();
   expect(await waitForResult(client.cast(0, options))).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
+});
+
+test("follows a redirect, and counts one server's refusals once", async () => {
+  const turn = [encode(["retry_after", 0, 2]), encode(["refused", "wrong_election", null])];
+  const replies = [...turn, ...turn, WELCOME];
+  getReply = () => replies.shift();
+  await loadClient();
+  expect(await waitForResult(client.open(), 10)).toMatchObject({ refusal: null });
+  for (const index of [1, 3]) expect(sockets[index]?.url).toContain("server-2");
 });
 
 test("sends no deal that it could not persist", async () => {
