@@ -34,7 +34,9 @@ def verify_welcome(manifest: Manifest, voter_index: int, welcome: Welcome) -> fl
     return verify_extension(manifest, welcome.extension)
 
 
-def verify_period(manifest: Manifest, proven: ProvenEntry | None, closes_at_s: float) -> Period | None:
+def verify_period(
+    manifest: Manifest, proven: ProvenEntry | None, closes_at_s: float
+) -> Period | None:
     """Return the period that the entry `proven` begins, unless `closes_at_s` supersedes it."""
     if proven is None:
         return None

@@ -1,5 +1,6 @@
 /** A connection to one gateway at a time, with failover, as in `ruvera.client.gateway_link`. */
 
+import type { Server } from "../election/manifest.ts";
 import { Connection } from "./connection.ts";
 import { Backoff, type ServerRotation } from "./failover.ts";
 import { sleep } from "./timers.ts";

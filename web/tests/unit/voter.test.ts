@@ -204,7 +204,10 @@ test("an aborted cast throws the signal's reason and closes its connection", asy
   const controller = new AbortController();
   await loadClient();
   await client.open();
-  getReply = () => void controller.abort(new Error("superseded"));
+  getReply = () => {
+    controller.abort(new Error("superseded"));
+    return undefined;
+  };
   await expect(client.cast(1, { ...options, signal: controller.signal })).rejects.toThrow(
     "superseded",
   );
