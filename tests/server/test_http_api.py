@@ -1,5 +1,7 @@
 import asyncio
+import sqlite3
 import time
+from contextlib import closing
 from random import Random
 
 import aiohttp
@@ -17,10 +19,13 @@ from ruvera.election.receipt import decode_receipt, verify_election_key, verify_
 from ruvera.election.roll import verify_membership
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.repair import EvidenceRepair
+from ruvera.protocol.evidence import decode_evidence
 from ruvera.server import views
 from ruvera.server.api_types import LedgerPage, RollMembership
+from ruvera.server.database import DATABASE_FILE_NAME
 from ruvera.server.loop_runtime import LoopRuntime
 from ruvera.server.storage import initialize_data_directory
+from tests.server.support import wait_until
 
 BALLOT_COUNT = 24
 LEDGER_PATHS = [
@@ -176,3 +181,22 @@ async def test_readiness_waits_for_the_evidence_scan(deployment, monkeypatch):
     await deployment.start_server(0)
     await deployment.wait_for_status("/v1/election-key")
     assert (await deployment.send_request("/readyz")).error == (503, "not_ready")
+
+
+@pytest.mark.parametrize("server_count", [2])
+async def test_corrupt_evidence_is_served_from_a_peer_and_stored_again(deployment):
+    await cast_ballots(deployment)
+    await deployment.wait_for_status("/v1/receipts/0")
+    subtotal = (await deployment.send_request("/v1/subtotals")).document["subtotals"][0]
+    path = f"/v1/evidence/{subtotal['cluster_id']}"
+    expected = (await deployment.send_request(path)).body
+    draft = decode_evidence(expected).draft
+    database_path = deployment.options[0].data_directory / DATABASE_FILE_NAME
+    with closing(
+        sqlite3.connect(database_path, isolation_level=None, check_same_thread=False)
+    ) as database:
+        statement = "UPDATE evidence SET value = x'00' WHERE value = ?"
+        assert (await asyncio.to_thread(database.execute, statement, [draft])).rowcount == 1
+        assert (await deployment.send_request(path)).body == expected
+        query = "SELECT 1 FROM evidence WHERE value = ?"
+        await wait_until(lambda: database.execute(query, [draft]).fetchall())

@@ -1,5 +1,6 @@
 import asyncio
 import gc
+import socket
 import ssl
 from contextlib import closing
 from random import Random
