@@ -52,15 +52,18 @@ One server's CPU to judge an entry with a manifest of 200 servers, three runs on
 The deleted audit cost up to 5% of a core. Certificates are too cheap to need batch verification.
 
 `python -m benchmarks.closing` simulates 200 servers with 160 ms between regions. From the end of the
-grace to the result on every server took 1.52 to 1.56 s of simulated time in three seeds, which excludes
-CPU time: 0.08 s on the median server and 0.20 to 0.27 s on the busiest. That was before rounds were
-signed, and is no measurement on real machines.
+grace to the result on every server took 1.54 to 1.56 s of simulated time in three seeds, which excludes
+CPU time: 0.08 to 0.10 s on the median server and 0.19 to 0.24 s on the busiest. This is no measurement
+on real machines. Signing on each commit, instead of on the next tick, gains 0.24 to 0.28 s (25 servers).
 
 ## Mutation test
 
 cosmic-ray left 80 mutants of the rules, the state and the closing record alive. Most are equivalent, or
 in code that was then deleted. The real gaps were inequalities tested from one side only: a later time, a
 greater root, an index far past its limit, an older term. Each now has a case.
+
+A last review found that a `term_started` with a longer MessagePack header would pass the replicas'
+filter on submissions, and make its sender the state's leader. It is now malformed.
 
 ## Erasing keys
 

@@ -80,8 +80,22 @@ def test_listener_sees_each_committed_entry_and_may_append(ledger):
 
 @pytest.mark.parametrize(
     "payload",
-    [b"", b"\x01", b"\x03" + TERM_STARTED[1:], TERM_STARTED + b"\0", b"\x01" + b"\x91" * 100_000],
-    ids=["empty", "version_only", "unknown_version", "trailing_byte", "deep_nesting"],
+    [
+        b"",
+        b"\x01",
+        b"\x03" + TERM_STARTED[1:],
+        TERM_STARTED + b"\0",
+        b"\x01" + b"\x91" * 100_000,
+        b"\x02\xdc\x00\x03" + TERM_STARTED[2:],
+    ],
+    ids=[
+        "empty",
+        "version_only",
+        "unknown_version",
+        "trailing_byte",
+        "deep_nesting",
+        "long_header",
+    ],
 )
 def test_malformed_payload_is_rejected(payload):
     machine = ElectionMachine(ELECTION.manifest)

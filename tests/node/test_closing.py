@@ -12,6 +12,7 @@ from ruvera.election.entries import ClosePrepared, ClusterAborted, DecryptionSha
 from ruvera.errors import VerificationError
 from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import Phase
+from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.statements import Statement, StatementBatch
 from ruvera.runtime import Table
 from tests.node.ceremony import Ceremony
@@ -132,9 +133,10 @@ def test_next_leader_has_the_time_to_commit_a_withheld_subtotal(ceremony):
 
 def test_repeated_leader_changes_do_not_prevent_an_abort(ceremony):
     ceremony.commit_entries(open_cluster(ceremony)[1])
-    for _ in range(5):
-        replace_leader(ceremony)
-        ceremony.world.run_for(7)
+    for _ in range(2):
+        ceremony.world.run_for(1)
+        ceremony.list_hosts_from_leader()[0].crash()
+        ceremony.world.run_for(MIN_ABORT_AGE_S - 5)
     assert not ceremony.wait_for_leader().state.open_clusters
 
 
@@ -183,13 +185,18 @@ def test_split_prepare_signatures_do_not_block_the_result(ceremony):
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=GRACE_END_S + 60)
 
 
-def test_leader_that_hides_live_servers_does_not_block_the_result(ceremony, monkeypatch):
+@pytest.mark.parametrize("phase", [Phase.OPEN, Phase.CLOSED])
+def test_leader_that_hides_live_servers_does_not_block_the_result(ceremony, monkeypatch, phase):
+    monkeypatch.setattr(KeyGeneration, "get_key_share", lambda _: None)
+    ceremony.wait_for_phase(phase)
     leader_host, *followers = ceremony.list_hosts_from_leader()
     leader_host.program.lifecycle.exchange._sources.clear()
     leader_host.program.key_generation.get_key_share = lambda: None
     live_servers = tuple(sorted(host.index for host in (leader_host, *followers[:2])))
     detector = leader_host.program.replica._leader._detector
-    monkeypatch.setattr(detector, "list_live_servers", lambda *_: live_servers)
+    detector.list_live_servers = lambda *_: live_servers
+    ceremony.world.run_for(1)
+    monkeypatch.undo()
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=GRACE_END_S + 60)
 
 

@@ -76,9 +76,10 @@ def drop_time_replies(host, receivers):
     host.runtime.send = send_other_messages
 
 
-def test_followers_that_read_only_the_leader_keep_the_time(ceremony):
+@pytest.mark.parametrize("clock_offset_s", [-86_400, 86_400])
+def test_followers_that_read_only_the_leader_keep_the_time(ceremony, clock_offset_s):
     _, *followers = ceremony.list_hosts_from_leader()
-    followers[0].clock_offset_s = -86_400
+    followers[0].clock_offset_s = clock_offset_s
     for host in followers:
         drop_time_replies(host, [item.index for item in followers])
     for host in followers:
@@ -134,6 +135,25 @@ def test_grace_pauses_while_the_ledger_is_down(ceremony, fault, failed_count, st
     [outage] = ceremony.wait_for_leader().state.outages
     assert [time_s - START_WALL_TIME_S for time_s in outage] == pytest.approx([start_s, 202], abs=3)
     check_transition(ceremony, 201 + remaining_s, Period.GRACE, Period.CLOSED, tolerance_s=4)
+
+
+def test_grace_stays_paused_while_the_last_report_is_delayed(ceremony, monkeypatch):
+    ceremony.run_until_time(CLOSE_S + 20)
+    leader_host, _, late_host, *lost_hosts = ceremony.list_hosts_from_leader()
+    for host in lost_hosts:
+        host.crash()
+    late_host.pause()
+    monkeypatch.setattr(late_host.program.clock._downtime._submitter, "submit_if_due", bool)
+    ceremony.run_until_time(200)
+    late_host.resume()
+    state = leader_host.program.state
+    ceremony.world.run_until(lambda: state.outage_log.get_report_count(leader_host.index), 30)
+    ceremony.world.run_for(1)
+    assert leader_host.program.clock.get_remaining_grace_s() > 30
+    ceremony.world.run_for(10)
+    monkeypatch.undo()
+    ceremony.world.run_for(2)
+    assert ceremony.get_distinct_periods() == {Period.GRACE}
 
 
 def test_later_restarts_and_lost_disks_neither_lose_nor_prolong_a_pause(ceremony):

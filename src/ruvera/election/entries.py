@@ -304,7 +304,12 @@ def decode_entry(payload: bytes) -> Entry:
         raise VerificationError(
             f"unsupported ledger entry version {version}; expected 1 to {ENTRY_VERSION}"
         )
-    return _ENTRY_DECODERS[version].decode(payload[1:])
+    entry = _ENTRY_DECODERS[version].decode(payload[1:])
+    # Replicas recognize the entries that only a leader may create by their first bytes.
+    is_leader_entry = isinstance(entry, (TermStarted, Rejoined, Recovered))
+    if is_leader_entry and payload != encode_entry(entry, version):
+        raise VerificationError(f"{type(entry).__name__} entry is not canonically encoded")
+    return entry
 
 
 def try_decode_entry(payload: bytes) -> Entry | None:
