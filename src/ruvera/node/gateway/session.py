@@ -104,7 +104,7 @@ class Session:
 
     def redirect(self, delay_s: float = 0.0, server_index: int | None = None) -> None:
         """Send the device to `server_index`, or to any other server, after `delay_s`."""
-        self.finish(frames.RetryAfter(int(delay_s * 1000)))
+        self.finish(frames.RetryAfter(int(delay_s * 1000), server_index))
 
     def finish(self, frame: frames.Counted | frames.Refused | frames.RetryAfter) -> None:
         """Send a last frame and close the connection."""
