@@ -89,7 +89,7 @@ def test_fleet_of_two_shards_merges_to_an_exact_count(tmp_path):
         run_ruvera(tmp_path, "fleet roll --prepared prepared")
         profile = "--dropouts 0.1 --returns 0 --repeaters 0.1 --repeats 1"
         run_ruvera(tmp_path, f"trace --step 2400:2 {profile} --output trace.csv")
-        times = f"--opens-at {int(time.time())} --close-s 30"
+        times = f"--opens-at {int(time.time())} --close-s 30 --grace-s 15"
         run_ruvera(tmp_path, f"fleet stamp --prepared prepared {times} --output election")
         for index in range(3):
             options = f"--election election --keys prepared/keys/{index} --data data-{index}"

@@ -7,10 +7,10 @@ from unittest.mock import patch
 
 from ruvera.election.entries import Entry, Rejection, SubtotalCommitted, Verdict
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
-from ruvera.ledger import rules
 from ruvera.ledger.context import ReplicaContext
 from ruvera.ledger.incarnations import Incarnations
 from ruvera.ledger.leader import Leader
+from ruvera.ledger.rules import clusters
 from ruvera.ledger.state import ElectionState
 from ruvera.ledger.store import LedgerStore
 from ruvera.node.gateway.gateway import Gateway
@@ -47,10 +47,10 @@ def issue_receipt_for_rejected_entry() -> Patch:
         original(gateway, index, entry, verdict)
         context = gateway._context
         for voter in entry.subtotal.voter_indexes if isinstance(entry, SubtotalCommitted) else ():
-            for join in list(gateway._joins_by_voter.get(voter, ())):
+            for cast in list(gateway._casts_by_voter.get(voter, ())):
                 proven = context.replica.prove_entry(index)
                 receipt = Receipt(RECEIPT_VERSION, context.manifest.digest, voter, proven)
-                join.session.finish(frames.Counted(receipt))
+                cast.session.finish(frames.Counted(receipt))
 
     return _wrap_function(Gateway, "_handle_entry", handle_entry)
 
@@ -75,7 +75,7 @@ def omit_overlap_check() -> Patch:
         rejection = original(*arguments)
         return None if rejection is Rejection.VOTER_NOT_RESERVED else rejection
 
-    return _wrap_function(rules, "_check_membership", check_membership)
+    return _wrap_function(clusters, "check_membership", check_membership)
 
 
 def confirm_two_sets() -> Patch:
@@ -90,13 +90,13 @@ def confirm_two_sets() -> Patch:
 def omit_freshness_rule() -> Iterator[None]:
     """Treat every voter as unexposed, on the device and in the ledger."""
 
-    def start_attempt(original: Callable, device: Device, choice: int) -> None:
+    def start_attempt(original: Callable, device: Device) -> None:
         device._state.exposure_count = 0
-        original(device, choice)
+        original(device)
 
     with (
         _wrap_function(Device, "_start_attempt", start_attempt),
-        patch.object(ElectionState, "is_exposed", lambda *_: False),
+        patch.object(ElectionState, "get_exposure_count", lambda *_: 0),
     ):
         yield
 

@@ -70,9 +70,15 @@ class DeviceLink:
         if self._remaining_frame_count is not None and tag not in _CONTROL_TAGS:
             self._remaining_frame_count -= 1
 
-    def consume_dropout(self) -> bool:
-        """Return True, once, when the device has exchanged its last frame before vanishing."""
+    def consume_dropout(self, next_frame: bytes | None) -> bool:
+        """Return True, once, when the device vanishes instead of receiving or sending `next_frame`.
+
+        No device vanishes before its cast, whose first frame is the Hello.
+        """
         if self._remaining_frame_count != 0:
+            return False
+        is_hello = next_frame is not None and _decode_tagged_frame(next_frame).tag == "hello"
+        if not is_hello and "hello" not in self.frame_times_s:
             return False
         self._remaining_frame_count = None
         return True
@@ -96,7 +102,7 @@ class _DelayedConnection:
         task.add_done_callback(_pending_tasks.discard)
 
     async def send(self, frame: bytes) -> None:
-        self._check_dropout()
+        self._check_dropout(frame)
         self._link.record_frame(frame)
         self._sent_frames.put_nowait((self._loop.time() + self._link.round_trip_s, frame))
 
@@ -122,7 +128,7 @@ class _DelayedConnection:
         finally:
             await self._connection.close()
 
-    def _check_dropout(self) -> None:
-        if self._link.consume_dropout():
+    def _check_dropout(self, next_frame: bytes | None = None) -> None:
+        if self._link.consume_dropout(next_frame):
             self._is_silent = True
             raise DeviceVanishedError

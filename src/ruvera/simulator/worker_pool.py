@@ -94,7 +94,14 @@ class WorkerPool:
 
     async def collect_records(self, history_path: Path) -> None:
         """Wait until every device has finished, and write the histories in row order."""
-        await asyncio.gather(*map(self._collect_from_worker, self._processes))
+        tasks = [asyncio.create_task(self._collect_from_worker(item)) for item in self._processes]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            # After one worker's failure, no task may still read the output of another.
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
         self.records.sort(key=lambda record: record.history.row_index)
         write_json_lines(history_path, (record.history for record in self.records))
 
