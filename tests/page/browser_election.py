@@ -74,7 +74,7 @@ class Controller(ElectionController):
     async def replace_frames(self, replacements: dict[str, list | None]) -> None:
         """Make the local site send `replacements[tag]` instead of each server frame with `tag`.
 
-        None makes the connection silent from that frame on.
+        None makes the connection silent from that frame on. Heartbeats before a cast are exempt.
         """
         self._replacements = replacements
 
@@ -84,8 +84,8 @@ class Controller(ElectionController):
 
         async def receive_replaced() -> bytes:
             frame = await receive_original()
-            tag = msgspec.msgpack.decode(frame)[0]
-            if tag not in self._replacements:
+            tag, *fields = msgspec.msgpack.decode(frame)
+            if tag not in self._replacements or "idle" in fields:
                 return frame
             if self._replacements[tag] is None:
                 await asyncio.Event().wait()

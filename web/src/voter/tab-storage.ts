@@ -38,16 +38,17 @@ export function takeLinkCode(): string | null {
 }
 
 /** Returns whether another tab has since finished, or opened another member's code. */
-export function isTabSuperseded(): boolean {
+export function isTabSuperseded(isCastExempt = true): boolean {
   const record = loadRecord();
-  if (!record || ("code" in record.content && record.content.isCasting)) return false;
+  if (!record || (isCastExempt && "code" in record.content && record.content.isCasting))
+    return false;
   return record.currentTag !== accessStorage(() => localStorage.getItem(MEMBER_KEY));
 }
 
 /** Only a reload restores a receipt: after a navigation, the next member may hold the device. */
 export function restoreTab(isReload: boolean): TabContent | null {
   const content = loadRecord()?.content;
-  if (content && !isTabSuperseded() && (isReload || "code" in content)) return content;
+  if (content && !isTabSuperseded(isReload) && (isReload || "code" in content)) return content;
   clearTab();
   return null;
 }

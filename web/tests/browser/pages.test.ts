@@ -220,7 +220,7 @@ describe("voter page", () => {
     { reason: "not_open", heading: "Voting has not opened yet", button: "Try again" },
     { reason: "wrong_election", heading: "No receipt: something went wrong", button: "Try again" },
   ])("the refusal $reason leads back to an empty ballot", async ({ reason, heading, button }) => {
-    await election.callController("replace_frames", { waiting: ["refused", reason] });
+    await election.callController("replace_frames", { waiting: ["refused", reason, null] });
     onTestFinished(() => election.callController("replace_frames", {}));
     const page = await openDevice(browser);
     await reviewChoice(page, election.allocateVoter().link, 0);
