@@ -1,4 +1,7 @@
 import asyncio
+import socket
+import sys
+import time
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -218,6 +221,17 @@ async def test_full_process_refuses_new_connections_and_keeps_sessions(deploymen
     assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
+async def test_connection_that_waited_in_the_accept_queue_gets_no_handshake(deployment, sessions):
+    tcp_socket = socket.create_connection((HOST, deployment.manifest.servers[0].port))
+    time.sleep(admission.MAX_ACCEPT_DELAY_S + 0.05)  # Blocks the server's event loop.
+    with pytest.raises(OSError):
+        await asyncio.open_connection(
+            sock=tcp_socket, ssl=deployment.tls_context, server_hostname=HOST
+        )
+    assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body
+
+
 @pytest.fixture
 def small_pools(monkeypatch):
     for name in ("MAX_HANDSHAKE_COUNT", "MAX_UNROUTED_COUNT", "MAX_READER_COUNT"):
@@ -270,17 +284,21 @@ def test_pool_evicts_a_closed_then_an_idle_then_the_latest_busy_transport():
     assert [item.abort.called for item in (download, first, second)] == [False, False, True]
 
 
+def create_fake_socket(descriptor):
+    return SimpleNamespace(fileno=lambda: descriptor, getsockopt=lambda *options: bytes(options[2]))
+
+
 def test_admission_reserves_descriptors_for_peers_and_files():
     gateway = SimpleNamespace(should_prioritize_replay=False)
     control = admission.AdmissionControl(SimpleNamespace(call_later=lambda *_: None), gateway, 100)
-    assert not control.should_admit(SimpleNamespace(fileno=lambda: 75))
-    assert all(control.should_admit(SimpleNamespace(fileno=lambda: 74)) for _ in range(1000))
+    assert not control.should_admit(create_fake_socket(75))
+    assert all(control.should_admit(create_fake_socket(74)) for _ in range(1000))
 
 
 def test_admission_limits_handshakes_during_the_replay():
     gateway = SimpleNamespace(should_prioritize_replay=True)
     control = admission.AdmissionControl(SimpleNamespace(call_later=lambda *_: None), gateway, 100)
-    tcp_socket = SimpleNamespace(fileno=lambda: 10)
+    tcp_socket = create_fake_socket(10)
     admitted_count = sum(control.should_admit(tcp_socket) for _ in range(1000))
     assert admitted_count == admission.REPLAY_HANDSHAKES_PER_S
     gateway.should_prioritize_replay = False

@@ -2,6 +2,8 @@
 
 import resource
 import socket
+import struct
+import sys
 import time
 
 from ruvera.node.gateway.gateway import Gateway
@@ -12,10 +14,16 @@ MAX_FILE_DESCRIPTORS = 10_240
 PUBLIC_DESCRIPTOR_SHARE = 0.75
 # After a cold start, the retries of all waiting devices would take most of the replay's CPU time.
 REPLAY_HANDSHAKES_PER_S = 100
+# A client opens a second connection after 1 s. Without this limit, a long accept queue would spend
+# every handshake on a connection that its client has replaced. See journal/admission-queue.md.
+MAX_ACCEPT_DELAY_S = 0.6
 LAG_SAMPLE_INTERVAL_S = 0.05
 LAG_SMOOTHING_FACTOR = 0.25
 # One long stall, such as a paused process, is not sustained overload.
 MAX_LAG_SAMPLE_S = 0.6
+
+# The field tcpi_last_data_recv of Linux's struct tcp_info.
+_LAST_DATA_RECEIVED_MS = struct.Struct("52xI")
 
 
 def raise_descriptor_limit() -> int:
@@ -28,10 +36,18 @@ def raise_descriptor_limit() -> int:
     return usable_count
 
 
+def get_accept_delay_s(tcp_socket: socket.socket) -> float:
+    """Return how long ago the client of `tcp_socket` connected or sent data, or 0 if unknown."""
+    if sys.platform != "linux":
+        return 0.0
+    data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED_MS.size)
+    return float(_LAST_DATA_RECEIVED_MS.unpack(data)[0] / 1000)
+
+
 class AdmissionControl:
     """Decides which connections to the public port get a TLS handshake.
 
-    Overload refuses none: the gateway queues casts, and each class of connections has a bound.
+    Overload refuses one only if the handshakes themselves fall behind: the gateway queues casts.
     There is no limit per address, because many voters share one behind a carrier's NAT.
     """
 
@@ -48,7 +64,8 @@ class AdmissionControl:
         # POSIX assigns the lowest free descriptor, so its number is a count of open ones.
         is_at_capacity = tcp_socket.fileno() >= PUBLIC_DESCRIPTOR_SHARE * self._descriptor_limit
         is_replaying = self._gateway.should_prioritize_replay
-        if is_at_capacity or (is_replaying and self._handshake_tokens < 1):
+        is_stale = get_accept_delay_s(tcp_socket) > MAX_ACCEPT_DELAY_S
+        if is_at_capacity or is_stale or (is_replaying and self._handshake_tokens < 1):
             self.refused_count += 1
             return False
         if is_replaying:
