@@ -9,6 +9,7 @@ import os
 import time
 from collections.abc import Awaitable, Callable
 from itertools import count
+from multiprocessing import get_context
 from pathlib import Path
 from statistics import median
 
@@ -18,6 +19,7 @@ import uvloop
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.errors import RuveraError
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.simulation import Simulation, SimulationOptions
@@ -27,16 +29,16 @@ from ruvera.simulator.workload import read_trace
 PROBE_INTERVAL_S = 0.5
 PROBE_TIMEOUT_S = 10.0
 GROUP_COUNT = 6
+CORES = sorted(os.sched_getaffinity(0))
 
 
 class PinnedCluster(LocalCluster):
     """Runs every server on the first of this process's cores, and leaves it the others."""
 
     async def start(self, *arguments, **options) -> None:
-        cores = os.sched_getaffinity(0)
-        os.sched_setaffinity(0, {min(cores)})
+        os.sched_setaffinity(0, CORES[:1])
         await super().start(*arguments, **options)
-        os.sched_setaffinity(0, cores - {min(cores)} or cores)
+        os.sched_setaffinity(0, CORES[1:] or CORES)
 
 
 class ProbedSimulation(Simulation):
@@ -44,11 +46,15 @@ class ProbedSimulation(Simulation):
 
     cluster_class = PinnedCluster
 
-    def __init__(self, options: SimulationOptions) -> None:
+    def __init__(self, options: SimulationOptions, busy_loop_count: int) -> None:
         super().__init__(options, print)
+        self._busy_loop_count = busy_loop_count
         self.probe_durations_s: dict[str, list[float | None]] = {"status": [], "page_load": []}
 
     async def _run_election(self, cluster, *arguments):
+        for _ in range(self._busy_loop_count):
+            process_class = get_context("spawn").Process
+            process_class(target=run_busy_loop, args=(os.getpid(),), daemon=True).start()
         election = super()._run_election(cluster, *arguments)
         return await run_with_background(election, self._run_probes(cluster))
 
@@ -81,6 +87,14 @@ class ProbedSimulation(Simulation):
             self.probe_durations_s[name].append(None)
 
 
+def run_busy_loop(parent_id: int) -> None:
+    """Compete with the servers for their core, so that few device cores can overload them."""
+    os.setsid()  # Like each server, since Linux may divide a core among sessions.
+    os.sched_setaffinity(0, CORES[:1])
+    while os.getppid() == parent_id:
+        pass
+
+
 def print_service_order(history_path: Path) -> None:
     """Print the goodput, and the receipt times of equal groups in the order of their casts."""
     histories = map(json.loads, history_path.read_text().splitlines())
@@ -89,9 +103,9 @@ def print_service_order(history_path: Path) -> None:
         for item in histories
         if not item["vanished"]
     )
-    # The last 2% include the lobby's reserve, which waits for the closing time.
+    # The last receipts are those of the lobby's reserve, which waits for a quiet period.
     receipt_times_s = sorted(finish_s for _, finish_s, has_receipt in casts if has_receipt)
-    receipt_count = int(0.98 * len(receipt_times_s))
+    receipt_count = max(len(receipt_times_s) - 100, 0)
     print(f"goodput: {receipt_count / receipt_times_s[receipt_count]:.1f} receipts/s")
     for index in range(GROUP_COUNT):
         group = casts[index * len(casts) // GROUP_COUNT : (index + 1) * len(casts) // GROUP_COUNT]
@@ -108,8 +122,17 @@ def print_service_order(history_path: Path) -> None:
 @click.option("--trace", "trace_path", type=click.Path(exists=True, path_type=Path), required=True)
 @click.option("--output", "output_directory", type=click.Path(path_type=Path), required=True)
 @click.option("--servers", "server_count", default=4)
+@click.option("--busy-loops", "busy_loop_count", default=8, help="Other load on the servers' core.")
 @click.option("--workers", "worker_count", default=3)
-def main(trace_path: Path, output_directory: Path, server_count: int, worker_count: int) -> None:
+@click.option("--grace-s", default=float(DEFAULT_GRACE_S))
+def main(
+    trace_path: Path,
+    output_directory: Path,
+    server_count: int,
+    busy_loop_count: int,
+    worker_count: int,
+    grace_s: float,
+) -> None:
     """Replay the trace, and close right after its last cast."""
     rows = read_trace(trace_path)
     options = SimulationOptions(
@@ -117,9 +140,10 @@ def main(trace_path: Path, output_directory: Path, server_count: int, worker_cou
         rows=rows,
         output_directory=output_directory,
         close_s=max(row.arrival_s for row in rows.values()) + 1,
+        grace_s=grace_s,
         worker_count=worker_count,
     )
-    simulation = ProbedSimulation(options)
+    simulation = ProbedSimulation(options, busy_loop_count)
     uvloop.run(simulation.run())
     print_service_order(output_directory / "history.jsonl")
     for name, durations_s in simulation.probe_durations_s.items():

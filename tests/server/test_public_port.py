@@ -225,10 +225,7 @@ async def test_full_process_refuses_new_connections_and_keeps_sessions(deploymen
 async def test_connection_that_waited_in_the_accept_queue_gets_no_handshake(deployment, sessions):
     tcp_socket = socket.create_connection((HOST, deployment.manifest.servers[0].port))
     time.sleep(admission.MAX_ACCEPT_DELAY_S + 0.05)  # Blocks the server's event loop.
-    with pytest.raises(OSError):
-        await asyncio.open_connection(
-            sock=tcp_socket, ssl=deployment.tls_context, server_hostname=HOST
-        )
+    await wait_for_disconnect(*await asyncio.open_connection(sock=tcp_socket))
     assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body
 
 
