@@ -14,19 +14,6 @@ from ruvera.ledger.submissions import MAX_DEFERRED_PAYLOADS, MIN_ROUND_ENTRIES_T
 from tests.support.replicas import start_cluster
 
 
-def record_messages(cluster, message_type):
-    """Return a list that receives (sender, receiver, message) for each later `message_type`."""
-    records = []
-
-    def record_message(sender, receiver, message):
-        if isinstance(message, message_type):
-            records.append((sender, receiver, message))
-        return True
-
-    cluster.world.message_filters.append(record_message)
-    return records
-
-
 def submit_payloads(cluster, server, payload_count):
     payloads = [cluster.create_payload() for _ in range(payload_count)]
     for payload in payloads:
@@ -53,8 +40,8 @@ def test_only_a_server_with_a_slow_disk_is_lagging_until_it_recovers():
 
 def test_leader_sends_a_round_once_to_each_region():
     cluster = start_cluster(40, relay_group_size=5)
-    leader, requests = cluster.find_leader(), record_messages(cluster, RelayRequest)
-    fetches = record_messages(cluster, FetchRequest)
+    leader, requests = cluster.find_leader(), cluster.record_messages(RelayRequest)
+    fetches = cluster.record_messages(FetchRequest)
     cluster.commit_payloads()
     cluster.wait_until_converged()
     regions = [
@@ -68,7 +55,7 @@ def test_leader_sends_a_round_once_to_each_region():
 
 def test_deferred_submissions_are_bounded_and_commit_when_the_load_ends():
     cluster = start_cluster(25)
-    follower, submissions = cluster.list_followers()[0], record_messages(cluster, Submit)
+    follower, submissions = cluster.list_followers()[0], cluster.record_messages(Submit)
     deliver_large_round(cluster, follower)
     cluster.world.run_for(0.02)  # The acknowledgement of the last round has left.
     payloads = submit_payloads(cluster, follower, MAX_DEFERRED_PAYLOADS + 3)
@@ -81,8 +68,8 @@ def test_deferred_submissions_are_bounded_and_commit_when_the_load_ends():
 def test_one_retry_commits_a_deferred_submission_that_was_lost(failed_role):
     cluster = start_cluster(25)
     leader, follower = cluster.find_leader(), cluster.list_followers()[0]
-    rounds = record_messages(cluster, Append)
-    batches = record_messages(cluster, AcknowledgementBatch)
+    rounds = cluster.record_messages(Append)
+    batches = cluster.record_messages(AcknowledgementBatch)
     relays = []
     while not relays:  # `follower` may be the relay itself.
         deliver_large_round(cluster, follower)
@@ -115,7 +102,7 @@ def test_submission_deferred_while_the_leader_is_down_reaches_its_successor():
 def test_follower_fetches_only_the_entries_of_a_lost_round(is_lost):
     cluster = start_cluster(9)
     world, follower = cluster.world, cluster.list_followers()[0]
-    replies, withheld_payloads = record_messages(cluster, FetchReply), []
+    replies, withheld_payloads = cluster.record_messages(FetchReply), []
 
     def withhold_first_round(sender, receiver, message):
         is_round = isinstance(message, Append) and message.payloads and receiver == follower

@@ -4,6 +4,7 @@ For more seeds: python -m tests.ledger.test_replica_simulation FIRST_SEED SEED_C
 """
 
 import sys
+from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
@@ -86,14 +87,21 @@ class FaultInjector:
         host.extra_fsync_s = self.rng.choice([0.0, 0.05, 0.5])
 
 
-# Small limits make short logs use stored checkpoints, disk reads and transfers of several slices.
-@patch.multiple(log, CHECKPOINT_INTERVAL_ENTRIES=16, REPLAY_SLICE_ENTRIES=8, CACHE_ENTRIES=4)
-@patch.multiple(catch_up, MAX_FETCH_ENTRIES=16, LARGE_GAP_ENTRIES=8)
-def run_simulation(seed):
-    """Run one seed, and return the cluster for statistics."""
-    cluster = ReplicaCluster(SERVER_COUNTS[seed % len(SERVER_COUNTS)], seed)
+@contextmanager
+def use_small_limits():
+    """Make short logs use stored checkpoints, disk reads and transfers of several slices."""
+    with (
+        patch.multiple(
+            log, CHECKPOINT_INTERVAL_ENTRIES=16, REPLAY_SLICE_ENTRIES=8, CACHE_ENTRIES=4
+        ),
+        patch.multiple(catch_up, MAX_FETCH_ENTRIES=16, LARGE_GAP_ENTRIES=8, MIN_PROVED_VERDICTS=4),
+    ):
+        yield
+
+
+def run_fault_phase(cluster, injector):
+    """Start the servers, submit payloads under faults, and then end all faults."""
     world, rng = cluster.world, cluster.world.rng
-    injector = FaultInjector(cluster)
     world.conditions = Conditions(
         loss_probability=rng.choice([0, 0.01, 0.05]),
         duplicate_probability=rng.choice([0, 0.1]),
@@ -116,6 +124,14 @@ def run_simulation(seed):
         host.extra_fsync_s = 0.0
         host.start()
         host.resume()
+
+
+@use_small_limits()
+def run_simulation(seed):
+    """Run one seed, and return the cluster for statistics."""
+    cluster = ReplicaCluster(SERVER_COUNTS[seed % len(SERVER_COUNTS)], seed)
+    world = cluster.world
+    run_fault_phase(cluster, FaultInjector(cluster))
     world.run_for(10)
     cluster.commit_payloads(timeout_s=1)
     cluster.wait_until_converged(timeout_s=1)

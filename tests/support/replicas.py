@@ -1,18 +1,23 @@
 """A simulated cluster of bare replicas, which checks the ledger's safety at every commit."""
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from functools import cache
 from itertools import count
 
-from ruvera.election.checkpoint import Checkpoint, unpack_signatures, verify_checkpoint
-from ruvera.ledger.messages import AcknowledgementBatch
+from ruvera.election.checkpoint import Checkpoint, is_valid_checkpoint, unpack_signatures
+from ruvera.ledger.context import ReplicaContext
+from ruvera.ledger.errors import ForkError
+from ruvera.ledger.messages import AcknowledgementBatch, VoteReply
+from ruvera.ledger.recovery import record_recovery_consent
 from ruvera.ledger.relay import RELAY_GROUP_SIZE
 from ruvera.ledger.replica import Replica, initialize_storage
 from ruvera.ledger.store import LedgerStore
 from ruvera.runtime import Runtime, Storage
-from ruvera.serialization import Record
+from ruvera.serialization import Record, encode
 from tests.simulation.world import World
 from tests.support.elections import TestElection, create_test_election
+from tests.support.malicious_replica import Attack, MaliciousRuntime
 
 
 @cache
@@ -30,6 +35,9 @@ class Server:
         self.accepted: set[bytes] = set()
         self.committed_size = 0
         self.committed_size_at_start = len(cluster.committed)
+        if self.index in cluster.attacks:
+            runtime = MaliciousRuntime(runtime, cluster.attacks[self.index])
+        self.runtime = runtime
         self.replica = Replica(
             runtime,
             storage,
@@ -38,7 +46,12 @@ class Server:
             self,
             cluster.relay_group_size,
         )
+        if isinstance(runtime, MaliciousRuntime):
+            runtime.attach_replica(self.replica)
         self.replica.start()
+
+    def has_committed(self, payload: bytes) -> bool:
+        return any(item == payload for item, _ in self.entries[: self.committed_size])
 
     def append(self, payload: bytes, known_verdict: bytes | None = None) -> bytes:
         verdict = b"duplicate" if payload in self.accepted else b"accepted"
@@ -56,7 +69,10 @@ class Server:
         checkpoint = self.replica.checkpoint
         assert checkpoint is not None and checkpoint.size == size > self.committed_size
         entries = self.entries[self.committed_size : size]
-        self.cluster.record_commit(checkpoint, self.committed_size, entries)
+        if not self.cluster.may_fork:
+            self.cluster.record_commit(checkpoint, self.committed_size, entries)
+        elif verified := self.replica._context.log.verified_checkpoint:
+            self.cluster.record_checkpoint(verified)
         self.committed_size = size
 
 
@@ -74,12 +90,15 @@ class ReplicaCluster:
         self.committed: list[tuple[bytes, bytes]] = []
         self.committed_indexes: dict[bytes, int] = {}
         self.checkpoints: dict[Checkpoint, set[int]] = {}  # with their signers
+        self.attacks: dict[int, set[Attack]] = {}  # by malicious server; set before it starts
+        self.may_fork = False
+        self._voters_by_term: defaultdict[int, set[int]] = defaultdict(set)
         self.world: World[Server] = World(
             seed,
             [server.region for server in self.manifest.servers],
             lambda runtime, storage: Server(self, runtime, storage),
         )
-        self.world.message_filters.append(self._check_acknowledgement)
+        self.world.message_filters.append(self._check_message)
         self.hosts = self.world.hosts
         self._payload_numbers = count()
         for host in self.hosts:
@@ -90,8 +109,37 @@ class ReplicaCluster:
         assert server is not None
         return server.replica
 
+    def get_context(self, index: int) -> ReplicaContext:
+        return self.get_replica(index)._context
+
+    def deliver_message(self, sender: int, receiver: int, message: Record) -> None:
+        """Pass `message` to `receiver` at once, even through a partition."""
+        tag = message.__struct_config__.tag
+        self.hosts[receiver].runtime.handle_message(sender, tag, encode(message))
+
+    def rewrite_messages(
+        self, message_type: type, rewrite: Callable[[int, Record], Record]
+    ) -> None:
+        """Replace each later `message_type` with the idempotent `rewrite(sender, message)`."""
+
+        def filter_message(sender: int, receiver: int, message: Record) -> bool:
+            new_message = rewrite(sender, message) if isinstance(message, message_type) else message
+            if new_message != message:
+                self.world.transmit_message(sender, receiver, new_message, encode(new_message))
+            return new_message == message
+
+        self.world.message_filters.append(filter_message)
+
     def list_replicas(self) -> list[Replica]:
         return [server.replica for server in self.world.list_programs()]
+
+    def list_honest_servers(self) -> list[Server]:
+        return [server for server in self.world.list_programs() if server.index not in self.attacks]
+
+    def allow_forks(self) -> None:
+        """Stop requiring that commits agree, and restart the servers on a losing branch."""
+        self.may_fork = True
+        self.world.expected_exits += (ForkError,)
 
     def find_leader(self) -> int | None:
         """Return the running leader with the highest term."""
@@ -109,6 +157,42 @@ class ReplicaCluster:
     def crash_servers(self, indexes: Iterable[int]) -> None:
         for index in indexes:
             self.hosts[index].crash()
+
+    def restart_servers(self, indexes: list[int]) -> None:
+        self.crash_servers(indexes)
+        self.start_servers(indexes)
+
+    def recover_servers(self, indexes: list[int]) -> None:
+        """Stop the servers, record their operators' consent to a recovery, and start them."""
+        self.crash_servers(indexes)
+        for index in indexes:
+            record_recovery_consent(self.hosts[index].disk, self.manifest)
+        self.start_servers(indexes)
+
+    def wait_until_honest_servers_agree(self, timeout_s: float) -> None:
+        """Wait until every honest server is live, all with one valid checkpoint."""
+
+        def is_agreed() -> bool:
+            replicas = [server.replica for server in self.list_honest_servers()]
+            return (
+                sum(r.is_live for r in replicas) == len(self.indexes) - len(self.attacks)
+                and len({(r.checkpoint.size, r.checkpoint.root) for r in replicas}) == 1
+                and all(is_valid_checkpoint(self.manifest, r.checkpoint) for r in replicas)
+            )
+
+        self.world.run_until(is_agreed, timeout_s, poll_interval_s=0.1)
+
+    def record_messages(self, message_type: type) -> list[tuple[int, int, Record]]:
+        """Return a list that receives (sender, receiver, message) for each later `message_type`."""
+        records = []
+
+        def record_message(sender: int, receiver: int, message: Record) -> bool:
+            if isinstance(message, message_type):
+                records.append((sender, receiver, message))
+            return True
+
+        self.world.message_filters.append(record_message)
+        return records
 
     def wait_until_live(self, timeout_s: float = 10) -> None:
         self.world.run_until(lambda: all(r.is_live for r in self.list_replicas()), timeout_s)
@@ -148,26 +232,37 @@ class ReplicaCluster:
         self, checkpoint: Checkpoint, first_index: int, entries: list[tuple[bytes, bytes]]
     ) -> None:
         """Require a valid checkpoint, and agreement with every earlier commit of any server."""
-        if checkpoint not in self.checkpoints:
-            try:
-                verify_checkpoint(self.manifest, checkpoint)
-            except Exception as error:  # The runtime would swallow a VerificationError.
-                raise AssertionError(f"invalid checkpoint of size {checkpoint.size}") from error
-            signatures = unpack_signatures(checkpoint.signatures)
-            self.checkpoints[checkpoint] = {item.server_index for item in signatures}
+        self.record_checkpoint(checkpoint)
         for index, entry in enumerate(entries, first_index):
             if index == len(self.committed):
                 self.committed.append(entry)
                 self.committed_indexes.setdefault(entry[0], index)
             assert self.committed[index] == entry, f"servers committed different entries at {index}"
 
-    def _check_acknowledgement(self, sender: int, receiver: int, message: Record) -> bool:
-        """P1: a signature leaves a server only after the entries are on its disk."""
-        if isinstance(message, AcknowledgementBatch):
-            for item in message.items:
-                if item.server == sender and item.signature:
-                    records = LedgerStore(self.hosts[sender].disk).read_records(item.size - 1, 1)
-                    assert [record.term for record in records] == [message.term]
+    def record_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Require that a majority signed `checkpoint`."""
+        if checkpoint not in self.checkpoints:
+            assert is_valid_checkpoint(self.manifest, checkpoint)
+            signatures = unpack_signatures(checkpoint.signatures)
+            self.checkpoints[checkpoint] = {item.server_index for item in signatures}
+
+    def _check_message(self, sender: int, receiver: int, message: Record) -> bool:
+        """An honest server signs only what is on its disk, and only for an elected leader."""
+        if self.attacks.get(sender) or not isinstance(message, VoteReply | AcknowledgementBatch):
+            return True
+        store = LedgerStore(self.world.get_endpoint(sender, receiver).disk)
+        if isinstance(message, VoteReply):
+            if message.vote is not None:
+                assert store.read_metadata(self.manifest).term >= message.status.term
+                self._voters_by_term[message.status.term].add(sender)
+            return True
+        for item in message.items:
+            if item.server == sender and item.signature:
+                records = store.read_records(item.size - 1, 1)
+                assert [record.term for record in records] == [message.term]
+                leader = message.term % self.manifest.server_count
+                voters = {leader, *self.attacks, *self._voters_by_term[message.term]}
+                assert len(voters) >= self.manifest.majority
         return True
 
 
@@ -176,7 +271,21 @@ def start_cluster(
 ) -> ReplicaCluster:
     """Return a cluster in which every server is live."""
     cluster = ReplicaCluster(server_count, seed, relay_group_size)
+    _start_all_servers(cluster)
+    return cluster
+
+
+def start_cluster_with_malicious_leader(server_count: int, seed: int = 0) -> ReplicaCluster:
+    """Return a live cluster whose leader runs on a MaliciousRuntime, so far without attacks."""
+    cluster = ReplicaCluster(server_count, seed)
+    cluster.attacks = {index: set() for index in cluster.indexes}
+    _start_all_servers(cluster)
+    leader = cluster.find_leader()
+    cluster.attacks = {leader: cluster.attacks[leader]}
+    return cluster
+
+
+def _start_all_servers(cluster: ReplicaCluster) -> None:
     cluster.start_servers(cluster.indexes)
     cluster.wait_until_live()
     cluster.world.run_for(0.5)
-    return cluster

@@ -90,7 +90,8 @@ class LeaderElection:
         self._terms.record_term(sender, term)
         now_s = self._context.clock.get_time_s()
         earliest_s, interval_s = self._reelection_limits_s.get(sender, (-inf, REPLY_TIMEOUT_S))
-        if now_s < earliest_s:
+        # The voters apply the same rate limit to this server as it does.
+        if now_s < earliest_s or not self._voter.has_vote_budget(self._context.server_index):
             return False
         next_interval_s = min(2 * interval_s, MAX_REELECTION_INTERVAL_S)
         self._reelection_limits_s[sender] = (now_s + interval_s, next_interval_s)
@@ -189,6 +190,8 @@ class LeaderElection:
         context = self._context
         context.observe_term(self._terms.choose_next_term(kind))
         self._failed_kind = kind
+        if self._voter.has_vote_budget(context.server_index):
+            self._voter.use_vote_budget(context.server_index)
         campaign = self._create_campaign(kind, VOTE_TIMEOUT_S)
 
         def build_request(server: int) -> VoteRequest:

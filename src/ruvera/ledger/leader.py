@@ -252,7 +252,7 @@ class Leader:
         self._append_locally(append)
 
     def _send_to_followers(self, message: Append | Commit) -> None:
-        self._fan_out.send_message(message, self._detector.last_round_s, self._silent_servers)
+        self._fan_out.send_message(message, self._detector.relay_ranks_s, self._silent_servers)
 
     def _build_append(
         self, payloads: tuple[bytes, ...], authority: Authority | None = None

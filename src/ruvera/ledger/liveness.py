@@ -29,13 +29,13 @@ class FailureDetector:
         server_count = context.manifest.server_count
         now_s = context.clock.get_time_s()
         # The send time of the latest round that each server acknowledged.
-        self.last_round_s = [-inf] * server_count
+        self._last_round_s = [now_s if i in voters else -inf for i in range(server_count)]
+        # The same, but earlier for a slow disk. The servers with the latest time become relays.
+        self.relay_ranks_s = list(self._last_round_s)
         self._last_contact_s = [now_s] * server_count
         self._live_until_s = [-inf] * server_count
         self._lag_s = [0.0] * server_count
         self._slow_disk_servers: set[int] = set()
-        for server in voters:
-            self.last_round_s[server] = now_s
         for server in context.live_servers:
             timeout_s = LIVE_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
             self._live_until_s[server] = now_s + timeout_s
@@ -43,11 +43,12 @@ class FailureDetector:
     def record_acknowledgement(self, item: Acknowledgement, now_s: float) -> None:
         """Record that `item` arrived at `now_s`."""
         self._last_contact_s[item.server] = now_s
-        if item.sent_at_s > self.last_round_s[item.server]:
-            self.last_round_s[item.server] = item.sent_at_s
+        if item.sent_at_s > self._last_round_s[item.server]:
+            self._last_round_s[item.server] = self.relay_ranks_s[item.server] = item.sent_at_s
             self._lag_s[item.server] = now_s - item.sent_at_s
             if item.has_slow_disk:
                 self._slow_disk_servers.add(item.server)
+                self.relay_ranks_s[item.server] -= MAX_LAG_S
             else:
                 self._slow_disk_servers.discard(item.server)
         if item.is_member and now_s - item.sent_at_s < MAX_LAG_S:

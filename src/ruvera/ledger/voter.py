@@ -19,9 +19,10 @@ from ruvera.ledger.terms import ReportedTerms
 ELECTION_TIMEOUT_S = 1.2
 # A server supports no other candidate while it has heard from a leader within this time.
 LEADER_LEASE_S = 0.8
-# Times f, the least time between two votes for one candidate. Each vote ends all campaigns in
+# Times f, the least mean time between two votes for one candidate. Each vote ends all campaigns in
 # earlier terms, so f malicious candidates must leave time for an honest one.
 VOTE_INTERVAL_S = 2 * ELECTION_TIMEOUT_S
+VOTE_BURST_COUNT = 3
 
 
 def compute_consent_digest(manifest_digest: bytes, candidate: VoterStatus) -> bytes:
@@ -63,13 +64,22 @@ class Voter:
             checkpoint = None
         return VoteReply(request.request_id, self.build_status(), checkpoint=checkpoint)
 
+    def has_vote_budget(self, candidate: int) -> bool:
+        """Return whether the rate limit allows another vote for `candidate`."""
+        return self._context.clock.get_time_s() >= self._next_vote_s[candidate]
+
+    def use_vote_budget(self, candidate: int) -> None:
+        """Count a vote for `candidate` against its rate limit."""
+        interval_s = VOTE_INTERVAL_S * self._context.manifest.fault_limit
+        oldest_s = self._context.clock.get_time_s() - (VOTE_BURST_COUNT - 1) * interval_s
+        self._next_vote_s[candidate] = max(self._next_vote_s[candidate], oldest_s) + interval_s
+
     def grant_vote(self, sender: int, request: VoteRequest) -> bool:
         """Return whether `sender` gets this server's vote, which is sent once it is durable."""
         context, term = self._context, request.status.term
         if not self._may_vote(sender, request):
             return False
-        interval_s = VOTE_INTERVAL_S * context.manifest.fault_limit
-        self._next_vote_s[sender] = context.clock.get_time_s() + interval_s
+        self.use_vote_budget(sender)
         # A term that is too far ahead is approached in steps, since its candidate may be honest.
         context.observe_term(min(term, self._terms.compute_vote_limit()))
         if context.term != term:
@@ -109,5 +119,5 @@ class Voter:
             and (not own.has_leader or sender == context.term_owner)
             and not context.log.is_backlogged
             and not context.suspicions.is_banned(sender)
-            and context.clock.get_time_s() >= self._next_vote_s[sender]
+            and self.has_vote_budget(sender)
         )
