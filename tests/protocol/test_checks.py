@@ -1,0 +1,182 @@
+"""Each check of a frame rejects a value on either side of the expected one."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.cluster import MemberSignature
+from ruvera.errors import InputError, VerificationError
+from ruvera.protocol import frames
+from ruvera.protocol.device import Device
+from ruvera.protocol.device_state import StateCipher
+from ruvera.protocol.evidence import PartialSum, verify_draft
+from ruvera.protocol.join import verify_sealed_ballot
+from ruvera.protocol.roster import derive_cluster
+from ruvera.protocol.upgrade import MAX_HELLO_BYTES, decode_hello_header, encode_hello_header
+from ruvera.serialization import encode
+from tests.support.clusters import (
+    LocalVoter,
+    ScriptedCluster,
+    create_open_ledger,
+    create_receipt,
+    create_welcome,
+    start_exposed_voters,
+    start_voters,
+)
+
+EXTREME_DIGESTS = [bytes(32), b"\xff" * 32]
+
+
+@pytest.fixture
+def cluster():
+    return ScriptedCluster(start_voters(create_open_ledger(), range(12)))
+
+
+def assert_refused(voter, frame, reason):
+    with pytest.raises(VerificationError, match=reason):
+        voter.deliver_frame(frame)
+
+
+def test_device_verifies_the_header_of_every_other_member(cluster):
+    for index in (0, 4, 6, 11):
+        members = list(cluster.roster.members)
+        header = replace(members[index].header, attempt=1)
+        members[index] = replace(members[index], header=header)
+        roster = replace(cluster.roster, members=members)
+        assert_refused(cluster.members[6], roster, f"join of voter {index}")
+
+
+def test_roster_has_at_most_fifty_members(cluster):
+    headers = [replace(cluster.deals.headers[0], voter_index=index) for index in range(51)]
+    assert derive_cluster(cluster.ledger.manifest, bytes(32), headers[:50]).size == 50
+    with pytest.raises(VerificationError, match="51 members"):
+        derive_cluster(cluster.ledger.manifest, bytes(32), headers)
+
+
+@pytest.mark.parametrize("digest", EXTREME_DIGESTS)
+def test_ballot_must_match_its_header(cluster, digest):
+    ledger, join = cluster.ledger, cluster.members[1].join
+    header = replace(join.header, ballot_digest=digest)
+    with pytest.raises(VerificationError, match="differs from the signed ballot_digest"):
+        verify_sealed_ballot(ledger.manifest, ledger.state.election_key, header, join.ballot)
+
+
+@pytest.mark.parametrize("cluster_id", EXTREME_DIGESTS)
+def test_request_for_another_cluster_is_refused(cluster, cluster_id):
+    cluster.collect_deals([1])
+    assert_refused(cluster.members[1], frames.DissolveRequest(cluster_id), "has not dealt in")
+
+
+def test_deal_and_proposal_have_exactly_one_share_for_each_member(cluster):
+    deal = cluster.members[1].deliver_frame(cluster.roster)
+    for shares in (deal.shares[:-1], deal.shares + b"\0"):
+        with pytest.raises(VerificationError, match="one share for each member"):
+            cluster.deals.add_deal(1, replace(deal, shares=shares))
+    cluster.collect_deals()
+    proposal = cluster.build_proposal(cluster.members, 1)
+    assert_refused(cluster.members[1], replace(proposal, shares=proposal.shares + b"\0"), "bytes")
+
+
+def test_smaller_second_set_is_refused_like_a_larger_one(cluster):
+    cluster.collect_deals()
+    cluster.certify_set(range(1, 12), receivers=[1])
+    for positions in (range(1, 11), range(1, 13)):
+        assert_refused(cluster.members[1], cluster.build_proposal(positions, 1), "second set")
+
+
+def test_dealer_commitments_must_be_those_of_the_set(cluster):
+    cluster.collect_deals()
+    first, second = (
+        cluster.deals.build_dealer_commitments(cluster.deals.build_draft(positions), 2)
+        for positions in (range(1, 12), range(2, 13))
+    )
+    for frame, other in ((first, second), (second, first)):
+        assert_refused(cluster.members[2], replace(frame, dealers=other.dealers), "do not match")
+
+
+def test_certificate_and_completion_hold_exactly_a_threshold(cluster):
+    cluster.assemble_subtotal()
+    signatures = [MemberSignature(*item) for item in cluster.confirmations.signatures.items()]
+    certificate = replace(cluster.certificate, signatures=signatures[:9])
+    assert_refused(cluster.members[1], certificate, "9 signatures")
+    ledger, data = cluster.ledger, encode(cluster.draft)
+    draft = verify_draft(ledger.manifest, ledger.state.election_key, data, cluster.electorate)
+    partial_sums = [
+        PartialSum(position, release.ciphertexts, release.proof)
+        for position, release in cluster.broadcast_frame(cluster.certificate).items()
+    ]
+    for count in (7, 9):
+        completion = replace(cluster.completion, partial_sums=partial_sums[:count])
+        with pytest.raises(VerificationError, match=f"{count} releases"):
+            draft.verify_completion(encode(completion))
+
+
+def test_device_applies_the_exposure_balance():
+    cluster = ScriptedCluster(start_exposed_voters(create_open_ledger(), [0] * 11 + [2]))
+    cluster.collect_deals()
+    assert_refused(cluster.members[1], cluster.build_proposal(cluster.members, 1), "at least 20")
+
+
+def test_clustermates_receipts_are_refused(cluster):
+    cluster.ledger.count_ballots(range(12))
+    for voter_index in (0, 2):
+        counted = frames.Counted(create_receipt(cluster.ledger, voter_index))
+        assert_refused(cluster.members[2], counted, f"for voter {voter_index}")
+
+
+def test_end_of_the_grace_closes_an_idle_ballot_but_ends_no_seat(cluster):
+    cluster.collect_deals([1])
+    ledger, device = cluster.ledger, cluster.members[1].load_device()
+    ledger.end_grace()
+    welcome = encode(create_welcome(ledger, grace_entry=ledger.prove_entry(len(ledger.log) - 1)))
+    assert device.handle_frame(welcome).result is None
+    device.open()
+    assert device.handle_frame(welcome).result.reason == "closed"
+
+
+def test_voter_who_may_be_late_joins_only_after_a_welcome():
+    voter = LocalVoter(create_open_ledger(), 0)
+    voter.wall_time_s = voter.ledger.manifest.closes_at_s
+    cold_device, open_device = voter.load_device(), voter.load_device()
+    open_device.handle_frame(encode(create_welcome(voter.ledger)))
+    for device in (cold_device, open_device):
+        device.cast(0)
+    assert (cold_device.can_build_hello, open_device.can_build_hello) == (False, True)
+
+
+def test_cast_without_the_election_key_resumes_after_a_restart():
+    voter = LocalVoter(ledger := create_open_ledger(), 0)
+    device = Device(ledger.manifest, None, ledger.election.credentials[0], None, ledger.rng)
+    voter.apply_step(device.cast(1))
+    voter.cast_ballot(None)
+    assert voter.join.header.attempt == 0
+
+
+def test_undealt_version_1_state_deals_and_keeps_its_choice(cluster):
+    ledger, voter = cluster.ledger, cluster.members[1]
+    fields = msgspec.msgpack.decode(voter.state)
+    join, signing_seed, encrypted_secrets, _ = fields["attempt"]
+    secrets = StateCipher(ledger.election.credentials[0], ledger.rng).decrypt(encrypted_secrets)
+    del fields["encrypted_choice"]
+    fields |= {"version": 1, "attempt": [join, signing_seed, secrets[:32], secrets[32:], None]}
+    voter.state = encode(fields)
+    with pytest.raises(VerificationError, match="malformed version 1"):
+        voter.load_device()
+    voter.state = encode(fields | {"is_exposed": True, "choice": 0})
+    cluster.assemble_subtotal()
+    cluster.abort_cluster()
+    assert voter.result.reason == "exposed"
+
+
+def test_state_of_a_lower_voter_index_is_an_input_error(cluster):
+    cluster.members[2].state = cluster.members[1].state
+    with pytest.raises(InputError, match="another election or voter"):
+        cluster.members[2].load_device()
+
+
+def test_upgrade_request_holds_bounded_strict_base64():
+    frame = bytes(MAX_HELLO_BYTES)
+    assert decode_hello_header(encode_hello_header(frame)) == frame
+    for value in ("AA AA", encode_hello_header(frame + b"\0")):
+        with pytest.raises(VerificationError):
+            decode_hello_header(value)
