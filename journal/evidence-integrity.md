@@ -1,0 +1,48 @@
+# Evidence under lying peers
+
+## Problem
+
+A holder in 0.2.0 believed any peer. One peer could send a false draft first and so block the real
+one, overwrite a completion after it was attested, evict 1,024 pending drafts, or fill the disk with
+invented clusters. A holder that rejected a draft kept it in memory, and later acknowledged the
+completion without having stored the draft. The ledger named only the draft's digest, so a false
+completion from one holder spread through repair and into exports.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who may write | Any peer, after verification; the coordinator in the committed ledger | The coordinator. Verification is not enough: nothing signs a draft's coefficient commitments, so one valid draft has unlimited valid variants. An early message waits for the commit in a buffer of 16 for each sender. |
+| Two versions of a part | First wins; last wins until attested; keys with the digest | Digests. A successor can honestly collect another completion while its predecessor's entry is in flight, and either may commit. The loser is deleted when the cluster ends. |
+| Flooding | A limit for each cluster; one for each sender | 16 MiB of open clusters for each sender. A liar could use up a cluster's limit for its honest successor. |
+| Checking a fetched copy | Verify it; compare f+1 copies; a digest in the entry | `completion_digest`, signed by the attesters: 34 bytes for each subtotal. Verification would add 0.78 ms a ballot to every export, 26 CPU minutes for two million. Version 1 entries have no digest, so a server verifies their copies. |
+
+The first two rows were decided by analysis; only the chosen option was built.
+
+The coordinator now counts its own attestation only after its own fsync, and the entry lists every
+attester as a holder. So one listed holder is honest and has verified and stored those exact bytes.
+
+## Cost
+
+`benchmarks/evidence_cpu.py` on a shared 32-core host: an attester spends 0.78, 1.94 and 3.85 ms a
+ballot with 2, 4 and 8 options. At f = 4, five attesters instead of three therefore add 1.55 ms a
+ballot with 2 options. Up to 12 servers the count is unchanged. The added latency was not measured
+by itself; the entry already waited for five holders' fsyncs.
+
+## Repair
+
+A row of the evidence table with a wrong checksum reads as missing, and a request for it starts a
+fetch. Damage to SQLite's own structure still stops the server.
+
+Readiness used to require every copy, so evidence that was lost everywhere kept `/readyz` at 503.
+Ignoring all failures would be wrong too, since operators wait for `/readyz` before they wipe the
+next disk. A failure now blocks readiness only if a live candidate did not answer.
+
+## Wrong guesses
+
+- We stored a durable marker for each attestation, for the rule against censorship. Closing needs
+  none, because it prepares no root while a cluster is open. The marker was removed.
+- A retry added an attester when only the coordinator's own fsync was outstanding. The existing test
+  of the verification count caught it.
+- Of 14 mutations of the new guards here and in the server process, three survived at first. Two
+  got tests, and the third was a duplicate check, which was deleted.
