@@ -132,7 +132,7 @@ class MaliciousRuntime:
                 self._runtime.send(receiver, self._distort_message(message, 0.1))
 
     def equivocate(self, deceived_servers: list[int], payload: bytes) -> None:
-        """Send `payload` and its checkpoint to `deceived_servers`, and another entry to the rest."""
+        """Send `payload` and its checkpoint to `deceived_servers`, and another to the rest."""
         context, leader = self._context, self._replica._leader
         append = leader._build_append((payload,))
         tree = deepcopy(context.log.tree)

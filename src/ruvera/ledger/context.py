@@ -13,7 +13,7 @@ from ruvera.ledger.authentication import PeerKeys
 from ruvera.ledger.clock import ActiveClock
 from ruvera.ledger.disk_monitor import DiskMonitor
 from ruvera.ledger.incarnations import compute_rejoin_digest
-from ruvera.ledger.log import Log, StateMachine
+from ruvera.ledger.log import Log, StateMachine, get_rank
 from ruvera.ledger.messages import (
     NONCE_SIZE,
     Acknowledgement,
@@ -157,6 +157,10 @@ class ReplicaContext:
 
     def commit(self, checkpoint: Checkpoint, *, is_verified: bool) -> None:
         """Commit up to `checkpoint`, and become a member if it covers this incarnation."""
+        if self.log.is_on_losing_branch and get_rank(checkpoint) < get_rank(
+            self.log.rival_checkpoint
+        ):
+            return
         self.log.commit(checkpoint, is_verified=is_verified)
         incarnations = self.log.incarnations
         if (

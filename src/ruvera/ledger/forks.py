@@ -7,16 +7,13 @@ of an entry. In both cases the verified checkpoint of the highest rank wins.
 import logging
 from collections.abc import Callable
 
-from ruvera.election.checkpoint import Checkpoint, verify_checkpoint
+from ruvera.election.checkpoint import verify_checkpoint
 from ruvera.ledger.context import ReplicaContext
 from ruvera.ledger.errors import ForkError
+from ruvera.ledger.log import get_rank
 from ruvera.ledger.messages import ForkNotice, ForkProof
 
 logger = logging.getLogger(__name__)
-
-
-def _get_rank(checkpoint: Checkpoint | None) -> tuple[int, int, bytes]:
-    return (checkpoint.term, checkpoint.size, checkpoint.root) if checkpoint else (0, 0, b"")
 
 
 class ForkResolver:
@@ -42,15 +39,15 @@ class ForkResolver:
         """Prove this server's checkpoint to `sender`, or ask for the proof of a higher one."""
         context, log, other = self._context, self._context.log, notice.checkpoint
         own = context.verify_latest_checkpoint()
-        if _get_rank(other) > _get_rank(own):
+        if get_rank(other) > get_rank(own):
             verify_checkpoint(context.manifest, other)
-            if log.contradicts(other) and _get_rank(other) > _get_rank(log.rival_checkpoint):
+            if log.contradicts(other) and get_rank(other) > get_rank(log.rival_checkpoint):
                 logger.error("this log lacks the checkpoint of size %d", other.size)
-                log.rival_checkpoint = other
+                log.record_rival(other)
                 self._on_contradicted()
             if own is not None:
                 context.runtime.send(sender, ForkNotice(own))
-        elif own is not None and _get_rank(own) > _get_rank(other):
+        elif own is not None and get_rank(own) > get_rank(other):
             index = min(other.size, own.size - 1)
             proof = log.tree.prove_slice(index, index + 1, own.size)
             context.runtime.send(sender, ForkProof(own, index, log.tree.get_leaf(index), proof))
@@ -60,7 +57,7 @@ class ForkResolver:
         context, log = self._context, self._context.log
         other, index = message.checkpoint, message.index
         own = context.verify_latest_checkpoint()
-        if _get_rank(other) <= _get_rank(own) or index > log.committed_size:
+        if get_rank(other) <= get_rank(own) or index > log.committed_size:
             return
         verify_checkpoint(context.manifest, other)
         shared_size = log.tree.verify_slice(
@@ -70,6 +67,7 @@ class ForkResolver:
             index < log.committed_size and log.tree.get_leaf(index) != message.leaf_hash
         )
         if shared_size < index or has_other_leaf:
+            log.record_rival(other)
             self._restart_from(shared_size)
 
     def _restart_from(self, size: int) -> None:

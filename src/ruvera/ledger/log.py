@@ -27,6 +27,11 @@ MAX_UNSYNCED_ENTRIES = 4096
 MAX_PENDING_CALLBACKS = 1024
 
 
+def get_rank(checkpoint: Checkpoint | None) -> tuple[int, int, bytes]:
+    """Return the key by which one checkpoint wins a fork against another."""
+    return (checkpoint.term, checkpoint.size, checkpoint.root) if checkpoint else (0, 0, b"")
+
+
 class StateMachine(Protocol):
     """The deterministic application of the log."""
 
@@ -48,7 +53,7 @@ class Log:
         # The latest committed checkpoint whose signatures this server has verified.
         self.verified_checkpoint: Checkpoint | None = None
         # A verified checkpoint of another branch, which outranked `verified_checkpoint`.
-        self.rival_checkpoint: Checkpoint | None = None
+        self.rival_checkpoint = store.read_rival_checkpoint()
         self.committed_size = 0
         self.incarnations = Incarnations(manifest)
         self.tree = LogTree()
@@ -74,11 +79,20 @@ class Log:
         )
 
     @property
+    def is_on_losing_branch(self) -> bool:
+        """Whether this log contradicts `rival_checkpoint`."""
+        return self.rival_checkpoint is not None and self.contradicts(self.rival_checkpoint)
+
+    @property
     def position(self) -> tuple[int, int]:
-        """The last term and the size. A log on the losing branch of a fork has term 0."""
-        if self.rival_checkpoint is not None and self.contradicts(self.rival_checkpoint):
-            return 0, self.size
-        return self.get_last_term(self.size), self.size
+        """The last term and the size. A losing branch has term 0, and so loses elections too."""
+        return (0 if self.is_on_losing_branch else self.get_last_term(self.size)), self.size
+
+    def record_rival(self, checkpoint: Checkpoint) -> None:
+        """Store the verified `checkpoint` of another branch, unless a higher one is known."""
+        if get_rank(checkpoint) > get_rank(self.rival_checkpoint):
+            self.rival_checkpoint = checkpoint
+            self._store.write_rival_checkpoint(checkpoint)
 
     def has_prefix(self, size: int, root: bytes) -> bool:
         """Return whether the first `size` entries exist and have the Merkle root `root`."""
@@ -163,7 +177,7 @@ class Log:
     def mark_verified(self, checkpoint: Checkpoint) -> None:
         """Record that a majority signed the committed `checkpoint`. Only such ones are stored."""
         self.verified_checkpoint = checkpoint
-        if self.rival_checkpoint is not None and checkpoint.term > self.rival_checkpoint.term:
+        if get_rank(checkpoint) >= get_rank(self.rival_checkpoint):
             self.rival_checkpoint = None
         if self.should_store(checkpoint):
             self._store.write_checkpoint(len(self._stored_checkpoint_sizes), checkpoint)

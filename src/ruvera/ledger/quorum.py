@@ -78,8 +78,8 @@ def describe_missing_quorum(manifest: Manifest, voters: Collection[VoterStatus])
     if data_count >= quorum or len(voters) == server_count:
         return (
             f"cold start: {len(voters)} of {server_count} servers are reachable; the ledger "
-            f"resumes once all are, or after {COLD_START_DELAY_S:.0f} s. If this lasts for minutes, a "
-            "server withholds its vote or its log; see `ruvera recover`"
+            f"resumes once all are, or after {COLD_START_DELAY_S:.0f} s. If this lasts for "
+            "minutes, a server withholds its vote or its log; see `ruvera recover`"
         )
     return (
         f"cold start needs all {server_count} servers, or {quorum} with data; {len(voters)} are "

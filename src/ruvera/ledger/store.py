@@ -19,6 +19,7 @@ STORE_VERSION = 1
 _METADATA_KEY = b"ledger/metadata"
 _CHECKPOINT_PREFIX = b"ledger/checkpoint/"
 _LATEST_CHECKPOINT_KEY = b"ledger/latest-checkpoint"
+_RIVAL_CHECKPOINT_KEY = b"ledger/rival-checkpoint"
 _INDEX_SIZE = 8
 _CHECKSUM_SIZE = 4
 
@@ -130,6 +131,14 @@ class LedgerStore:
     def write_latest_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Replace the one stored checkpoint that has no sequence number."""
         self._write([_encode_row(Table.METADATA, _LATEST_CHECKPOINT_KEY, checkpoint)])
+
+    def read_rival_checkpoint(self) -> Checkpoint | None:
+        """Return the checkpoint of the last `write_rival_checkpoint`, or None."""
+        return self._read_checkpoint_row(_RIVAL_CHECKPOINT_KEY, "the rival checkpoint")
+
+    def write_rival_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Replace the stored checkpoint of the winning branch of a fork."""
+        self._write([_encode_row(Table.METADATA, _RIVAL_CHECKPOINT_KEY, checkpoint)])
 
     def truncate_checkpoints(self, checkpoint_count: int) -> None:
         """Delete every checkpoint but the first `checkpoint_count` numbered ones."""
