@@ -242,6 +242,19 @@ def test_server_that_redirects_to_itself_refuses_only_once(network):
     assert names[1::2] == ["server-6"] * 3
 
 
+def test_only_server_of_the_preferred_region_cannot_lock_a_voter_out(network):
+    refusal = frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)
+    client = network.create_client(
+        lambda server: MockConnection([network.counted if server.region else refusal])
+    )
+
+    async def cast_repeatedly():
+        return [await client.cast(0) for _ in range(5)]
+
+    first, *_, last = network.run_coroutine(cast_repeatedly())
+    assert first.reason == "too_few_voters" and last.receipt
+
+
 def test_reset_before_tls_is_never_retried_at_once(network):
     network.cast_ballot(lambda _: MockConnection([], connect_error=ConnectionResetError()))
     for interval_s, minimum_s in zip(

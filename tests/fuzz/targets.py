@@ -147,7 +147,8 @@ def fuzz_peer_messages(rng: Random) -> Iterator[None]:
 
     async def feed_connection():
         owner = SimpleNamespace(
-            register_connection=lambda _: 0,
+            identify_peer=lambda _: 0,
+            register_connection=lambda *_: None,
             unregister_connection=lambda *_: None,
             deliver=decode_message,
         )

@@ -168,6 +168,15 @@ def test_undealt_version_1_state_deals_and_keeps_its_choice(cluster):
     assert voter.result.reason == "exposed"
 
 
+def test_device_clock_confirms_only_that_voting_is_not_open(cluster):
+    voter = cluster.members[1]
+    voter.wall_time_s -= 1
+    voter.deliver_frame(frames.Refused(frames.RefusalReason.WRONG_CODE))
+    assert voter.result is None
+    voter.deliver_frame(frames.Refused(frames.RefusalReason.NOT_OPEN))
+    assert voter.result.reason == "not_open"
+
+
 def test_state_of_a_lower_voter_index_is_an_input_error(cluster):
     cluster.members[2].state = cluster.members[1].state
     with pytest.raises(InputError, match="another election or voter"):

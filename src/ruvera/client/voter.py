@@ -145,7 +145,9 @@ class VoterClient:
 
     async def _run_device(self) -> None:
         """Exchange frames with one gateway after another, until the device has a result."""
-        servers = iterate_servers(self._manifest, self._region, self._rng)
+        # The preferred region's only server may be the one that made an earlier cast fail.
+        region = None if self.device.has_failed_cast else self._region
+        servers = iterate_servers(self._manifest, region, self._rng)
         idle_deadline_s = asyncio.get_running_loop().time() + IDLE_TIMEOUT_S
         async with aclosing(GatewayLink(servers, self._connector, self._rng)) as link:
             self._link = link

@@ -127,6 +127,11 @@ class Device:
         return Stage.DEALT if attempt.seat.confirmed_positions is None else Stage.CONFIRMED
 
     @property
+    def has_failed_cast(self) -> bool:
+        """Whether an earlier cast sent a join and ended without a receipt."""
+        return len(self._state.commitment_digests) > len(self._state.cast_digests)
+
+    @property
     def can_build_hello(self) -> bool:
         """Whether a cast has a join to send. Until then, a connection begins with `build_open`."""
         has_join = self._state.attempt is not None and self._election_key is not None

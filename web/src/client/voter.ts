@@ -137,6 +137,8 @@ export class VoterClient {
     } finally {
       this.#onProgress = undefined;
       this.close();
+      // If this cast has failed, its gateway may be the cause.
+      this.lookup.rotation.skipServer();
     }
   }
 

@@ -157,6 +157,12 @@ test("follows a redirect, and counts one server's refusals once", async () => {
   for (const index of [1, 3]) expect(sockets[index]?.url).toContain("server-2");
 });
 
+test("votes again through another gateway", async () => {
+  await loadClient();
+  for (let index = 0; index < 2; index++) await waitForResult(client.cast(0, options));
+  expect(new Set(sockets.map((socket) => socket.url.split("?")[0])).size).toBe(2);
+});
+
 test("sends no deal that it could not persist", async () => {
   const { frame, state } = getDeviceVector("roster");
   getReply = (tag) => (tag === "open" ? WELCOME : frame);
