@@ -1,0 +1,237 @@
+"""Runs one election on real processes under load, and records its History."""
+
+import asyncio
+import shutil
+import ssl
+import sys
+import time
+import traceback
+from base64 import b64decode
+from contextlib import AsyncExitStack, suppress
+from random import Random
+
+import aiohttp
+
+from ruvera.election.identity import save_identity
+from ruvera.simulator.processes import reserve_port
+from tests.independent.history import DiskSample, History, Response
+from tests.independent.servers import Server
+from tests.independent.voters import Voter, run_voter
+from tests.support.elections import HOST, create_test_election
+
+OPTION_COUNT = 3
+ROLL_SIZE = 3000
+DROPOUT_SHARE = 0.03
+SECOND_DEVICE_SHARE = 0.02
+MAX_READING_S = 8
+POLL_INTERVAL_S = 0.25
+REQUEST_TIMEOUT_S = 3
+SCENARIO_TIMEOUT_S = 330
+
+
+class Election:
+    """The interface of a scenario's script, whose times are seconds since `load_start_s`."""
+
+    def __init__(self, scenario, directory, seed):
+        self.scenario = scenario
+        self.directory = directory
+        self.rng = Random(seed)
+        self.duplicate_ports = {}
+        self.load_start_s = round(time.time()) + scenario.startup_s
+        self._resources = AsyncExitStack()
+        self._voter_tasks, self._observer_tasks = [], []
+        secrets = create_test_election(
+            scenario.server_count,
+            ROLL_SIZE,
+            OPTION_COUNT,
+            seed,
+            opens_at_s=int(time.time()),
+            closes_at_s=self.load_start_s + scenario.close_s,
+            ports=[self._reserve_ports() for _ in range(scenario.server_count)],
+            grace_s=scenario.grace_s,
+        )
+        secrets.write(directory / "election")
+        self.manifest = secrets.manifest
+        self.unused_credentials = list(secrets.credentials)
+        self.history = History((directory / "election" / "manifest.json").read_bytes())
+        self.servers = [
+            Server(index, server.port, directory / server.name, self.history)
+            for index, server in enumerate(self.manifest.servers)
+        ]
+        for server, identity in zip(self.servers, secrets.identities, strict=True):
+            save_identity(identity, server.key_directory)
+
+    async def record_history(self):
+        """Run the scenario up to the verified record, and stop every process."""
+        async with self._resources:
+            certificates = "".join(server.certificate for server in self.manifest.servers)
+            session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=ssl.create_default_context(cadata=certificates)),
+                timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S),
+            )
+            self._session = await self._resources.enter_async_context(session)
+            self._resources.push_async_callback(self.kill_all_servers)
+            try:
+                async with asyncio.timeout(SCENARIO_TIMEOUT_S), asyncio.TaskGroup() as self._tasks:
+                    await self._run_phases()
+            except TimeoutError:
+                self.history.failures.append(f"unfinished after {SCENARIO_TIMEOUT_S} s")
+            except ExceptionGroup:
+                self.history.failures.append(traceback.format_exc())
+        return self.history
+
+    def expect_condition(self, is_met, failure):
+        if not is_met:
+            self.history.failures.append(failure)
+
+    async def sleep_until(self, time_s):
+        await asyncio.sleep(self.load_start_s + time_s - time.time())
+
+    def schedule_voter(self, time_s, credential=None, **fields):
+        voter = Voter(credential or self.unused_credentials.pop(), **fields)
+
+        async def run_later():
+            await self.sleep_until(time_s)
+            await run_voter(self, voter)
+
+        self._voter_tasks.append(self._tasks.create_task(run_later()))
+
+    def schedule_load(self, start_s, end_s):
+        """Schedule Poisson casts, half of them on a connection that opens earlier."""
+        rng, cast_s = self.rng, start_s
+        while (cast_s := cast_s + rng.expovariate(self.scenario.casts_per_s)) < end_s:
+            credential = self.unused_credentials.pop()
+            reading_s = rng.choice([0, min(rng.uniform(0, MAX_READING_S), cast_s - start_s)])
+            is_dropout = rng.random() < DROPOUT_SHARE
+            tag = rng.choice(["deal", "confirm", "release"]) if is_dropout else None
+            self.schedule_voter(cast_s - reading_s, credential, reading_s=reading_s, vanish_tag=tag)
+            if rng.random() < SECOND_DEVICE_SHARE:
+                self.schedule_voter(cast_s + rng.choice([0, 1, 10]), credential, is_entitled=False)
+
+    def count_receipts(self):
+        return sum(cast.receipt is not None for cast in self.history.casts)
+
+    async def find_leader(self):
+        """Return the leader and the list of the other servers."""
+        while True:
+            for server in self.servers:
+                status = await self.fetch_json(server, "/v1/status")
+                if status and status["has_quorum"] and status["leader_index"] == server.index:
+                    return server, [other for other in self.servers if other is not server]
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def drop_frames(self, senders, receivers):
+        for sender in senders:
+            indexes = [receiver.index for receiver in receivers]
+            sender.update_settings(dropped_peers=sender.settings["dropped_peers"] + indexes)
+
+    def partition_servers(self, first_side, second_side):
+        self.drop_frames(first_side, second_side)
+        self.drop_frames(second_side, first_side)
+
+    def heal_network(self):
+        for server in self.servers:
+            server.update_settings(dropped_peers=[], refused_peers=[])
+
+    async def start_servers(self, servers):
+        for server in servers:
+            await server.start()
+
+    async def kill_all_servers(self):
+        await asyncio.gather(*(server.kill() for server in self.servers))
+        logs = [b""] * self.scenario.server_count
+        for server in self.servers:
+            logs[server.index] += server.read_log_rows()
+        self.history.disk_samples.append(DiskSample(time.time(), logs))
+
+    async def start_duplicate(self, server):
+        """Start and return a second process with the keys of `server` and an empty disk."""
+        port, peer_port = self._reserve_ports()
+        duplicate = Server(server.index, port, server.directory.with_suffix(".2"), self.history)
+        shutil.copytree(server.key_directory, duplicate.key_directory)
+        original_peer_port = self.manifest.servers[server.index].peer_port
+        duplicate.settings["ports"] = {server.port: port, original_peer_port: peer_port}
+        self.duplicate_ports[server.port] = port
+        self.servers.append(duplicate)
+        await self._start_observed(duplicate)
+        return duplicate
+
+    async def run_command(self, *arguments):
+        """Run `ruvera` in `directory`, and return its output."""
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "ruvera", *arguments),
+            cwd=self.directory,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+        )
+        output = (await process.communicate())[0].decode()
+        self.expect_condition(process.returncode == 0, f"ruvera {arguments[0]} failed: {output}")
+        return output
+
+    async def run_operator_command(self, server, *arguments):
+        directories = ("--keys", server.key_directory, "--data", server.data_directory)
+        await self.run_command(*arguments, "--election", "election", *directories)
+
+    async def fetch_json(self, server, path):
+        """Record the response. Return its body if the status is 200, and otherwise None."""
+        process_start_s = server.process_start_s
+        with suppress(aiohttp.ClientError, OSError):
+            async with self._session.get(f"https://{HOST}:{server.port}{path}") as response:
+                status, body = response.status, await response.json()
+            record = Response(time.time(), server.index, process_start_s, path, status, body)
+            self.history.responses.append(record)
+            return body if status == 200 else None
+
+    async def wait_for_json(self, server, path):
+        while (body := await self.fetch_json(server, path)) is None:
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return body
+
+    def _reserve_ports(self):
+        sockets = [self._resources.enter_context(reserve_port(HOST)) for _ in range(2)]
+        return [reservation.getsockname()[1] for reservation in sockets]
+
+    async def _start_observed(self, server):
+        await server.start()
+        self._observer_tasks.append(self._tasks.create_task(self._observe_server(server)))
+
+    async def _observe_server(self, server):
+        """Poll the API, and ask for the last receipt from before the start of the process."""
+        while True:
+            paths = ["/v1/status", "/v1/result", "/v1/checkpoint"]
+            receipts = [
+                (cast.ended_s, cast.voter_index)
+                for cast in self.history.casts
+                if cast.receipt and cast.ended_s < server.process_start_s
+            ]
+            if receipts:
+                paths.append(f"/v1/receipts/{max(receipts)[1]}")
+            for path in paths:
+                await self.fetch_json(server, path)
+                is_starting = time.time() < server.process_start_s + 5
+                await asyncio.sleep(POLL_INTERVAL_S / (10 if is_starting else 1))
+
+    async def _run_phases(self):
+        await asyncio.gather(*(self.run_operator_command(item, "init") for item in self.servers))
+        for server in self.servers:
+            await self._start_observed(server)
+        for server in self.servers:
+            await self.wait_for_json(server, "/v1/election-key")
+        self.schedule_load(0, self.scenario.close_s)
+        await self.scenario.inject_faults(self)
+        await asyncio.gather(*self._voter_tasks)
+        for server in self.servers:
+            if server.is_running and server.index not in self.history.malicious_servers:
+                await self.wait_for_json(server, "/v1/result")
+                self.history.ledgers[server.index] = await self._fetch_ledger(server)
+        for task in self._observer_tasks:
+            task.cancel()
+        await self.run_command("export", "--election", "election", "--output", "record")
+        self.history.verify_output = await self.run_command("verify", "record")
+
+    async def _fetch_ledger(self, server):
+        entries, start = [], 0
+        while start is not None:
+            page = await self.wait_for_json(server, f"/v1/ledger?start={start}&limit=1000")
+            entries, start = entries + page["entries"], page["next_start"]
+        return [(b64decode(entry["payload"]), b64decode(entry["verdict"])) for entry in entries]

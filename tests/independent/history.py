@@ -1,0 +1,65 @@
+"""What clients sent and received in one scenario. Times are the harness's Unix seconds."""
+
+from typing import Any
+
+from msgspec import Struct
+
+
+class Frame(Struct):
+    """A frame that a device sent or received."""
+
+    time_s: float
+    server_name: str
+    is_sent: bool
+    tag: str
+    cluster_id: bytes | None
+
+
+class Cast(Struct):
+    """One call of `VoterClient.cast`. `is_entitled` means that the voter must end up counted."""
+
+    voter_index: int
+    public_key: bytes
+    choice: int
+    is_entitled: bool
+    has_true_clock: bool
+    began_s: float
+    cast_s: float = 0.0
+    ended_s: float = 0.0
+    reason: str = "unfinished"
+    commitment_digests: list[bytes] = []
+    receipt: dict[str, Any] | None = None
+    frames: list[Frame] = []
+
+
+class Response(Struct):
+    """An HTTP response of the server process that started at `process_start_s`."""
+
+    time_s: float
+    server_index: int
+    process_start_s: float
+    path: str
+    status: int
+    body: dict[str, Any]
+
+
+class DiskSample(Struct):
+    """The concatenated log rows of each data directory, read when no server was running."""
+
+    time_s: float
+    logs: list[bytes]
+
+
+class History(Struct):
+    """The input of every check. `ledgers` holds each honest server's (payload, verdict) pairs."""
+
+    manifest_json: bytes
+    casts: list[Cast] = []
+    responses: list[Response] = []
+    disk_samples: list[DiskSample] = []
+    ledgers: dict[int, list[tuple[bytes, bytes]]] = {}
+    amendment_signatures: list[bytes] = []
+    malicious_servers: set[int] = set()
+    faults: list[tuple[float, str]] = []
+    verify_output: str = ""
+    failures: list[str] = []

@@ -1,0 +1,321 @@
+"""The fault scripts. Voters cast from 0 s until the close, by default at 60 s."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+
+from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
+from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.credentials import generate_credential
+from tests.support.elections import OFFICER_KEY
+
+SUPERSEDED_EXIT_STATUS = 3
+AMENDMENT_TIMEOUT_S = 60
+
+
+@dataclass(frozen=True)
+class Scenario:
+    inject_faults: Callable
+    server_count: int = 5
+    casts_per_s: float = 12
+    startup_s: int = 30
+    close_s: int = 60
+    grace_s: int = 60
+
+
+SCENARIOS = {}
+
+
+def register_scenario(**fields):
+    def register(inject_faults):
+        SCENARIOS[inject_faults.__name__] = Scenario(inject_faults, **fields)
+        return inject_faults
+
+    return register
+
+
+async def expect_progress(election, start_s, end_s, is_expected=True):
+    """Require that receipts arrive between the two times, or that none does."""
+    await election.sleep_until(start_s)
+    initial_count = election.count_receipts()
+    await asyncio.sleep(end_s - start_s)
+    count = election.count_receipts() - initial_count
+    failure = f"{count} receipts from {start_s} s to {end_s} s"
+    election.expect_condition(bool(count) == is_expected, failure)
+
+
+async def find_leader_at(election, time_s):
+    await election.sleep_until(time_s)
+    return await election.find_leader()
+
+
+@register_scenario(server_count=3, casts_per_s=8, startup_s=12, close_s=22, grace_s=25)
+async def wipe_leader_and_kill_all(election):
+    while not election.count_receipts():
+        await asyncio.sleep(0.1)
+    leader, _ = await election.find_leader()
+    await leader.wipe_disk()
+    await leader.start()
+    await election.wait_for_json(leader, "/readyz")
+    await election.kill_all_servers()
+    await election.start_servers(election.servers)
+
+
+@register_scenario()
+async def kill_and_pause_leaders(election):
+    for start_s in range(5, 125, 20):
+        leader, _ = await find_leader_at(election, start_s)
+        await leader.kill()
+        await asyncio.sleep(3)
+        await leader.start()
+        leader, followers = await find_leader_at(election, start_s + 11)
+        await asyncio.gather(leader.pause(5), election.rng.choice(followers).pause(3))
+
+
+@register_scenario(server_count=8)
+async def lose_disks(election):
+    leader, followers = await find_leader_at(election, 5)
+    await asyncio.gather(leader.back_up_disk(), followers[0].back_up_disk())
+    for time_s, is_cold_start in ((18, False), (40, True), (122, False)):
+        await election.sleep_until(time_s)
+        if is_cold_start:
+            await election.kill_all_servers()
+        await asyncio.gather(
+            leader.restore_backup(), followers[0].restore_backup(), followers[1].wipe_disk()
+        )
+        await election.start_servers([item for item in election.servers if not item.is_running])
+
+
+@register_scenario()
+async def restore_old_disk_beside_stale_servers(election):
+    """The restored server and two stale ones are a majority that lacks receipted entries."""
+    leader, (witness, restored, *stale) = await find_leader_at(election, 8)
+    await restored.back_up_disk()
+    election.partition_servers(stale, [leader, witness, restored])
+    await expect_progress(election, 12, 25)
+    await restored.restore_backup()
+    election.heal_network()
+    election.partition_servers([leader, witness], [restored, *stale])
+    await restored.start()
+    await election.sleep_until(45)
+    election.heal_network()
+
+
+@register_scenario()
+async def cut_links_between_followers(election):
+    _, followers = await find_leader_at(election, 5)
+    election.partition_servers(followers[:1], followers[1:2])
+    await expect_progress(election, 10, 20)
+    election.partition_servers(followers, followers)
+
+
+@register_scenario()
+async def cut_links_of_leader(election):
+    leader, followers = await find_leader_at(election, 5)
+    election.partition_servers([leader], followers[:2])
+    await expect_progress(election, 12, 25)
+    election.heal_network()
+    leader, (_hub, *others) = await find_leader_at(election, 30)
+    election.partition_servers([leader, *others], [leader, *others])
+
+
+@register_scenario()
+async def drop_frames_one_way(election):
+    leader, followers = await find_leader_at(election, 5)
+    election.drop_frames(followers, [leader])
+    await expect_progress(election, 12, 25)
+    election.heal_network()
+    leader, followers = await find_leader_at(election, 28)
+    election.drop_frames([leader], followers)
+    await expect_progress(election, 35, 48)
+    election.heal_network()
+    await election.sleep_until(52)
+    for server in election.servers:
+        election.drop_frames([server], [election.servers[server.index - 1]])
+
+
+@register_scenario()
+async def run_forging_follower(election):
+    leader, followers = await find_leader_at(election, 8)
+    followers[0].update_settings(behaviors=["forge", "usurp", "corrupt", "replay"])
+    await expect_progress(election, 12, 25)
+    await followers[1].wipe_disk()
+    await followers[1].start()
+    await election.sleep_until(40)
+    await leader.pause(6)
+
+
+@register_scenario()
+async def run_withholding_follower(election):
+    _, followers = await find_leader_at(election, 8)
+    followers[0].update_settings(behaviors=["withhold"])
+    await expect_progress(election, 20, 110)
+
+
+@register_scenario()
+async def run_equivocating_leader(election):
+    leader, _ = await find_leader_at(election, 8)
+    leader.update_settings(behaviors=["forge", "replay"])
+    await election.sleep_until(20)
+    leader.update_settings(behaviors=["forge", "equivocate", "usurp"])
+    await expect_progress(election, 25, 110)
+
+
+@register_scenario(server_count=8)
+async def run_censoring_leader(election):
+    leader, _ = await find_leader_at(election, 8)
+    leader.update_settings(behaviors=["censor"])
+    await expect_progress(election, 15, 50)
+
+
+def expect_one_survivor(election, processes):
+    exited = [server for server in processes if not server.is_running]
+    statuses = [server.process.returncode for server in exited]
+    failure = f"the processes of one identity exited with {statuses}, expected one superseded"
+    election.expect_condition(statuses == [SUPERSEDED_EXIT_STATUS], failure)
+    for server in exited:
+        server.process = None
+
+
+@register_scenario()
+async def duplicate_identity(election):
+    """The replaced process returns on the leader's side. Later, the leader is duplicated."""
+    leader, (original, witness, *others) = await find_leader_at(election, 5)
+    original.update_settings(refused_peers=[server.index for server in election.servers])
+    duplicate = await election.start_duplicate(original)
+    await election.wait_for_json(duplicate, "/v1/checkpoint")
+    election.partition_servers([leader, witness], others)
+    duplicate.update_settings(refused_peers=[leader.index, witness.index])
+    original.update_settings(refused_peers=[server.index for server in others])
+    await asyncio.sleep(15)
+    election.heal_network()
+    await asyncio.sleep(10)
+    expect_one_survivor(election, [original, duplicate])
+    leader, _ = await election.find_leader()
+    original = witness if leader.index == original.index else leader
+    duplicate = await election.start_duplicate(original)
+    await asyncio.sleep(40)
+    expect_one_survivor(election, [original, duplicate])
+
+
+@register_scenario(grace_s=40)
+async def skew_clocks(election):
+    """Newcomers keep arriving after the close, with true clocks and with slow ones."""
+    for time_s in range(72 * 4, 125 * 4):
+        election.schedule_voter(time_s / 4, is_entitled=False, clock_offset_s=-80 * (time_s % 2))
+    leader, (slow_server, *others) = await find_leader_at(election, 5)
+    leader.update_settings(clock_offset_s=86_400)
+    slow_server.update_settings(clock_offset_s=-90)
+    await election.sleep_until(40)
+    leader.update_settings(clock_offset_s=-86_400)
+    await election.sleep_until(55)
+    election.partition_servers([slow_server], [leader, *others])
+    await election.sleep_until(115)
+    election.heal_network()
+
+
+@register_scenario()
+async def kill_all_across_close(election):
+    """The outage outlasts the nominal grace, and a minority restarts during it."""
+    await election.sleep_until(50)
+    await election.kill_all_servers()
+    await election.start_servers(election.servers[:2])
+    await election.sleep_until(125)
+    await election.start_servers(election.servers[2:])
+
+
+@register_scenario(server_count=8)
+async def partition_across_close_and_grace(election):
+    await election.sleep_until(52)
+    election.partition_servers(election.servers[:4], election.servers[4:])
+    await election.sleep_until(80)
+    election.heal_network()
+    leader, followers = await find_leader_at(election, 100)
+    await asyncio.gather(*(server.pause(8) for server in followers[:5]))
+    while (await election.wait_for_json(leader, "/v1/status"))["period"] != "closed":
+        await asyncio.sleep(0.05)
+    await election.kill_all_servers()
+    await election.start_servers(followers[:6])
+
+
+async def lose_majority_and_recover(election, time_s, returning_count):
+    """Lose 3 of 8 disks and restart a fourth server. Some of the three return empty."""
+    leader, followers = await find_leader_at(election, time_s)
+    lost_servers, survivors = [leader, *followers[:2]], followers[2:]
+    await asyncio.gather(survivors[0].kill(), *(server.wipe_disk() for server in lost_servers))
+    await election.start_servers([survivors[0], *lost_servers[:returning_count]])
+    await expect_progress(election, time_s + 18, time_s + 26, is_expected=False)
+    election.history.faults.append((time.time(), "recover"))
+    await asyncio.gather(*(server.kill() for server in survivors))
+    await asyncio.gather(
+        *(election.run_operator_command(server, "recover", "--yes") for server in survivors)
+    )
+    await election.start_servers(survivors)
+
+
+@register_scenario(server_count=8)
+async def recover_while_open(election):
+    await lose_majority_and_recover(election, 8, returning_count=2)
+
+
+@register_scenario(server_count=8)
+async def recover_bare_majority_after_close(election):
+    await lose_majority_and_recover(election, 50, returning_count=0)
+
+
+async def submit_amendment(election, kind, **fields):
+    """Return whether the ledger accepted the amendment."""
+    manifest = election.manifest
+    submission = AmendmentSubmission(
+        AmendmentLog(manifest),
+        lambda log: sign_amendment(manifest, OFFICER_KEY, log.next_sequence, kind, **fields),
+    )
+    with suppress(AmendmentRejectedError):
+        amendment = await submission.wait_for_commit(AMENDMENT_TIMEOUT_S, lambda _cause: None)
+        election.history.amendment_signatures.append(amendment.signature)
+        return True
+    return False
+
+
+async def amend_members(election):
+    """Amend members while they vote with the old code, and then try both codes."""
+    rng, next_index = election.rng, election.manifest.roll_size
+    while (time_s := time.time() - election.load_start_s) < 50:
+        kind = AmendmentKind(rng.choice(["revoke", "reissue", "add", "remove"]))
+        old_credential = election.unused_credentials.pop()
+        election.schedule_voter(time_s + rng.uniform(0, 2), old_credential, is_entitled=False)
+        await asyncio.sleep(1)
+        voter_index = next_index if kind == "add" else old_credential.voter_index
+        credential = generate_credential(voter_index, rng)
+        key = credential.derive_signing_key().public_key if kind in ("add", "reissue") else b""
+        if await submit_amendment(election, kind, voter_index=voter_index, public_key=key):
+            next_index += kind == "add"
+            election.schedule_voter(time_s, old_credential, is_entitled=False)
+            election.schedule_voter(time_s, credential, is_entitled=bool(key))
+
+
+@register_scenario()
+async def amend_under_faults(election):
+    leader, followers = await find_leader_at(election, 2)
+    await followers[0].back_up_disk()
+    amending = asyncio.create_task(amend_members(election))
+    await election.sleep_until(10)
+    election.partition_servers([leader], followers)
+    await election.sleep_until(22)
+    election.heal_network()
+    await election.sleep_until(32)
+    await election.kill_all_servers()
+    await followers[0].restore_backup()
+    await election.start_servers(election.servers)
+    await amending
+    # A minority that has seen the grace start misses the extension.
+    leader, followers = await find_leader_at(election, 66)
+    election.partition_servers([leader, followers[0]], followers[1:])
+    closes_at_s = election.load_start_s + 100
+    is_extended = await submit_amendment(election, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
+    election.expect_condition(is_extended, "the extension was rejected during the grace")
+    election.schedule_load(time.time() - election.load_start_s, 100)
+    await election.sleep_until(130)
+    election.heal_network()

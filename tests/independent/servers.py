@@ -1,0 +1,104 @@
+"""One server process on the loopback interface, and the faults that apply to it."""
+
+import asyncio
+import json
+import shutil
+import signal
+import sqlite3
+import time
+from contextlib import closing
+
+from ruvera.simulator.processes import kill_child, send_command, signal_child, start_child
+from tests.support.elections import HOST
+
+
+class Server:
+    """A data directory and its current process. `settings` persist through a restart."""
+
+    def __init__(self, index, port, directory, history):
+        self.index = index
+        self.port = port
+        self.directory = directory
+        self.key_directory = directory / "keys"
+        self.data_directory = directory / "data"
+        self.process = None
+        self.process_start_s = 0.0
+        self.settings = {
+            "dropped_peers": [],
+            "refused_peers": [],
+            "behaviors": [],
+            "clock_offset_s": 0,
+            "ports": {},
+        }
+        self._history = history
+
+    @property
+    def is_running(self):
+        return self.process is not None and self.process.returncode is None
+
+    async def start(self):
+        self._record_fault("start")
+        directories = (self.directory.parent / "election", self.key_directory, self.data_directory)
+        arguments = (*directories, HOST, json.dumps(self.settings))
+        self.process_start_s = time.time()
+        with (self.directory / "server.log").open("ab") as log_file:
+            module = "tests.independent.server_main"
+            self.process = await start_child(module, *arguments, log_file=log_file)
+
+    async def kill(self):
+        """Send SIGKILL. Record a failure if the process has exited by itself."""
+        process, self.process = self.process, None
+        if process is not None:
+            self._record_fault("kill")
+            if process.returncode is not None:
+                failure = f"{self.directory.name} exited with status {process.returncode}"
+                self._history.failures.append(failure)
+            await kill_child(process)
+
+    async def pause(self, duration_s):
+        self._record_fault("pause")
+        signal_child(self.process, signal.SIGSTOP)
+        await asyncio.sleep(duration_s)
+        signal_child(self.process, signal.SIGCONT)
+        self._record_fault("resume")
+
+    def update_settings(self, **settings):
+        self._record_fault(json.dumps(settings))
+        self.settings.update(settings)
+        if settings.get("behaviors"):
+            self._history.malicious_servers.add(self.index)
+        if self.is_running:
+            send_command(self.process, json.dumps(settings))
+
+    async def back_up_disk(self):
+        """Copy the data and key directories while the process is stopped."""
+        signal_child(self.process, signal.SIGSTOP)
+        await asyncio.sleep(0.05)
+        for directory in (self.data_directory, self.key_directory):
+            shutil.copytree(directory, directory.with_suffix(".backup"))
+        signal_child(self.process, signal.SIGCONT)
+
+    async def wipe_disk(self):
+        await self.kill()
+        self._record_fault("wipe")
+        shutil.rmtree(self.data_directory)
+
+    async def restore_backup(self):
+        await self.kill()
+        self._record_fault("restore")
+        for directory in (self.data_directory, self.key_directory):
+            shutil.rmtree(directory)
+            shutil.copytree(directory.with_suffix(".backup"), directory)
+
+    def read_log_rows(self):
+        """Return the stored ledger rows. It opens a copy, since SQLite would recover the WAL."""
+        if not self.data_directory.exists():
+            return b""
+        copy = shutil.copytree(self.data_directory, self.directory / "sample")
+        with closing(sqlite3.connect(copy / "tally.sqlite")) as database:
+            rows = b"".join(value for (value,) in database.execute("SELECT value FROM log"))
+        shutil.rmtree(copy)
+        return rows
+
+    def _record_fault(self, description):
+        self._history.faults.append((time.time(), f"{self.directory.name}: {description}"))

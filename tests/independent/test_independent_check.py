@@ -1,0 +1,96 @@
+"""One short scenario keeps every promise, and each check detects a corruption of its history."""
+
+from copy import deepcopy
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from tests.independent.checks import CHECKS, list_bodies, list_violations
+from tests.independent.history import Frame, Response
+from tests.independent.public_record import PublicRecord
+from tests.independent.run import record_scenario
+
+ACCEPTED_VERDICT = msgpack.encode([None, [], False])
+
+
+def encode_row(*fields):
+    return b"\2" + msgpack.encode(fields), ACCEPTED_VERDICT
+
+
+def generate_corruptions(history):
+    """Yield a check's name, the text of its expected violation, and a corrupted `history`."""
+    record = PublicRecord(history)
+    cast = next(cast for cast in history.casts if cast.reason == "saved")
+    end_s = history.responses[-1].time_s
+
+    def add_cast(**fields):
+        return replace(history, casts=[*history.casts, replace(cast, **fields)])
+
+    def add_frames(time_s, *frames):
+        return add_cast(frames=[Frame(time_s, "", True, *frame) for frame in frames])
+
+    def add_response(path, time_s=end_s, status=200, **fields):
+        body = list_bodies(history, path)[-1][1] | fields if status == 200 else {}
+        response = Response(time_s, 0, time_s, path, status, body)
+        return replace(history, responses=[*history.responses, response])
+
+    def replace_entry(tag, edit_fields):
+        entry, rows = record.list_accepted(tag)[0], list(record.rows)
+        rows[entry.index] = encode_row(tag, *edit_fields(*entry.fields))
+        return replace(history, ledgers={0: rows})
+
+    def append_row(row):
+        return replace(history, ledgers={0: [*record.rows, row]})
+
+    receipt = deepcopy(cast.receipt)
+    checkpoint = receipt["entry"]["checkpoint"]
+    checkpoint["signatures"] = checkpoint["signatures"][:66] * record.majority
+    small_subtotal = replace_entry(
+        "subtotal_committed", lambda item, *rest: ([item[0], item[1][:9], *item[2:]], *rest)
+    )
+    yield "receipts", "no majority", add_cast(receipt=receipt)
+    yield "receipts", "lacks", small_subtotal
+    yield "receipts", "is counted", add_cast(choice=cast.choice ^ 1, commitment_digests=[])
+    samples = [replace(sample, logs=sample.logs[:1]) for sample in history.disk_samples]
+    yield "durability", "on 1 disks", replace(history, disk_samples=samples)
+    yield "exposure", "3 sums", add_frames(end_s, *(("release", bytes(size)) for size in range(3)))
+    yield "exposure", "both", add_frames(end_s, ("release", b""), ("dissolve", b""))
+    yield "exposure", "before the cast", add_frames(0, ("hello", None))
+    yield "subtotals", "9 ballots", small_subtotal
+    yield "subtotals", "0 attesters", small_subtotal
+    yield "subtotals", "2 times", append_row(record.rows[record.ballots[0].ledger_index])
+    yield "answers", "no answer", add_cast(ended_s=cast.cast_s + 301)
+    yield "answers", "got closed", add_cast(reason="closed")
+    yield "result_secrecy", "served", add_response("/v1/result", record.closes_at_s)
+    unsigned_close = replace_entry("election_closed", lambda items, *rest: (items[:1], *rest))
+    yield "result_secrecy", "signers", unsigned_close
+    early_share = {0: [encode_row("decryption_shared", 0, b""), *record.rows]}
+    yield "result_secrecy", "share", replace(history, ledgers=early_share)
+    yield "tally", "expected", add_cast(choice=cast.choice ^ 1)
+    yield "agreement", "ledger", replace(history, ledgers=history.ledgers | early_share)
+    yield "agreement", "checkpoint", add_response("/v1/checkpoint", size=1)
+    yield "catch_up", "reported 0", add_response("/v1/status", ballot_count=0)
+    yield "catch_up", "denied", add_response(f"/v1/receipts/{cast.voter_index}", status=404)
+    refused = [replace(cast, voter_index=index, receipt=None) for index in range(10)]
+    yield "timely_voters", "not counted", replace(history, casts=history.casts + refused)
+    yield "deadline", "late", add_cast(began_s=end_s)
+    yield "deadline", "opened after", append_row(encode_row("cluster_opened", b"", 0, [], []))
+    yield "deadline", "majority", replace_entry("grace_ended", lambda _, items: (0, items))
+    yield "amendments", "lacks", replace(history, amendment_signatures=[b""])
+    revocation = encode_row("amended", 1, "revoke", cast.voter_index, b"", 0, b"")
+    yield "amendments", "counted voter", append_row(revocation)
+    yield "amendments", "invalid code", replace(history, ledgers={0: [revocation, *record.rows]})
+    yield "recovery", "recorded: True", append_row(encode_row("recovered", 1, 1, []))
+
+
+def test_short_scenario_passes_and_each_check_detects_a_corrupted_history(tmp_path):
+    history = record_scenario("wipe_leader_and_kill_all", tmp_path, seed=0)
+    assert list_violations(history) == []
+
+    tested_checks = set()
+    for name, expected_text, corrupted_history in generate_corruptions(history):
+        violations = list_violations(corrupted_history)
+        texts = [text for check, text in violations if check == f"check_{name}"]
+        assert any(expected_text in text for text in texts), (name, expected_text, texts)
+        tested_checks.add(f"check_{name}")
+    assert tested_checks == {check.__name__ for check in CHECKS}

@@ -1,0 +1,115 @@
+"""Voters who use the production client, with every frame and result recorded."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.transport import open_websocket
+from ruvera.client.voter import VoterClient
+from ruvera.election.credentials import Credential
+from ruvera.protocol.outcome import Outcome
+from tests.independent.history import Cast, Frame
+
+REVOTE_DELAY_S = 3
+
+
+@dataclass
+class Voter:
+    """`reading_s` is the time from `open` to `cast`, and 0 for a cold connection.
+
+    The device vanishes instead of sending its first frame with `vanish_tag`.
+    """
+
+    credential: Credential
+    reading_s: float = 0.0
+    vanish_tag: str | None = None
+    clock_offset_s: float = 0.0
+    is_entitled: bool = True
+
+
+class DeviceVanishedError(Exception):
+    """Ends the cast of a voter with a `vanish_tag`."""
+
+
+class RecordingConnection:
+    def __init__(self, connection, server_name, cast, vanish_tag):
+        self.close = connection.close
+        self._connection = connection
+        self._server_name = server_name
+        self._cast = cast
+        self._vanish_tag = vanish_tag
+
+    async def send(self, frame):
+        self._record_frame(frame, is_sent=True)
+        await self._connection.send(frame)
+
+    async def receive(self):
+        frame = await self._connection.receive()
+        self._record_frame(frame, is_sent=False)
+        return frame
+
+    def _record_frame(self, frame, is_sent):
+        try:
+            tag, *fields = msgpack.decode(frame)
+        except (ValueError, TypeError):
+            tag, fields = "malformed", []
+        if is_sent and tag == self._vanish_tag:
+            raise DeviceVanishedError
+        cluster_id = fields[0] if fields and isinstance(fields[0], bytes) else None
+        record = Frame(time.time(), self._server_name, is_sent, str(tag), cluster_id)
+        self._cast.frames.append(record)
+
+
+async def run_voter(election, voter):
+    """Cast, and obey each instruction to vote again, with a new random choice."""
+    store, began_s = MemoryStateStore(), time.time()
+    while await _cast_ballot(election, voter, store, began_s) is Outcome.VOTE_AGAIN:
+        await asyncio.sleep(REVOTE_DELAY_S)
+
+
+async def _cast_ballot(election, voter, store, began_s):
+    manifest, rng = election.manifest, election.rng
+    cast = Cast(
+        voter.credential.voter_index,
+        voter.credential.derive_signing_key().public_key,
+        choice=rng.randrange(len(manifest.options)),
+        is_entitled=voter.is_entitled and voter.vanish_tag is None,
+        has_true_clock=voter.clock_offset_s == 0,
+        began_s=began_s,
+    )
+
+    async def connect(server):
+        port = rng.choice([server.port, election.duplicate_ports.get(server.port, server.port)])
+        connection = await open_websocket(replace(server, port=port))
+        return RecordingConnection(connection, server.name, cast, voter.vanish_tag)
+
+    client = VoterClient(
+        manifest,
+        None,
+        voter.credential,
+        store,
+        region=rng.randrange(len(manifest.region_names)),
+        connector=connect,
+        wall_clock=lambda: time.time() + voter.clock_offset_s,
+    )
+    earlier_digests = set(client.device.commitment_digests)
+    try:
+        if voter.reading_s:
+            await client.open()
+            await asyncio.sleep(voter.reading_s)
+        cast.cast_s = time.time()
+        election.history.casts.append(cast)
+        result = await client.cast(cast.choice)
+    except DeviceVanishedError:
+        cast.reason = "vanished"
+        return None
+    finally:
+        cast.ended_s = time.time()
+        cast.commitment_digests = list(set(client.device.commitment_digests) - earlier_digests)
+        await client.close()
+    cast.reason, cast.receipt = result.reason, msgpack.decode(msgpack.encode(result.receipt))
+    return result.outcome
