@@ -1,0 +1,43 @@
+# Readers of the API
+
+## Problem
+
+In 0.2.0, status pages polled every 5 s however many there were, each stalled reader held a whole
+ledger page, and four slow downloads took all the slots that `ruvera export` needed.
+
+## Options
+
+- **Slots with a queue** bound memory, but a stalled reader holds its slot until a timeout, and honest
+  readers wait behind it. Rejected without building it.
+- **A budget of unsent bytes** (chosen): past 24 MiB, the longest stalled reader is disconnected.
+  Nobody waits for another reader's socket. A slow honest reader can lose its connection, so export
+  resumes. During voting, bodies are also built in order of arrival within 10% of a core.
+- **Closing after each status response** would make 16,000 pages cost 3,200 handshakes a second, over
+  two cores. Instead each response assigns the time of the next (`refresh_after_s`), 30 a second.
+  With 16,000 pages on one server, each refreshes every 9 minutes.
+
+## Results
+
+`benchmarks/api_readers.py`: one server process gets all readers and 40 voters a second, without
+network delay, on a shared 32-core host. Readers arrive within 20 s. The scenarios run in this order
+on one process, so each memory peak includes the earlier ones. 0.2.0 ran once, before the three runs
+of 0.3.0, which also has the public port's limit of 512 HTTP connections. The limits were not measured
+one at a time.
+
+| Readers | 0.2.0: p99, peak memory | 0.3.0: p99 | 0.3.0: peak memory |
+| --- | --- | --- | --- |
+| None | 0.95 s, 81 MB | 0.89, 0.87, 0.91 s | 85, 90, 113 MB |
+| 16,000 status pages | 71 s, 301 MB | 2.39, 1.77, 2.77 s | 143, 138, 141 MB |
+| 1,000 stalled ledger readers | 20 s, 1,346 MB | 0.88, 0.87, 0.88 s | 152, 148, 149 MB |
+
+Status pages still cost voters 1 to 2 s at p99. They arrive at 800 a second, each needs a TLS
+handshake, and a server cannot tell a reader from a voter before it.
+
+With eight stalled roll downloads on each of three servers and a roll of 250,000, export failed after
+8 s in 0.2.0, and takes 1.8 s now. `/v1/record` keeps its four slots; export does not use it.
+
+## What failed
+
+The first run with every limit in place reached 455 MB with status pages. Each failed TLS handshake
+left a cycle of exception, traceback and transport, which held its buffers until one of the server's
+rare garbage collections. Dropping the traceback alone took the peak to about 140 MB.
