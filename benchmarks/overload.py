@@ -54,7 +54,7 @@ class ProbedSimulation(Simulation):
     async def _run_election(self, cluster, *arguments):
         for _ in range(self._busy_loop_count):
             process_class = get_context("spawn").Process
-            process_class(target=run_busy_loop, args=(os.getpid(),), daemon=True).start()
+            process_class(target=run_busy_loop, args=(os.getpid(), CORES[0]), daemon=True).start()
         election = super()._run_election(cluster, *arguments)
         return await run_with_background(election, self._run_probes(cluster))
 
@@ -87,10 +87,10 @@ class ProbedSimulation(Simulation):
             self.probe_durations_s[name].append(None)
 
 
-def run_busy_loop(parent_id: int) -> None:
+def run_busy_loop(parent_id: int, core: int) -> None:
     """Compete with the servers for their core, so that few device cores can overload them."""
     os.setsid()  # Like each server, since Linux may divide a core among sessions.
-    os.sched_setaffinity(0, CORES[:1])
+    os.sched_setaffinity(0, [core])
     while os.getppid() == parent_id:
         pass
 

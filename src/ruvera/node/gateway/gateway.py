@@ -22,7 +22,13 @@ from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S, DissolveOutbo
 from ruvera.node.gateway.idle_sessions import IdleSessions
 from ruvera.node.gateway.queue_balancer import QueueBalancer
 from ruvera.node.gateway.receipts import build_receipt
-from ruvera.node.gateway.session import SESSION_TICK_INTERVAL_S, Connection, GatewayFrame, Session
+from ruvera.node.gateway.session import (
+    SESSION_TICK_INTERVAL_S,
+    SLOW_TICK_INTERVAL_S,
+    Connection,
+    GatewayFrame,
+    Session,
+)
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import ROUND_TIMEOUT_S
@@ -109,6 +115,7 @@ class Gateway:
         """Start the timers."""
         self._outbox.start()
         call_periodically(self._runtime, SESSION_TICK_INTERVAL_S, self._handle_tick)
+        call_periodically(self._runtime, SLOW_TICK_INTERVAL_S, self._handle_slow_tick)
 
     def open_session(self, connection: Connection) -> Session:
         """Return the session that the driver feeds with the frames of `connection`."""
@@ -206,13 +213,14 @@ class Gateway:
             cast.session.redirect()
             return
         self._queue.add_cast(cast)
-        cast.session.announce_wait(WaitReason.OUTAGE, cast.arrived_s - cast.started_s)
+        cast.session.announce_wait(WaitReason.OUTAGE, frames.MAX_BACKOFF_S)
 
     def _admit_cast(self, cast: Cast) -> None:
         if cast.hello.cluster_id is None:
             if not self._has_seat(cast):
                 admission.verify_period(self._clock)
             admission.verify_new_join(self._context, cast.hello)
+        cast.session.restart_heartbeats()
         self._admitted.add_cast(cast)
 
     def _schedule_admissions(self) -> None:
@@ -296,11 +304,7 @@ class Gateway:
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
         self._adjust_limit()
-        is_available = self._availability.is_available()
-        queue_reason = WaitReason.QUEUED if is_available else WaitReason.OUTAGE
-        for cast in self._queue:
-            cast.session.wait_reason = queue_reason
-        if is_available:
+        if self._availability.is_available():
             self._idle.send_updates()
             self._balancer.sample_peer()
             self._schedule_admissions()
@@ -309,8 +313,17 @@ class Gateway:
         self._admitted.advance_casts()
         # Near close, a device must notice a silent gateway in time to join the last cluster.
         max_interval_s = self._clock.get_time_until_close_s()
-        for session in [*self._pending_sessions, *self._idle.voter_indexes, *self._casts]:
+        for session in [*self._pending_sessions, *(cast.session for cast in self._admitted)]:
             session.check_timers(now_s, max_interval_s)
+
+    def _handle_slow_tick(self) -> None:
+        now_s = self._runtime.get_monotonic_s()
+        reason = WaitReason.QUEUED if self._availability.is_available() else WaitReason.OUTAGE
+        for cast in self._queue:
+            cast.session.wait_reason = reason
+            cast.session.check_timers(now_s)
+        for session in list(self._idle.voter_indexes):
+            session.check_timers(now_s)
 
     def _redirect_sessions(self, now_s: float) -> None:
         due_casts = [cast for cast in self._queue if self._availability.is_hold_over(cast, now_s)]

@@ -17,13 +17,18 @@ MIN_HEARTBEAT_INTERVAL_S = frames.DEFAULT_NEXT_FRAME_S - HEARTBEAT_SLACK_S
 MAX_HEARTBEAT_INTERVAL_S = 2 * DEVICE_TIMEOUT_S
 # Under the one minute after which many proxies and NATs drop a silent connection.
 IDLE_HEARTBEAT_INTERVAL_S = 45.0
-IDLE_NEXT_FRAME_MS = int((IDLE_HEARTBEAT_INTERVAL_S + HEARTBEAT_SLACK_S) * 1000)
+# Queued and idle sessions number thousands, so their timers are checked less often.
+SLOW_TICK_INTERVAL_S = 10 * SESSION_TICK_INTERVAL_S
+SLOW_HEARTBEAT_SLACK_S = SLOW_TICK_INTERVAL_S + HEARTBEAT_SLACK_S
+IDLE_NEXT_FRAME_MS = int((IDLE_HEARTBEAT_INTERVAL_S + SLOW_HEARTBEAT_SLACK_S) * 1000)
 HELLO_TIMEOUT_S = 2 * DEVICE_TIMEOUT_S
 # Each frame to the device permits one from it, so a device cannot make a server work unprompted.
 INITIAL_FRAME_BUDGET = 2
 MAX_HELLO_COUNT = 10
 
 GatewayFrame = frames.Open | frames.Hello | frames.ClusterReply
+
+_ADMITTED_REASONS = (WaitReason.LOBBY, WaitReason.CLUSTER)
 
 
 class Connection(Protocol):
@@ -88,8 +93,13 @@ class Session:
 
     def send_frame(self, data: bytes) -> None:
         """Send a protocol frame."""
-        self._restart_heartbeats()
+        self.restart_heartbeats()
         self._write_frame(data)
+
+    def restart_heartbeats(self) -> None:
+        """Record progress, after which heartbeats are frequent again."""
+        now_s = self._last_progress_s = self._runtime.get_monotonic_s()
+        self._heartbeat_due_s = now_s + self._compute_interval_s(now_s, inf)
 
     def announce_wait(self, reason: WaitReason, expected_wait_s: float) -> None:
         """Send a heartbeat now, and later ones as rarely as after `expected_wait_s`."""
@@ -113,7 +123,7 @@ class Session:
             self.handle_disconnect()
             connection.close()
 
-    def check_timers(self, now_s: float, max_interval_s: float) -> None:
+    def check_timers(self, now_s: float, max_interval_s: float = inf) -> None:
         """Send a heartbeat if one is due, or end the session of a device that did not answer.
 
         `max_interval_s` bounds the time to the next heartbeat of an admitted device.
@@ -148,7 +158,7 @@ class Session:
         was_idle, frame_budget = self.wait_reason is WaitReason.IDLE, self._frame_budget
         self.wait_reason = WaitReason.LOBBY if hello.cluster_id is None else WaitReason.CLUSTER
         self._is_hello_expected, self._reply_due_s = False, inf
-        self._restart_heartbeats()
+        self.restart_heartbeats()
         self._on_frame(self, hello, data)
         if was_idle and self._frame_budget == frame_budget:
             # Without an immediate answer, the device assumes that the idle connection has died.
@@ -159,7 +169,9 @@ class Session:
         self._heartbeat_due_s = now_s + interval_s
         if is_reply_required:
             self._reply_due_s = now_s + DEVICE_TIMEOUT_S
-        next_frame_ms = int((interval_s + HEARTBEAT_SLACK_S) * 1000)
+        is_admitted = self.wait_reason in _ADMITTED_REASONS
+        slack_s = HEARTBEAT_SLACK_S if is_admitted else SLOW_HEARTBEAT_SLACK_S
+        next_frame_ms = int((interval_s + slack_s) * 1000)
         heartbeat = frames.Waiting(next_frame_ms, is_reply_required, self.wait_reason)
         self._write_frame(encode(heartbeat))
 
@@ -167,14 +179,13 @@ class Session:
         """Return the time to the next heartbeat, by which a failover may lengthen the wait."""
         if self.wait_reason is WaitReason.IDLE:
             return IDLE_HEARTBEAT_INTERVAL_S
-        interval_s = min((now_s - self._last_progress_s) / 3, MAX_HEARTBEAT_INTERVAL_S)
-        if self.wait_reason in (WaitReason.LOBBY, WaitReason.CLUSTER):
-            interval_s = min(interval_s, max_interval_s)
+        waited_s = now_s - self._last_progress_s
+        if self.wait_reason in _ADMITTED_REASONS:
+            interval_s = min(waited_s / 3, MAX_HEARTBEAT_INTERVAL_S, max_interval_s)
+        else:
+            # A queued device keeps its position in a failover, so it need not notice one early.
+            interval_s = min(waited_s, IDLE_HEARTBEAT_INTERVAL_S)
         return max(interval_s, MIN_HEARTBEAT_INTERVAL_S)
-
-    def _restart_heartbeats(self) -> None:
-        now_s = self._last_progress_s = self._runtime.get_monotonic_s()
-        self._heartbeat_due_s = now_s + self._compute_interval_s(now_s, inf)
 
     def _write_frame(self, data: bytes) -> None:
         if self._connection is not None:
