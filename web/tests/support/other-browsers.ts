@@ -36,6 +36,7 @@ async function openWebKit(executablePath: string): Promise<Tab> {
   const sendCommand = async (path: string, parameters: object) => {
     const response = await fetch(`http://127.0.0.1:${port}/session${path}`, {
       method: "POST",
+      headers: { "Content-Type": "application/json" },
       body: JSON.stringify(parameters),
     });
     if (!response.ok) throw new Error(`WebDriver command ${path} failed: ${await response.text()}`);
