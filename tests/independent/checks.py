@@ -86,7 +86,7 @@ def check_subtotals(history, record):
             yield f"entry {entry.index} has only {len(subtotal[1])} ballots"
         fields = (msgpack.encode(subtotal), completion_digest)
         attester_count = record.count_signers(attestations, "subtotal", *fields)
-        if attester_count <= record.manifest["malicious_server_count"]:
+        if attester_count <= record.fault_limit:
             yield f"entry {entry.index} has only {attester_count} attesters"
     for voter_index, count in Counter(ballot.voter_index for ballot in record.ballots).items():
         if count > 1:
@@ -108,7 +108,9 @@ def check_result_secrecy(history, record):
     for response, _ in list_bodies(history, "/v1/result"):
         if response.time_s < record.closes_at_s + record.manifest["grace_s"]:
             yield f"server {response.server_index} served a result before the end of the grace"
-    quorum = (record.server_count + 2 * record.manifest["malicious_server_count"]) // 2 + 1
+    quorum = (record.server_count + 2 * record.fault_limit) // 2 + 1
+    for entry in record.list_accepted("recovered"):
+        quorum = max(record.majority, len(entry.fields[2]) // 2 + record.fault_limit + 1)
     previous_index = max((ballot.ledger_index for ballot in record.ballots), default=0)
     for tag in ("close_prepared", "election_closed"):
         entries = [entry for entry in record.list_accepted(tag) if entry.index > previous_index]

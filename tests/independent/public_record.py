@@ -39,6 +39,7 @@ class PublicRecord:
         self.manifest_digest = sha256(history.manifest_json).digest()
         self.server_count = len(self.manifest["servers"])
         self.majority = self.server_count // 2 + 1
+        self.fault_limit = self.manifest["malicious_server_count"]
         self.rows = max(history.ledgers.values(), key=len)
         self.entries = [decode_entry(index, *row) for index, row in enumerate(self.rows)]
         self.ballots = [

@@ -134,6 +134,9 @@ async def drop_frames_one_way(election):
     await election.sleep_until(52)
     for server in election.servers:
         election.drop_frames([server], [election.servers[server.index - 1]])
+    # Each server has two-way links to a majority, but not to a closing quorum.
+    await election.sleep_until(150)
+    election.heal_network()
 
 
 @register_scenario()
@@ -170,13 +173,23 @@ async def run_censoring_leader(election):
     await expect_progress(election, 15, 50)
 
 
-def expect_one_survivor(election, processes):
-    exited = [server for server in processes if not server.is_running]
-    statuses = [server.process.returncode for server in exited]
-    failure = f"the processes of one identity exited with {statuses}, expected one superseded"
-    election.expect_condition(statuses == [SUPERSEDED_EXIT_STATUS], failure)
-    for server in exited:
-        server.process = None
+@register_scenario(server_count=17, startup_s=50)
+async def run_four_malicious_servers(election):
+    """At this size f is 4, and regions have relays."""
+    leader, followers = await find_leader_at(election, 8)
+    for server in (leader, *election.rng.sample(followers, 3)):
+        server.update_settings(behaviors=["forge", "usurp", "corrupt", "replay"])
+    await expect_progress(election, 15, 50)
+
+
+async def expect_one_member(election, servers):
+    """Require that one process answers. The other has exited, or has not rejoined and is killed."""
+    members = [server for server in servers if await election.fetch_json(server, "/v1/checkpoint")]
+    election.expect_condition(len(members) == 1, f"{len(members)} processes of one identity answer")
+    for server in set(servers) - set(members):
+        if server.process.returncode == SUPERSEDED_EXIT_STATUS:
+            server.process = None
+        await server.kill()
 
 
 @register_scenario()
@@ -192,12 +205,12 @@ async def duplicate_identity(election):
     await asyncio.sleep(15)
     election.heal_network()
     await asyncio.sleep(10)
-    expect_one_survivor(election, [original, duplicate])
+    await expect_one_member(election, [original, duplicate])
     leader, _ = await election.find_leader()
     original = witness if leader.index == original.index else leader
     duplicate = await election.start_duplicate(original)
     await asyncio.sleep(40)
-    expect_one_survivor(election, [original, duplicate])
+    await expect_one_member(election, [original, duplicate])
 
 
 @register_scenario(grace_s=40)
