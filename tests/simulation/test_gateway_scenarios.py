@@ -89,6 +89,20 @@ def test_cast_waits_for_a_key_generation_that_misses_the_opening_time():
         wait_for_receipts(election, devices)
 
 
+@pytest.mark.parametrize(("after_close_s", "is_final"), [(-10, False), (2, False), (15, True)])
+@pytest.mark.parametrize("grace_s", [10])
+def test_isolated_gateway_sends_no_welcome_that_an_amendment_could_supersede(
+    election, after_close_s, is_final
+):
+    host = select_follower(election)
+    election.schedule_close(delay_s=10)
+    election.world.run_for(10 + after_close_s)
+    election.world.isolate_servers([host.index])
+    election.world.run_for(2)
+    page = RawDevice(election, host.index, create_open(election, 0))
+    assert type(page.received[0]) is (frames.Welcome if is_final else frames.RetryAfter)
+
+
 def test_invalid_open_is_refused(election):
     frame = create_open(election, 0)
     for sent_frames, expected_reason in [

@@ -29,7 +29,7 @@ from ruvera.node.gateway.session import (
     GatewayFrame,
     Session,
 )
-from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import ROUND_TIMEOUT_S
 from ruvera.protocol import frames
@@ -155,8 +155,9 @@ class Gateway:
     def _handle_open(self, session: Session, frame: frames.Open) -> None:
         context = self._context
         admission.verify_election(context, frame)
-        has_key = context.replica.is_ready and context.state.amendments.has_key(frame.voter_index)
-        if not has_key and not context.replica.is_live:
+        # A stale ledger may lack an extension or a new code, so its Welcome could refuse a voter.
+        is_final = context.replica.is_ready and self._clock.period is Period.CLOSED
+        if not context.replica.is_live and not is_final:
             raise admission.UndecidedError
         admission.verify_period_is_known(self._clock)
         self._idle.add_session(session, frame.voter_index)
@@ -304,8 +305,9 @@ class Gateway:
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
         self._adjust_limit()
-        if self._availability.is_available():
+        if self._context.replica.is_live:
             self._idle.send_updates()
+        if self._availability.is_available():
             self._balancer.sample_peer()
             self._schedule_admissions()
         else:
