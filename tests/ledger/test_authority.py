@@ -331,6 +331,18 @@ def test_unproved_vetoes_of_at_most_f_servers_expire(liar_count, is_resumed):
     assert bool(cluster.committed) == is_resumed
 
 
+def test_checkpoint_that_the_candidate_holds_proves_no_veto():
+    cluster = start_cluster(8)
+    checkpoint = cluster.get_replica(0).checkpoint
+    cluster.attacks = {0: {Attack.USURP}}
+    cluster.world.message_filters.append(
+        lambda sender, _, message: sender != 0 or isinstance(message, VoteReply)
+    )
+    cluster.rewrite_messages(VoteReply, lambda _, reply: replace(reply, checkpoint=checkpoint))
+    cluster.restart_servers(cluster.indexes)
+    cluster.wait_until_honest_servers_agree(UNPROVED_VETO_TIMEOUT_S + 30)
+
+
 def test_veto_with_a_checkpoint_never_expires():
     cluster = start_cluster(8)
     holder, followers = cluster.find_leader(), cluster.list_followers()

@@ -121,3 +121,12 @@ def test_slice_connects_exactly_if_the_prefixes_are_equal():
                     shared_size = receiver.verify_slice(first_index, *arguments)
                     assert shared_size <= changed_index
                     assert (shared_size == first_index) == (first_index <= changed_index)
+
+
+def test_fetched_checkpoint_of_another_branch_commits_nothing():
+    cluster, other_checkpoint = start_cluster(3), start_cluster(3, seed=1).get_replica(0).checkpoint
+    cluster.rewrite_messages(
+        FetchReply, lambda _, reply: replace(reply, checkpoint=other_checkpoint)
+    )
+    wipe_follower(cluster)
+    cluster.wait_until_converged()

@@ -154,3 +154,51 @@ def test_only_a_valid_and_contradicting_checkpoint_proves_a_fork():
     assert cluster.find_leader() == leader
     cluster.world.run_for(1)
     cluster.wait_until_converged(timeout_s=0)
+
+
+def test_checkpoint_is_accepted_only_from_the_proved_leader_of_the_current_term():
+    cluster = start_cluster(5)
+    liar, victim, *_ = cluster.list_followers()
+    context = cluster.get_context(liar)
+    context.observe_term(50 + liar)
+    commit = sign_checkpoint(context, 1000, bytes(32), {})
+    for _ in range(2):
+        cluster.deliver_message(liar, victim, commit)
+        assert cluster.get_replica(victim)._follower.leader_size < 1000
+        cluster.get_context(victim).observe_term(context.term)
+
+
+def test_leader_cannot_stop_a_follower_by_contradicting_its_own_false_checkpoint():
+    cluster = start_cluster(5)
+    leader, victim = cluster.find_leader(), cluster.list_followers()[0]
+    exhaust_verification_budget(cluster, victim)
+    cluster.allow_forks()
+    announce_false_checkpoint(cluster, victim)
+    append = cluster.get_replica(leader)._leader._build_append((b"other",))
+    cluster.deliver_message(leader, victim, append)
+    cluster.world.run_for(1)
+    assert cluster.hosts[victim].exit_errors == []
+
+
+def test_log_contradicts_only_a_checkpoint_that_it_has_passed_without_its_entries():
+    log = start_cluster(1).get_context(0).log
+    other = replace(log.checkpoint, root=bytes(32))
+    assert log.contradicts(other)
+    assert log.contradicts(replace(other, term=other.term - 1, size=other.size + 1))
+    assert not log.contradicts(log.checkpoint)
+    assert not log.contradicts(replace(other, size=other.size + 1))
+    assert not log.contradicts(replace(other, term=other.term + 1))
+
+
+def test_server_is_silent_from_the_proof_of_a_fork_until_it_exits():
+    cluster, other_cluster = start_cluster(5), start_cluster(5, seed=1)
+    other_cluster.restart_servers(other_cluster.indexes)
+    other_cluster.wait_until_converged()
+    victim, log = cluster.list_followers()[0], other_cluster.get_context(0).log
+    cluster.hosts[victim].extra_fsync_s = 5.0
+    proof = log.tree.prove_slice(2, 3, log.committed_size)
+    cluster.deliver_message(1, victim, ForkProof(log.checkpoint, 2, log.tree.get_leaf(2), proof))
+    records = cluster.record_messages(object)
+    with pytest.raises(ForkError):
+        cluster.world.run_for(6)
+    assert victim not in {sender for sender, _, _ in records}

@@ -23,6 +23,7 @@ def test_slow_follower_is_named_and_is_neither_live_nor_a_relay(commit_interval_
         for replica in cluster.list_replicas():
             assert replica.lagging_servers == (slow,) and slow not in replica.live_servers
     assert slow not in {receiver for _, receiver, _ in requests}
+    assert cluster.get_replica(slow).describe_blocker().startswith("slow disk")
     cluster.hosts[slow].extra_fsync_s = 0.0
     cluster.wait_until_live(timeout_s=SLOW_FSYNC_S + 1)
     cluster.world.run_for(0.5)

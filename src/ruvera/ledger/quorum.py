@@ -42,10 +42,7 @@ def has_quorum(
 
 def count_required_servers(manifest: Manifest, voters: Collection[VoterStatus]) -> int:
     """Return how many servers must be reachable for the ledger to resume by itself."""
-    restarted_count = sum(not voter.is_member for voter in voters)
-    if manifest.server_count - restarted_count >= manifest.majority > len(voters):
-        return manifest.majority + restarted_count
-    if len(voters) - restarted_count >= manifest.majority:
+    if sum(voter.is_member for voter in voters) >= min(manifest.majority, len(voters)):
         return manifest.majority
     quorum = compute_required_votes(manifest, ElectionKind.COLD_START)
     return min(quorum + sum(not voter.has_data for voter in voters), manifest.server_count)

@@ -10,6 +10,7 @@ from ruvera.ledger.campaign import Mandate
 from ruvera.ledger.catch_up import CatchUp
 from ruvera.ledger.clock import TICK_INTERVAL_S
 from ruvera.ledger.context import ReplicaContext
+from ruvera.ledger.disk_monitor import SLOW_WRITE_S
 from ruvera.ledger.election import LeaderElection
 from ruvera.ledger.follower import Follower
 from ruvera.ledger.forks import ForkResolver
@@ -212,6 +213,8 @@ class Replica:
             return describe_missing_quorum(context.manifest, self._election.last_voters)
         if context.matched_size < self._follower.leader_size:
             return f"catching up: {context.matched_size} of {self._follower.leader_size} entries"
+        if context.disk_monitor.is_slow:
+            return f"slow disk: this server's writes take over {SLOW_WRITE_S} s; check its storage"
         if not context.is_member:
             return "rejoining: waiting for a majority to commit this server's restart"
         return (
