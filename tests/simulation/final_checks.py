@@ -47,8 +47,8 @@ def count_lost_voters(election: SimulatedElection) -> Counter[str]:
     unexposed_voters = sorted(lost_voters.difference(election.list_exposed_voters()))
     if len(unexposed_voters) >= PROMISED_MIN_SET_SIZE:
         raise ViolationError("liveness", f"timely voters {unexposed_voters} are not counted")
-    cause = "too_few_voters" if len(lost_voters) < PROMISED_MIN_SET_SIZE else "exposure"
-    return +Counter({cause: len(lost_voters)})
+    exposed_count = len(lost_voters) - len(unexposed_voters)
+    return +Counter(too_few_voters=len(unexposed_voters), exposure=exposed_count)
 
 
 def check_grace(election: SimulatedElection) -> float:
