@@ -13,7 +13,7 @@ from ruvera.election.entries import (
     TermStarted,
 )
 from ruvera.election.limits import compute_dissolve_quorum
-from ruvera.ledger.state import MAX_INCIDENT_COUNT, OpenCluster
+from ruvera.ledger.state import MAX_INCIDENT_COUNT
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder, attest_subtotal, open_ledger
 
@@ -45,7 +45,7 @@ def test_only_free_voters_are_reserved(ledger):
     other_id = ledger.open_cluster(range(10, 20))
     entry = ClusterOpened(CLUSTER_ID, 2, (30, 9, 10, 31), (2, 3))
     assert ledger.append_entry(entry).unreserved_voters == (9, 10)
-    assert ledger.state.open_clusters[CLUSTER_ID] == OpenCluster(2, 0, (30, 31), (2, 3))
+    assert ledger.state.open_clusters[CLUSTER_ID][:4] == (2, 0, (30, 31), (2, 3))
     assert ledger.append_entry(entry).rejection == Rejection.DUPLICATE
     abort_cluster(ledger, CLUSTER_ID)
     assert ledger.append_entry(entry).rejection == Rejection.DUPLICATE
@@ -167,7 +167,7 @@ def test_each_epoch_has_one_successor(ledger):
         for coordinator, epoch in [(1, 2), (2, 1), (3, 1), (4, 2)]
     ]
     assert rejections == [Rejection.WRONG_EPOCH, None, Rejection.WRONG_EPOCH, None]
-    assert ledger.state.open_clusters[cluster_id] == OpenCluster(4, 2, tuple(range(10)), (0, 1, 2))
+    assert ledger.state.open_clusters[cluster_id][:4] == (4, 2, tuple(range(10)), (0, 1, 2))
     abort_cluster(ledger, cluster_id)
     verdict = ledger.append_entry(ClusterReassigned(cluster_id, 1, 1))
     assert verdict.rejection == Rejection.CLUSTER_NOT_OPEN
@@ -181,7 +181,8 @@ def test_reassigning_an_unknown_cluster_fences_its_opening(ledger):
     assert abort_cluster(ledger, CLUSTER_ID).is_accepted
 
 
-def test_incident_counts_saturate_and_apply_only_to_reserved_voters(ledger):
+def test_incident_counts_saturate_and_apply_only_to_reserved_voters():
+    ledger = open_ledger(create_test_election(4, 60))  # f is 0, so there is no budget.
     for abort_count in range(1, MAX_INCIDENT_COUNT + 3):
         ledger.append_entry(ClusterAborted(ledger.open_cluster([0, 1]), None, (0, 0, 2), (1, 999)))
         expected = min(abort_count, MAX_INCIDENT_COUNT)
@@ -273,32 +274,6 @@ def test_only_the_leader_reassigns_a_cluster_and_only_to_a_server(ledger):
         verdict = ledger.append_signed_entry(invalid, signer)
         assert verdict.rejection == Rejection.VERIFICATION_FAILED
     assert ledger.append_signed_entry(entry, 3).is_accepted
-
-
-@pytest.mark.parametrize(("server_count", "expected_count"), [(5, 270), (4, 400)])
-def test_invented_clusters_expose_a_bounded_number_of_voters(server_count, expected_count):
-    ledger = open_ledger(create_test_election(server_count, 1000))
-    ledger.append_entry(TermStarted(2, 2))
-
-    def count_exposures(voters, coordinator, requester, is_reassigned=False):
-        for offset in range(0, len(voters), 10):
-            cluster_id, members = ledger.rng.randbytes(32), tuple(voters[offset : offset + 10])
-            ledger.append_entry(ClusterOpened(cluster_id, coordinator, members, ()))
-            if is_reassigned:
-                ledger.append_entry(ClusterReassigned(cluster_id, requester, 1))
-            ledger.append_signed_entry(AbortRequested(cluster_id, requester), requester)
-            abort_cluster(ledger, cluster_id)
-        return sum(map(ledger.state.get_exposure_count, voters))
-
-    assert count_exposures(range(400), coordinator=0, requester=0) == expected_count
-    # Neither naming server 1 nor making it the successor uses up its own budget.
-    assert count_exposures(range(400, 800), coordinator=1, requester=2) == expected_count
-    assert count_exposures(range(800, 810), 0, 1, is_reassigned=True) == 10 * (server_count == 4)
-    assert count_exposures(range(810, 820), coordinator=3, requester=2) == 10 * (server_count == 4)
-    assert count_exposures(range(820, 825), coordinator=1, requester=1) == 5
-    assert (
-        count_exposures(range(1000), coordinator=1, requester=1) == {5: 815, 4: 1825}[server_count]
-    )
 
 
 def test_reservations_follow_the_amended_electorate(ledger):

@@ -171,8 +171,10 @@ class LedgerBuilder:
     def open_cluster(self, voters: Iterable[int], cluster_id: bytes | None = None) -> bytes:
         cluster_id = cluster_id or self.rng.randbytes(32)
         holders = tuple(range(compute_holder_count(self.manifest)))
-        entry = entries.ClusterOpened(cluster_id, 0, tuple(voters), holders)
-        assert self.append_entry(entry).is_accepted
+        # An abort may suspend the coordinator, so the next server takes over.
+        coordinator = self.state.abort_count % self.manifest.server_count
+        entry = entries.ClusterOpened(cluster_id, coordinator, tuple(voters), holders)
+        assert self.append_signed_entry(entry, coordinator).is_accepted
         return cluster_id
 
     def create_subtotal_entry(
@@ -290,7 +292,7 @@ def build_complete_ledger(election: TestElection) -> LedgerBuilder:
     The counts are (9, 12, 6).
     """
     ledger = LedgerBuilder(election)
-    ledger.append_entry(entries.TermStarted(1, 0))
+    ledger.append_entry(entries.TermStarted(0, 0))
     ledger.append_entry(entries.Rejoined(2, bytes(16)))
     invalid_dealing = corrupt_key_share(ledger.create_dealing(4), 1)
     ledger.append_dealing(4, invalid_dealing)

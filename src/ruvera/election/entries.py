@@ -8,8 +8,9 @@ import msgspec
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.threshold import Dealing
 from ruvera.election.amendments import Amended
-from ruvera.election.checkpoint import ServerSignature
+from ruvera.election.checkpoint import ServerSignature, verify_server_signature
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT, DissolveProof
+from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, encode
 
@@ -76,12 +77,16 @@ class ElectionOpened(Record, frozen=True, tag="election_opened"):
 
 
 class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
-    """Reserves the free voters among `voter_indexes`. The verdict lists the others."""
+    """Reserves the free voters among `voter_indexes`. The verdict lists the others.
+
+    Only the leader verifies the coordinator's `signature` at once. The others do so after an abort.
+    """
 
     cluster_id: Bytes32
     coordinator: Index
     voter_indexes: VoterIndexes
     holders: tuple[Index, ...]
+    signature: bytes = b""
 
 
 class ClusterReassigned(Record, frozen=True, tag="cluster_reassigned"):
@@ -220,7 +225,7 @@ Entry = (
     | ClosePrepared
 )
 # The entries that carry one server's signature on `compute_entry_digest`.
-SignedEntry = ClusterReassigned | AbortRequested | DowntimeReported
+SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
 # The entries that carry several servers' signatures on `compute_statement_digest`.
 JointEntry = (
     ElectionOpened | ClusterAborted | GraceStarted | GraceEnded | ClosePrepared | ElectionClosed
@@ -244,6 +249,8 @@ class Rejection(StrEnum):
     TOO_FEW_UNEXPOSED = "too_few_unexposed"
     WRONG_TIME = "wrong_time"
     WRONG_ROOT = "wrong_root"
+    SUSPENDED = "suspended"
+    TOO_MANY_CLUSTERS = "too_many_clusters"
 
 
 class Verdict(Record, frozen=True):
@@ -268,6 +275,7 @@ _VERSION_1_FIELD_COUNTS: dict[type[Entry], int] = {
     TermStarted: 2,
     Rejoined: 2,
     ElectionOpened: 1,
+    ClusterOpened: 4,
     ClusterReassigned: 3,
     SubtotalCommitted: 4,
     ClusterAborted: 4,
@@ -362,6 +370,21 @@ def compute_entry_digest(manifest_digest: bytes, entry: SignedEntry) -> bytes:
     """Return the message that `entry.signature` signs: all the other fields."""
     unsigned_entry = msgspec.structs.replace(entry, signature=b"")
     return hash_fields("entry", manifest_digest, encode(unsigned_entry))
+
+
+def verify_signed_entry(manifest: Manifest, entry: SignedEntry, signer: int) -> None:
+    """Raise VerificationError unless the server `signer` signed `entry`."""
+    digest = compute_entry_digest(manifest.digest, entry)
+    verify_server_signature(manifest, signer, digest, entry.signature)
+
+
+def is_signed_by_coordinator(manifest: Manifest, entry: ClusterOpened) -> bool:
+    """Return whether `entry` has the signature of the coordinator that it names."""
+    try:
+        verify_signed_entry(manifest, entry, entry.coordinator)
+    except VerificationError:
+        return False
+    return True
 
 
 def compute_statement_digest(manifest_digest: bytes, entry: JointEntry) -> bytes:

@@ -4,11 +4,13 @@ from collections import deque
 from collections.abc import Callable
 
 from ruvera.election.entries import (
+    ClusterOpened,
     Entry,
     Verdict,
     decode_verdict,
     encode_verdict,
     get_entry_version,
+    is_signed_by_coordinator,
     try_decode_entry,
 )
 from ruvera.election.manifest import Manifest
@@ -43,6 +45,11 @@ class ElectionMachine:
         Rejected entries are included, except for payloads that do not decode.
         """
         self._listeners.append(listener)
+
+    def is_admissible(self, payload: bytes) -> bool:
+        """Return whether a leader may append a peer's `payload` without answering for it."""
+        entry, manifest = try_decode_entry(payload), self.committed.manifest
+        return not isinstance(entry, ClusterOpened) or is_signed_by_coordinator(manifest, entry)
 
     def append(self, payload: bytes, known_verdict: bytes | None = None) -> bytes:
         """Append `payload`, which may be arbitrary bytes, and return its encoded verdict.

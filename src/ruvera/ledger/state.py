@@ -33,18 +33,19 @@ from ruvera.election.entries import (
     SubtotalCommitted,
     TermStarted,
     Verdict,
+    is_signed_by_coordinator,
 )
 from ruvera.election.limits import compute_closing_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.ledger.outages import Outage, OutageLog, compute_grace_end_s
+from ruvera.ledger.suspensions import DISSOLVE_SCORE, STALL_SCORE, FailureScores
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 
 MAX_INCIDENT_COUNT = 255
-# A malicious server can open and abort clusters of voters who never joined. The budgets keep it
-# from exposing so many that no set is balanced any more. Devices keep their own counts.
-MIN_EXPOSURE_BUDGET = 250
-VOTERS_PER_BUDGETED_EXPOSURE = 25
+# A malicious server can open and abort clusters of voters who never joined. The budgets of f
+# servers cover one in this many voters, so sets can still be balanced. Devices count regardless.
+VOTERS_PER_BUDGETED_INCIDENT = 10
 
 _MUTABLE_TYPES = (
     dict,
@@ -69,12 +70,17 @@ class Phase(Enum):
 
 
 class OpenCluster(NamedTuple):
-    """A cluster that is neither committed nor aborted. `epoch` counts its reassignments."""
+    """A cluster that is neither committed nor aborted. `epoch` counts its reassignments.
+
+    An adopted cluster has no `opening`. `opening_leader` is the leader that admitted that entry.
+    """
 
     coordinator: int
     epoch: int
     reserved_voters: tuple[int, ...] = ()
     holders: tuple[int, ...] = ()
+    opening: ClusterOpened | None = None
+    opening_leader: int = 0
 
 
 class Recovery(NamedTuple):
@@ -98,7 +104,7 @@ class ElectionState:
         self.min_entry_version = min(manifest.version, ENTRY_VERSION)
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
-        self.leader = 0
+        self._term = 0
         self.recoveries: list[Recovery] = []
 
         self.dealings: dict[int, Dealing] = {}
@@ -109,6 +115,10 @@ class ElectionState:
 
         self.open_clusters: dict[bytes, OpenCluster] = {}
         self.abort_requests: dict[bytes, AbortRequested] = {}
+        # These three cover the clusters that have a version 2 ClusterOpened entry.
+        self.opening_counts: Counter[int] = Counter()  # the open ones, by first coordinator
+        self.abort_count = 0
+        self._failure_scores = FailureScores(manifest.fault_limit)
         self.subtotal_indexes = array("I")
         self.ballot_count = 0
         self.turnout = TurnoutHistogram(manifest)
@@ -118,10 +128,10 @@ class ElectionState:
         self._reserving_clusters: dict[int, bytes] = {}
         self._receipt_indexes = array("i", [-1]) * manifest.roll_size
         self._exposure_counts = bytearray(manifest.roll_size)
-        # By the first coordinator if it requested the abort, and None for all other aborts.
-        self._exposure_totals: Counter[int | None] = Counter()
         self._absence_counts = bytearray(manifest.roll_size)
         self._report_counts = bytearray(manifest.roll_size)
+        # By the server that is responsible, and the kind of count.
+        self._incident_totals: Counter[tuple[int, str]] = Counter()
 
         self.outage_log = OutageLog(manifest)
         self.grace_started_index: int | None = None
@@ -138,6 +148,11 @@ class ElectionState:
         self.decryption_error: str | None = None
 
     @property
+    def leader(self) -> int:
+        """The owner of the latest term, whichever leader its TermStarted entry names."""
+        return self._term % self.manifest.server_count
+
+    @property
     def closes_at_s(self) -> float:
         """The closing time after all extensions."""
         return self.amendments.closes_at_s
@@ -146,6 +161,11 @@ class ElectionState:
     def outages(self) -> list[Outage]:
         """The periods, from the opening to the end of the grace, in which the ledger was down."""
         return self.outage_log.outages
+
+    @property
+    def suspended_servers(self) -> frozenset[int]:
+        """The servers, at most f, that may not open clusters."""
+        return self._failure_scores.suspended_servers
 
     @property
     def is_total_final(self) -> bool:
@@ -260,7 +280,7 @@ class ElectionState:
             case AbortRequested():
                 self.abort_requests[entry.cluster_id] = entry
             case TermStarted():
-                self.leader = entry.leader
+                self._term = max(self._term, entry.term)
             case Recovered():
                 signers = sorted(item.server_index for item in entry.statements)
                 self.recoveries.append(Recovery(self.size, tuple(signers)))
@@ -300,6 +320,9 @@ class ElectionState:
         for voter in voters:
             self._reserving_clusters[voter] = entry.cluster_id
         cluster = OpenCluster(entry.coordinator, 0, voters, entry.holders)
+        if self.min_entry_version > 1:
+            cluster = cluster._replace(opening=entry, opening_leader=self.leader)
+            self.opening_counts[entry.coordinator] += 1
         self.open_clusters[entry.cluster_id] = cluster
         if self.grace_started_index is not None:
             self._grace_clusters.add(entry.cluster_id)
@@ -325,29 +348,39 @@ class ElectionState:
         self.encrypted_total.add_subtotal(subtotal.ciphertexts)
 
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
-        if not verdict.is_dissolved:
-            self._expose_voters(entry.cluster_id)
+        server = self._find_responsible_server(self.open_clusters[entry.cluster_id])
+        if server is not None:
+            score = DISSOLVE_SCORE if verdict.is_dissolved else STALL_SCORE
+            self._failure_scores = self._failure_scores.add_failure(server, score)
+            self.abort_count += 1
         voters = self._end_cluster(entry.cluster_id)
-        _increment_counts(self._absence_counts, voters.intersection(entry.absent_voters))
-        _increment_counts(self._report_counts, voters.intersection(entry.reported_voters))
+        for kind, counts, affected_voters in (
+            ("exposure", self._exposure_counts, set() if verdict.is_dissolved else voters),
+            ("absence", self._absence_counts, voters.intersection(entry.absent_voters)),
+            ("report", self._report_counts, voters.intersection(entry.reported_voters)),
+        ):
+            if server is None or self._use_incident_budget(server, kind, len(affected_voters)):
+                _increment_counts(counts, affected_voters)
 
-    def _expose_voters(self, cluster_id: bytes) -> None:
-        """Raise the exposure counts of an aborted cluster, unless its budget is exhausted."""
-        manifest, cluster = self.manifest, self.open_clusters[cluster_id]
-        if manifest.fault_limit > 0 and self.min_entry_version > 1:
-            request = self.abort_requests.get(cluster_id)
-            is_own = request and cluster.epoch == 0 and request.requester == cluster.coordinator
-            account = cluster.coordinator if is_own else None
-            divisor = VOTERS_PER_BUDGETED_EXPOSURE * (manifest.fault_limit + 1)
-            budget = MIN_EXPOSURE_BUDGET + manifest.roll_size // divisor
-            if self._exposure_totals[account] >= budget:
-                return
-            self._exposure_totals[account] += len(cluster.reserved_voters)
-        _increment_counts(self._exposure_counts, cluster.reserved_voters)
+    def _find_responsible_server(self, cluster: OpenCluster) -> int | None:
+        """Return the first coordinator, or the leader if that admitted a forged entry."""
+        if cluster.opening is None:
+            return None
+        is_authentic = is_signed_by_coordinator(self.manifest, cluster.opening)
+        return cluster.opening.coordinator if is_authentic else cluster.opening_leader
+
+    def _use_incident_budget(self, server: int, kind: str, voter_count: int) -> bool:
+        """Charge `voter_count` to `server`, and return whether any of its budget was left."""
+        manifest, used_count = self.manifest, self._incident_totals[server, kind]
+        self._incident_totals[server, kind] += voter_count
+        return used_count * manifest.fault_limit * VOTERS_PER_BUDGETED_INCIDENT < manifest.roll_size
 
     def _end_cluster(self, cluster_id: bytes) -> set[int]:
         """Remove an open cluster and its reservations, and return the voters that it reserved."""
-        voters = self.open_clusters.pop(cluster_id).reserved_voters
+        cluster = self.open_clusters.pop(cluster_id)
+        voters = cluster.reserved_voters
+        if cluster.opening is not None:
+            self.opening_counts[cluster.opening.coordinator] -= 1
         self._cluster_end_indexes[cluster_id] = self.size
         self.abort_requests.pop(cluster_id, None)
         self._grace_clusters.discard(cluster_id)

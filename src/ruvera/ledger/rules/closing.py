@@ -2,7 +2,7 @@
 
 from ruvera.election import entries
 from ruvera.election.entries import Rejection, Verdict, convert_to_ms
-from ruvera.ledger.rules.statements import judge_statements, verify_signed_entry
+from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
 
 
@@ -13,7 +13,7 @@ def judge_downtime_reported(state: ElectionState, entry: entries.DowntimeReporte
         return Verdict(Rejection.DUPLICATE)
     if entry.started_at_ms >= entry.ended_at_ms:
         return Verdict(Rejection.WRONG_TIME)
-    verify_signed_entry(state, entry, entry.server)
+    entries.verify_signed_entry(state.manifest, entry, entry.server)
     return Verdict()
 
 

@@ -11,8 +11,11 @@ from ruvera.election.exposure import is_balanced
 from ruvera.election.limits import MIN_SET_SIZE, compute_attester_count
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules.indexes import verify_indexes
-from ruvera.ledger.rules.statements import judge_statements, verify_signed_entry
+from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
+
+# Bounds the voters that a coordinator can reserve before any of its clusters has failed.
+MAX_OPEN_CLUSTER_COUNT = 500
 
 
 def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> Verdict:
@@ -24,13 +27,17 @@ def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> 
     verify_indexes([entry.coordinator], state.manifest.server_count)
     verify_indexes(entry.holders, state.manifest.server_count)
     verify_indexes(entry.voter_indexes, state.amendments.index_count)
+    if entry.coordinator in state.suspended_servers:
+        return Verdict(Rejection.SUSPENDED)
+    if state.opening_counts[entry.coordinator] >= MAX_OPEN_CLUSTER_COUNT:
+        return Verdict(Rejection.TOO_MANY_CLUSTERS)
     has_key = state.amendments.has_key
     voters = [item for item in entry.voter_indexes if not (state.is_free(item) and has_key(item))]
     return Verdict(unreserved_voters=tuple(voters))
 
 
 def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassigned) -> Verdict:
-    verify_signed_entry(state, entry, state.leader)
+    entries.verify_signed_entry(state.manifest, entry, state.leader)
     return judge_successor(state, entry)
 
 
@@ -66,7 +73,7 @@ def judge_abort_requested(state: ElectionState, entry: entries.AbortRequested) -
         return Verdict(Rejection.DUPLICATE)
     if entry.requester not in (cluster.coordinator, state.leader):
         return Verdict(Rejection.VERIFICATION_FAILED)
-    verify_signed_entry(state, entry, entry.requester)
+    entries.verify_signed_entry(state.manifest, entry, entry.requester)
     return Verdict()
 
 

@@ -3,16 +3,10 @@
 from collections.abc import Collection
 
 from ruvera.election import entries
-from ruvera.election.checkpoint import verify_server_signature, verify_server_signatures
+from ruvera.election.checkpoint import verify_server_signatures
 from ruvera.election.entries import JointEntry, Rejection, Verdict
 from ruvera.election.limits import compute_closing_quorum
 from ruvera.ledger.state import ElectionState
-
-
-def verify_signed_entry(state: ElectionState, entry: entries.SignedEntry, signer: int) -> None:
-    """Raise VerificationError unless the server `signer` signed `entry`."""
-    digest = entries.compute_entry_digest(state.manifest.digest, entry)
-    verify_server_signature(state.manifest, signer, digest, entry.signature)
 
 
 def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collection[int]) -> bool:

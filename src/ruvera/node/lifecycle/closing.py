@@ -13,15 +13,9 @@ from ruvera.election.entries import (
     convert_to_ms,
 )
 from ruvera.ledger.state import Phase
-from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.statements import STATEMENT_TIMEOUT_S, Proposal, StatementExchange
-from ruvera.runtime import call_periodically
-
-# A leader can block a step by reporting too few live servers, or by splitting the prepares of its
-# term. Only a new term helps then.
-STEP_TIMEOUT_S = timing.ROUND_TIMEOUT_S / 3
 
 
 class Closing:
@@ -43,14 +37,8 @@ class Closing:
         self._exchange = exchange
         self._store = store
         self._latest_proposals: dict[type, Proposal] = {}
-        self._interval_index = 0
-        self._due_step: tuple[int | None, ...] | None = None
         exchange.add_source(self._list_proposals)
         context.machine.subscribe(self._handle_entry)
-
-    def start(self) -> None:
-        """Start the timer."""
-        call_periodically(self._context.runtime, timing.PEER_TIMEOUT_S, self._check_step_timeout)
 
     def describe_blocker(self) -> str | None:
         """Return what the close waits for, once the grace has ended or its start is overdue."""
@@ -89,22 +77,6 @@ class Closing:
             yield Proposal(GraceEnded(ended_at_ms), clock.is_transition_due())
         elif state.is_total_final:
             yield from self._list_closing_proposals(state.compute_closing_root())
-
-    def _check_step_timeout(self) -> None:
-        """Suspect the leader at a multiple of STEP_TIMEOUT_S, so that all servers do so at once."""
-        replica, state = self._context.replica, self._context.state
-        interval_index = int(self._clock.get_time_s() // STEP_TIMEOUT_S)
-        if interval_index == self._interval_index:
-            return
-        self._interval_index = interval_index
-        has_grace_ended = state.grace_ended_index is not None
-        is_due = state.phase is Phase.OPEN and (
-            state.is_total_final if has_grace_ended else self._clock.is_transition_overdue(0.0)
-        )
-        step = (replica.term, state.grace_started_index, state.grace_ended_index)
-        if is_due and step == self._due_step and replica.is_ready:
-            replica.suspect_leader(f"closing made no progress for {STEP_TIMEOUT_S:g} s")
-        self._due_step = step if is_due else None
 
     def _list_closing_proposals(self, root: bytes) -> Iterator[Proposal]:
         term, prepared_term = self._context.replica.term, self._context.state.prepared_term

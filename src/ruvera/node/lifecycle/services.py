@@ -7,6 +7,7 @@ from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.closing import Closing
 from ruvera.node.lifecycle.decryption import Decryption
 from ruvera.node.lifecycle.key_generation import KeyGeneration
+from ruvera.node.lifecycle.leader_monitor import LeaderMonitor
 from ruvera.node.lifecycle.statements import StatementExchange
 
 
@@ -18,6 +19,7 @@ class Lifecycle:
         self.exchange = StatementExchange(context)
         self.key_generation = KeyGeneration(context, self.clock, self.exchange)
         self.closing = Closing(context, self.clock, self.exchange, closing_store)
+        self.leader_monitor = LeaderMonitor(context, self.clock)
         self.abort_consent = AbortConsent(context, self.exchange)
         self.decryption = Decryption(context, self.key_generation, closing_store)
 
@@ -26,7 +28,7 @@ class Lifecycle:
         self.clock.start()
         self.exchange.start()
         self.key_generation.start()
-        self.closing.start()
+        self.leader_monitor.start()
 
     def describe_blocker(self) -> str | None:
         """Return what keeps the election from its next phase, or None."""

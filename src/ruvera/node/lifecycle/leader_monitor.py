@@ -1,0 +1,69 @@
+"""Deposes a leader that commits what it is sent, and yet keeps the election from progressing."""
+
+from collections import Counter
+
+from ruvera.ledger.state import Phase
+from ruvera.node import timing
+from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.runtime import call_periodically
+
+INTERVAL_S = timing.ROUND_TIMEOUT_S / 3
+# One stalled cluster with an honest coordinator spans fewer intervals.
+MAX_FAILED_INTERVAL_COUNT = round(timing.ROUND_TIMEOUT_S / INTERVAL_S) + 2
+
+
+class LeaderMonitor:
+    """Judges the leader at multiples of INTERVAL_S, so that all servers suspect it at once."""
+
+    def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
+        self._context = context
+        self._clock = clock
+        self._interval_index = 0
+        self._due_step: tuple[int | None, ...] | None = None
+        self._open_clusters: set[bytes] = set()
+        self._subtotal_count = self._abort_count = 0
+        self._failed_interval_counts: Counter[int | None] = Counter()
+
+    def start(self) -> None:
+        """Start the timer."""
+        call_periodically(self._context.runtime, timing.PEER_TIMEOUT_S, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        replica = self._context.replica
+        interval_index = int(self._clock.get_time_s() // INTERVAL_S)
+        if interval_index != self._interval_index:
+            self._interval_index = interval_index
+            for reason in (self._check_closing(), self._check_clusters()):
+                if reason is not None and replica.is_ready:
+                    replica.suspect_leader(reason)
+
+    def _check_closing(self) -> str | None:
+        """Detect a leader that lists too few servers as live, or splits its term's prepares."""
+        state = self._context.state
+        has_grace_ended = state.grace_ended_index is not None
+        is_due = state.phase is Phase.OPEN and (
+            state.is_total_final if has_grace_ended else self._clock.is_transition_overdue(0.0)
+        )
+        step = (self._context.replica.term, state.grace_started_index, state.grace_ended_index)
+        was_due, self._due_step = step == self._due_step, step if is_due else None
+        return f"closing made no progress for {INTERVAL_S:g} s" if is_due and was_due else None
+
+    def _check_clusters(self) -> str | None:
+        """Detect a leader that invents clusters, seizes them, or replaces no coordinator."""
+        state = self._context.state
+        open_clusters = {key for key, item in state.open_clusters.items() if item.reserved_voters}
+        stalled_count = len(open_clusters & self._open_clusters)
+        failure_count = stalled_count + state.abort_count - self._abort_count
+        success_count = len(state.subtotal_indexes) - self._subtotal_count
+        self._open_clusters = open_clusters
+        self._subtotal_count, self._abort_count = len(state.subtotal_indexes), state.abort_count
+        if failure_count <= success_count:
+            if success_count:
+                self._failed_interval_counts.clear()
+            return None
+        leader = self._context.replica.leader_index
+        self._failed_interval_counts[leader] += 1
+        if self._failed_interval_counts[leader] < MAX_FAILED_INTERVAL_COUNT:
+            return None
+        return f"most clusters failed in {MAX_FAILED_INTERVAL_COUNT} intervals of {INTERVAL_S:g} s"

@@ -1,0 +1,109 @@
+"""The ledger's bounds on what a server achieves with invented or failed clusters."""
+
+import pytest
+
+from ruvera.election.entries import (
+    ClusterAborted,
+    ClusterOpened,
+    ClusterReassigned,
+    Rejection,
+    TermStarted,
+    encode_entry,
+)
+from ruvera.ledger.rules.clusters import MAX_OPEN_CLUSTER_COUNT
+from tests.support.elections import create_test_election
+from tests.support.ledgers import add_signature, open_ledger
+
+LEADER = 2
+
+
+def create_ledger(server_count=5):
+    ledger = open_ledger(create_test_election(server_count, 300))
+    ledger.append_entry(TermStarted(LEADER, LEADER))
+    return ledger
+
+
+def append_opening(ledger, coordinator, voters=(), signer=None, cluster_id=None):
+    entry = ClusterOpened(cluster_id or ledger.rng.randbytes(32), coordinator, tuple(voters), ())
+    return ledger.append_signed_entry(entry, coordinator if signer is None else signer)
+
+
+def abort_open_clusters(ledger):
+    for cluster_id, cluster in list(ledger.state.open_clusters.items()):
+        voters = cluster.reserved_voters
+        assert ledger.append_entry(ClusterAborted(cluster_id, None, voters, voters)).is_accepted
+
+
+def test_stalled_cluster_suspends_its_first_coordinator_and_not_the_successor():
+    ledger = create_ledger()
+    append_opening(ledger, 1, range(10), cluster_id=bytes(32))
+    ledger.append_entry(ClusterReassigned(bytes(32), 3, 1))
+    abort_open_clusters(ledger)
+    assert append_opening(ledger, 1, range(10)).rejection == Rejection.SUSPENDED
+    assert append_opening(ledger, 3, range(10)).is_accepted
+
+
+def test_fourth_dissolve_suspends_a_coordinator():
+    ledger = create_ledger()
+    for _ in range(4):
+        cluster_id, proof = ledger.create_dissolve_proof(10, 10)
+        assert append_opening(ledger, 1, range(10), cluster_id=cluster_id).is_accepted
+        assert ledger.append_entry(ClusterAborted(cluster_id, proof, (), ())).is_dissolved
+    assert ledger.state.suspended_servers == {1}
+
+
+def test_forged_opening_counts_against_the_leader_that_admitted_it():
+    ledger = create_ledger()
+    ledger.append_entry(TermStarted(1, 1))
+    ledger.append_entry(TermStarted(LEADER, 4))
+    append_opening(ledger, 1, range(10), signer=LEADER)
+    ledger.append_entry(TermStarted(3, 3))
+    abort_open_clusters(ledger)
+    assert ledger.state.suspended_servers == {LEADER}
+
+
+@pytest.mark.parametrize("signer", [0, 1])
+def test_leader_admits_an_opening_only_with_the_signature_of_its_coordinator(signer):
+    ledger = create_ledger()
+    entry = add_signature(ledger.election, ClusterOpened(bytes(32), 1, (0,), ()), signer)
+    assert ledger.machine.is_admissible(encode_entry(entry)) == (signer == 1)
+
+
+def test_at_most_f_servers_are_suspended_and_each_failure_excuses_one_of_theirs():
+    ledger = create_ledger(9)
+    append_opening(ledger, 0)
+    for coordinator, expected in [(0, {0}), (1, {0, 1}), (3, {0}), (4, {0, 4}), (5, set())]:
+        append_opening(ledger, coordinator)
+        abort_open_clusters(ledger)
+        assert ledger.state.suspended_servers == expected
+
+
+def test_adopted_cluster_counts_against_no_server():
+    ledger = create_ledger()
+    ledger.append_entry(ClusterReassigned(bytes(32), 3, 1))
+    abort_open_clusters(ledger)
+    assert not ledger.state.suspended_servers
+
+
+def test_coordinator_has_a_bounded_number_of_open_clusters():
+    ledger = create_ledger()
+    cluster_id = ledger.open_cluster(range(10))
+    for _ in range(MAX_OPEN_CLUSTER_COUNT - 1):
+        assert append_opening(ledger, 0).is_accepted
+    assert append_opening(ledger, 0).rejection == Rejection.TOO_MANY_CLUSTERS
+    assert append_opening(ledger, 1).is_accepted
+    ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10)))
+    assert append_opening(ledger, 0).is_accepted
+
+
+@pytest.mark.parametrize(("server_count", "expected_count"), [(4, 280), (5, 30), (9, 20)])
+def test_invented_clusters_raise_the_counts_of_a_tenth_of_the_roll(server_count, expected_count):
+    ledger = create_ledger(server_count)
+    state = ledger.state
+    for first_voter in range(0, 280, 10):
+        append_opening(ledger, 0, range(first_voter, first_voter + 10))
+    append_opening(ledger, 1, range(280, 300))
+    abort_open_clusters(ledger)
+    for get_count in (state.get_exposure_count, state.get_absence_count, state.get_report_count):
+        assert sum(map(get_count, range(280))) == expected_count
+        assert sum(map(get_count, range(280, 300))) == 20
