@@ -107,6 +107,7 @@ def test_device(vector):
         ("one welcome before the opening", None),
         ("two welcomes before the opening", "not_open"),
         ("grace after a timely start", None),
+        ("one grace after a late start", None),
         ("grace after a late start", "closed"),
         ("cast in the grace after a late start", "closed"),
         ("unproven grace after a late start", None),

@@ -258,8 +258,14 @@ class Device:
             self._election_key = verify_election_key(manifest, welcome.opening_entry)
         status = BallotStatus(welcome.period, self._closes_at_s)
         # A join may already hold a seat, so only the answer to its Hello can end it.
-        if (state.attempt is None or not self.is_casting) and self._is_closed(welcome):
-            return self._refuse(RefusalReason.CLOSED, welcome.period)
+        if state.attempt is None or not self.is_casting:
+            period = verify_period(manifest, welcome.grace_entry, self._closes_at_s)
+            is_late = period is Period.GRACE and self._has_begun_late(welcome)
+            # One server may omit the extension that superseded this grace.
+            if is_late and not self._confirm_refusal(RefusalReason.CLOSED):
+                return Step(retry_after_s=0.0)
+            if is_late or period is Period.CLOSED:
+                return self._refuse(RefusalReason.CLOSED, welcome.period)
         if state.attempt is None and (not is_own_key or welcome.period is Period.BEFORE_OPENING):
             reason = RefusalReason.NOT_OPEN if is_own_key else RefusalReason.WRONG_CODE
             if not self._confirm_refusal(reason):
@@ -276,19 +282,14 @@ class Device:
             encode(state) if is_changed else None, next_frame_s=welcome.next_frame_ms / 1000
         )
 
-    def _is_closed(self, welcome: frames.Welcome) -> bool:
-        """Return whether the grace has provably ended, or has begun before this voter did.
-
-        Either clock may be wrong, so the device's and the gateway's must both say "late".
-        """
-        period = verify_period(self._manifest, welcome.grace_entry, self._closes_at_s)
+    def _has_begun_late(self, welcome: frames.Welcome) -> bool:
+        """Return whether the voter is late by both the device's and the gateway's clock."""
         began_at_s = self._get_begin_time_s()
-        is_late = (
+        return (
             self._state.attempt_count == 0
             and began_at_s >= self._closes_at_s
             and self.wall_clock() - began_at_s < -welcome.time_until_close_ms / 1000
         )
-        return period is Period.CLOSED or (period is Period.GRACE and is_late)
 
     def _start_attempt(self) -> None:
         """Create the next join, or as much of it as the election key and the choice allow."""

@@ -314,8 +314,12 @@ export class Device {
     }
     let refusal: RefusalReason | null = null;
     // A join may already hold a seat, so only the answer to its Hello can end it.
-    if ((!this.#state.attempt || !this.isActive) && (await this.#isClosed(welcome))) {
-      return this.#refuse("closed", period);
+    if (!this.#state.attempt || !this.isActive) {
+      const provenPeriod = await verifyPeriod(manifest, welcome.graceEntry, this.#closesAtS);
+      const isLate = provenPeriod === "grace" && this.#hasBegunLate(welcome);
+      // One server may omit the extension that superseded this grace.
+      if (isLate && !this.#confirmRefusal("closed")) return { retryAfterMs: 0 };
+      if (isLate || provenPeriod === "closed") return this.#refuse("closed", period);
     }
     if (!this.#state.attempt && (!isOwnKey || period === "before_opening")) {
       refusal = isOwnKey ? "not_open" : "wrong_code";
@@ -329,18 +333,14 @@ export class Device {
     return { state: encodeDeviceState(this.#state), nextFrameMs };
   }
 
-  /**
-   * Returns whether the grace has provably ended, or has begun before this voter did.
-   * Either clock may be wrong, so the device's and the gateway's must both say "late".
-   */
-  async #isClosed({ graceEntry, timeUntilCloseMs }: Welcome): Promise<boolean> {
-    const period = await verifyPeriod(this.manifest, graceEntry, this.#closesAtS);
+  /** Returns whether the voter is late by both the device's and the gateway's clock. */
+  #hasBegunLate({ timeUntilCloseMs }: Welcome): boolean {
     const beganAtS = this.#getBeginTimeS();
-    const isLate =
+    return (
       this.#state.attempt_count === 0 &&
       beganAtS >= this.#closesAtS &&
-      Date.now() - 1000 * beganAtS < -timeUntilCloseMs;
-    return period === "closed" || (period === "grace" && isLate);
+      Date.now() - 1000 * beganAtS < -timeUntilCloseMs
+    );
   }
 
   /** Creates a join if there is none, and the election key and the choice are known. */
