@@ -15,6 +15,9 @@ from ruvera.serialization import Record
 
 MessageT = TypeVar("MessageT", bound=Record)
 
+# Servers with the same monotonic clock, as on one machine, would otherwise all tick at once.
+_TICK_ORIGIN_STEP_S = 0.037
+
 
 class Runtime(Protocol):
     """One server's clock, randomness and connections to the other servers."""
@@ -88,6 +91,16 @@ class Storage(Protocol):
         """Apply `operations` atomically and in call order; call `on_durable` after fsync."""
 
 
+def compute_tick_delay_s(runtime: Runtime, interval_s: float) -> float:
+    """Return the delay to the next tick of `interval_s` that is at least half an interval away.
+
+    A server's ticks are multiples of `interval_s` from one origin, so its timers share wake-ups.
+    A wake-up costs more than most callbacks; see journal/ballot-cpu.md.
+    """
+    time_s = runtime.get_monotonic_s() + runtime.server_index * _TICK_ORIGIN_STEP_S
+    return 1.5 * interval_s - (time_s + interval_s / 2) % interval_s
+
+
 def call_periodically(runtime: Runtime, interval_s: float, callback: Callable[[], None]) -> None:
     """Run `callback` every `interval_s` for the life of the server."""
 
@@ -96,3 +109,33 @@ def call_periodically(runtime: Runtime, interval_s: float, callback: Callable[[]
         callback()
 
     runtime.call_later(interval_s, run_callback)
+
+
+class ConditionalTimer:
+    """After `start`, runs `callback` every `interval_s` until `is_needed` returns False."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        interval_s: float,
+        callback: Callable[[], None],
+        is_needed: Callable[[], bool],
+    ) -> None:
+        self._runtime = runtime
+        self._interval_s = interval_s
+        self._callback = callback
+        self._is_needed = is_needed
+        self._is_scheduled = False
+
+    def start(self) -> None:
+        """Schedule the next tick, unless one is scheduled."""
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            delay_s = compute_tick_delay_s(self._runtime, self._interval_s)
+            self._runtime.call_later(delay_s, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        self._is_scheduled = False
+        if self._is_needed():
+            self.start()
+            self._callback()

@@ -4,8 +4,10 @@ import asyncio
 import logging
 import operator
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import reduce
+from math import ceil
 from random import Random, SystemRandom
 from typing import Any
 
@@ -30,6 +32,7 @@ class LoopRuntime:
         self._loop = asyncio.get_running_loop()
         self._handlers: dict[type[Record], Callable[[int, Any], None]] = {}
         self._decoder: Decoder[Record] | None = None
+        self._callbacks_by_due_ms: defaultdict[int, list[Callable[[], None]]] = defaultdict(list)
         self._is_closed = False
 
     def close(self) -> None:
@@ -47,10 +50,12 @@ class LoopRuntime:
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         """Run `callback` once, after at least `delay_s`."""
         if delay_s <= 0:
-            self._loop.call_soon(self._fire_timer, 0.0, callback)
-        else:
-            due_s = time.monotonic() + delay_s
-            self._loop.call_later(delay_s + _TIMER_RESOLUTION_S, self._fire_timer, due_s, callback)
+            self._loop.call_soon(self._run_callbacks, (callback,))
+            return
+        due_ms = ceil(1000 * (time.monotonic() + delay_s))
+        if due_ms not in self._callbacks_by_due_ms:
+            self._schedule_timer(due_ms)
+        self._callbacks_by_due_ms[due_ms].append(callback)
 
     def subscribe(
         self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]
@@ -88,10 +93,18 @@ class LoopRuntime:
         except Exception as error:
             abort_process(error)
 
-    def _fire_timer(self, due_s: float, callback: Callable[[], None]) -> None:
+    def _schedule_timer(self, due_ms: int) -> None:
+        delay_s = due_ms / 1000 - time.monotonic() + _TIMER_RESOLUTION_S
+        self._loop.call_later(delay_s, self._fire_timer, due_ms)
+
+    def _fire_timer(self, due_ms: int) -> None:
         # libuv counts a delay from the start of the loop iteration, so its timers can fire early.
-        remaining_s = due_s - time.monotonic()
-        if remaining_s > 0:
-            self.call_later(remaining_s, callback)
-        elif not self._is_closed:
-            call_or_abort(callback)
+        if 1000 * time.monotonic() < due_ms:
+            self._schedule_timer(due_ms)
+        else:
+            self._run_callbacks(self._callbacks_by_due_ms.pop(due_ms))
+
+    def _run_callbacks(self, callbacks: Iterable[Callable[[], None]]) -> None:
+        for callback in callbacks:
+            if not self._is_closed:
+                call_or_abort(callback)
