@@ -13,13 +13,13 @@ import asyncio
 import gc
 import json
 import sys
-from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count, pairwise
+from math import ceil
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -28,7 +28,8 @@ import click
 from msgspec.structs import replace
 
 from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import CAST_TIMEOUT_S, CONNECT_ROUND_TRIP_COUNT, VoterClient
+from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT
+from ruvera.client.voter import VoterClient
 from ruvera.crypto.signing import verify_signature
 from ruvera.election.checkpoint import verify_checkpoint
 from ruvera.election.entries import ClusterAborted, Entry, SubtotalCommitted, Verdict
@@ -37,23 +38,25 @@ from ruvera.errors import InvariantError
 from ruvera.ledger.replica import initialize_storage
 from ruvera.node.node import TallyNode
 from ruvera.protocol import frames
+from ruvera.protocol.device import CAST_TIMEOUT_S
 from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.roster import derive_cluster, verify_certificate, verify_members
 from ruvera.runtime import Runtime, Storage
 from ruvera.serialization import Record, encode
 from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
-from ruvera.simulator.summary import compute_percentile_s
 from ruvera.simulator.workload import TraceRow, read_trace
 from tests.simulation.device_socket import DeviceSocket, Frame
 from tests.simulation.election import SimulatedDevice
 from tests.simulation.event_loop import VirtualEventLoop
 from tests.simulation.world import START_WALL_TIME_S, Conditions, World
+from tests.support.closing import MemoryClosingStore
 from tests.support.elections import create_test_election
 
 REGION_ROUND_TRIPS_MS = ((0, 30, 60, 90), (30, 0, 50, 70), (60, 50, 0, 40), (90, 70, 40, 0))
 MAX_RTT_MS = 5000
-SLOW_RTT_MS = 3000
+SLOW_RTT_MS = 1000
+GRACE_S = 30
 TRACE_START_S = 25.0
 VOTING_PERIOD_S = 86_400
 # The gateway's view: a step ends when it receives or sends the first frame of this type.
@@ -73,8 +76,9 @@ class Scenario:
     server_count: int
     window_s: tuple[float, float]
     pareto_shape: float | None
-    slow_share: float
     browser_share: float
+    liar_share: float
+    liar_response_time_ms: int
 
 
 @dataclass(eq=False)
@@ -82,6 +86,7 @@ class TimedDevice(SimulatedDevice):
     """A device with the times of its cast and of the first frame of each type."""
 
     deal_compute_ms: int = 0
+    false_response_time_ms: int | None = None
     frame_times_s: dict[type, float] = field(default_factory=dict)
 
     @property
@@ -90,22 +95,23 @@ class TimedDevice(SimulatedDevice):
 
         Otherwise the slowest devices of a short trace would join after all others have left.
         """
-        connect_s = (CONNECT_ROUND_TRIP_COUNT + 1) * self.row.rtt_ms / 1000
-        return TRACE_START_S + self.row.arrival_s - connect_s
+        round_trip_count = 1 if self.row.reading_s else CONNECT_ROUND_TRIP_COUNT + 1
+        return TRACE_START_S + self.row.arrival_s - round_trip_count * self.row.rtt_ms / 1000
 
 
-class BrowserSocket(DeviceSocket):
-    """Adds `deal_compute_ms` to the reported response time and to the delay of each deal."""
+class TimedSocket(DeviceSocket):
+    """Applies the compute time of `device`, and its false response time if it has one."""
 
-    deal_compute_ms = 0
+    device: TimedDevice
 
     async def send(self, frame: bytes) -> None:
-        match decoded := self.deal_compute_ms and frames.decode_device_frame(frame):
+        compute_ms, false_time_ms = self.device.deal_compute_ms, self.device.false_response_time_ms
+        match decoded := (compute_ms or false_time_ms) and frames.decode_device_frame(frame):
             case frames.Hello():
-                response_time_ms = decoded.response_time_ms + self.deal_compute_ms
+                response_time_ms = false_time_ms or decoded.response_time_ms + compute_ms
                 frame = encode(replace(decoded, response_time_ms=response_time_ms))
             case frames.Deal():
-                await asyncio.sleep(self.deal_compute_ms / 1000)
+                await asyncio.sleep(compute_ms / 1000)
         await super().send(frame)
 
 
@@ -114,7 +120,10 @@ class Replay(World[TallyNode]):
 
     def __init__(self, seed: int, server_count: int, roll_size: int) -> None:
         self.election = create_test_election(
-            server_count, roll_size, closes_at_s=START_WALL_TIME_S + VOTING_PERIOD_S
+            server_count,
+            roll_size,
+            closes_at_s=START_WALL_TIME_S + VOTING_PERIOD_S,
+            grace_s=GRACE_S,
         )
         regions = [server.region for server in self.election.manifest.servers]
         super().__init__(seed, regions, self._boot_node, Conditions(jitter_fraction=0.05))
@@ -134,7 +143,8 @@ class Replay(World[TallyNode]):
         """Cast the ballot of `device`, and resume it if the device vanishes and returns."""
         row, store = device.row, MemoryStateStore()
         link = DeviceLink(row.rtt_ms / 1000, row.vanish_at, partial(self._open_socket, device))
-        casts = ((device.cast_s - self.now_s, row.choice), (row.return_after_s, None))
+        start_s = device.cast_s - (row.reading_s or 0)
+        casts = ((start_s - self.now_s, row.choice), (row.return_after_s, None))
         for delay_s, choice in casts:
             if device.result is not None or delay_s is None:
                 break
@@ -148,9 +158,15 @@ class Replay(World[TallyNode]):
                 connector=link.connect,
                 device_class=DEVICE_CLASSES[row.behavior],
                 rng=rng,
+                wall_clock=lambda: START_WALL_TIME_S + self.now_s,
             )
             with suppress(DeviceVanishedError):
-                device.result = await client.cast(choice)
+                if row.reading_s and choice is not None:
+                    await client.open()
+                    await asyncio.sleep(device.cast_s - self.now_s)
+                device.result = await client.cast(
+                    choice if device.commitment_digests else row.choice
+                )
             device.has_vanished |= device.result is None
             device.commitment_digests = client.device.commitment_digests
         device.finish_s = self.now_s
@@ -158,7 +174,7 @@ class Replay(World[TallyNode]):
     def verify_count(self, devices: list[TimedDevice]) -> None:
         """Close the election, and compare every server's result with the counted choices."""
         self.wall_time_origin_s += VOTING_PERIOD_S - self.now_s
-        self.run_until(lambda: all(context.state.counts for context in self.contexts), 60)
+        self.run_until(lambda: all(context.state.counts for context in self.contexts), 5 * GRACE_S)
         self.run_until(lambda: all(device.finish_s for device in devices), CAST_TIMEOUT_S, 1)
         subtotals = [item.subtotal for item in self.entries if isinstance(item, SubtotalCommitted)]
         digests = {
@@ -178,7 +194,14 @@ class Replay(World[TallyNode]):
 
     def _boot_node(self, runtime: Runtime, storage: Storage) -> TallyNode:
         identity = self.election.identities[runtime.server_index]
-        node = TallyNode(runtime, storage, self.election.manifest, self.election.roll, identity)
+        node = TallyNode(
+            runtime,
+            storage,
+            self.election.manifest,
+            self.election.roll,
+            identity,
+            MemoryClosingStore(),
+        )
         node.start()
         return node
 
@@ -186,13 +209,13 @@ class Replay(World[TallyNode]):
         if verdict.is_accepted:
             self.entries.append(entry)
 
-    async def _open_socket(self, device: TimedDevice, server: ServerInfo) -> BrowserSocket:
+    async def _open_socket(self, device: TimedDevice, server: ServerInfo) -> TimedSocket:
         def record_frame(_socket: DeviceSocket, frame: Frame) -> None:
             device.frame_times_s.setdefault(type(frame), self.now_s)
 
         host = self.hosts[self.election.manifest.servers.index(server)]
-        socket = BrowserSocket(host, record_frame)
-        socket.deal_compute_ms = device.deal_compute_ms
+        socket = TimedSocket(host, record_frame)
+        socket.device = device
         return socket
 
 
@@ -228,20 +251,23 @@ def create_device(row: TraceRow, scenario: Scenario, rng: Random) -> TimedDevice
     if shape := scenario.pareto_shape:
         rtt_ms = 70 * rng.paretovariate(shape) / 2 ** (1 / shape)
         row = replace(row, rtt_ms=min(rtt_ms, MAX_RTT_MS))
-    if rng.random() < scenario.slow_share:
-        row = replace(row, rtt_ms=SLOW_RTT_MS)
-    is_browser = rng.random() < scenario.browser_share
-    return TimedDevice(row, deal_compute_ms=rng.randint(300, 2000) if is_browser else 0)
+    device = TimedDevice(row)
+    if rng.random() < scenario.browser_share:
+        device.deal_compute_ms = rng.randint(300, 2000)
+    if rng.random() < scenario.liar_share:
+        device.row = replace(row, vanish_at=1 / 8, return_after_s=None)
+        device.false_response_time_ms = scenario.liar_response_time_ms
+    return device
 
 
-def compute_percentiles_s(durations_s: Iterable[float], *percents: int) -> list[float]:
+def compute_percentiles_s(durations_s: Iterable[float], *percents: float) -> list[float]:
     """Return the given percentiles of `durations_s`."""
-    histogram_ms = Counter(round(duration_s * 1000) for duration_s in durations_s)
-    return [compute_percentile_s(histogram_ms, percent) for percent in percents]
+    values_s = sorted(durations_s)
+    return [round(values_s[ceil(len(values_s) * percent / 100) - 1], 3) for percent in percents]
 
 
 def summarize_run(devices: list[TimedDevice], entries: list[Entry]) -> dict[str, object]:
-    """Return the figures of the measured `devices`. Latencies are p50, p90, p99 and maximum."""
+    """Return the figures of the measured `devices`. Latencies: p50, p90, p99, p99.9, maximum."""
     summary: dict[str, object] = {
         "devices": len(devices),
         "without_receipt": sum(not device.has_receipt for device in devices),
@@ -255,7 +281,7 @@ def summarize_run(devices: list[TimedDevice], entries: list[Entry]) -> dict[str,
         groups["other_latency_s"] = [item for item in devices if item.row.rtt_ms < SLOW_RTT_MS]
     for name, group in groups.items():
         latencies_s = (device.finish_s - device.cast_s for device in group)
-        summary[name] = compute_percentiles_s(latencies_s, 50, 90, 99, 100)
+        summary[name] = compute_percentiles_s(latencies_s, 50, 90, 99, 99.9, 100)
     intervals = [
         pairwise([device.cast_s, *map(device.frame_times_s.get, STEP_ENDS.values())])
         for device in devices
@@ -299,7 +325,8 @@ def replay_trace(scenario: Scenario, trace_path: Path, seed: int) -> dict[str, o
 @click.option("--servers", "server_count", default=20, show_default=True)
 @click.option("--window-s", type=(float, float), default=(1, 9.5), help="Arrivals to measure.")
 @click.option("--pareto-shape", type=float, help="Draw Pareto round trips with a median of 70 ms.")
-@click.option("--slow-share", default=0.0, help="Share of devices with a round trip of 3 s.")
+@click.option("--liar-share", default=0.0, help="Share that misstates its speed and never deals.")
+@click.option("--liar-response-time-ms", default=60_000, help="The response time that they state.")
 @click.option("--browser-share", default=0.0, help="Share that computes a deal in 0.3 to 2 s.")
 def main(traces: tuple[Path, ...], **options: Any) -> None:
     """Replay each two-option trace of TRACES, and print one JSON line for each."""

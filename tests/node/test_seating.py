@@ -84,7 +84,7 @@ def test_three_voters_cannot_overstate_the_wait(claim_count, expected_s):
 def test_exposed_voters_are_seated_first_and_with_two_spares():
     exposed = create_voters(30, exposure_count=1)
     [roster] = list_rosters(create_voters(20) + exposed)
-    assert (len(roster), roster[:9]) == (29, exposed[:9])
+    assert (len(roster), roster[:4]) == (22, exposed[:4])
 
 
 def test_no_roster_uses_up_the_companions_of_a_voter_in_a_third_sum():
@@ -93,7 +93,7 @@ def test_no_roster_uses_up_the_companions_of_a_voter_in_a_third_sum():
     assert list_rosters(voters) == [voters]
 
 
-@pytest.mark.parametrize(("unexposed_count", "exposed_count"), [(10, 5), (20, 10), (36, 17)])
+@pytest.mark.parametrize(("unexposed_count", "exposed_count"), [(10, 2), (20, 5), (42, 9)])
 def test_last_rosters_seat_every_exposed_voter_that_can_be_balanced(unexposed_count, exposed_count):
     voters = create_voters(unexposed_count) + create_voters(exposed_count, exposure_count=1)
     assert sum(list_sizes(voters, min_size=10, seats_everyone=True)) == len(voters)
@@ -134,9 +134,9 @@ def test_every_roster_can_finish_without_its_unreliable_members(unexposed_count,
 @pytest.mark.parametrize(
     ("exposure_counts", "expected"),
     [
-        ([1] * 5 + [0] * 10, range(15)),
-        ([1] * 6 + [0] * 11, [*range(5), *range(6, 17)]),
-        ([2, 1] + [0] * 21, range(1, 23)),
+        ([1] * 3 + [0] * 12, range(15)),
+        ([1] * 3 + [0] * 11, [0, 1, *range(3, 14)]),
+        ([2, 1] + [0] * 23, range(1, 25)),
         ([1] + [0] * 9, []),
     ],
 )

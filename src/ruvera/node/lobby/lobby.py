@@ -74,8 +74,8 @@ class Lobby:
             if ticket.voter_index in self._seated:
                 continue
             voter = self._pool.add_ticket(sender, ticket, now_s)
-            # A return restarts the quiet period only in an empty lobby, where it delays nobody.
-            if voter and self.voter_count == 1:
+            # A return restarts the quiet period only while no roster is possible anyway.
+            if voter and self.voter_count <= MIN_SET_SIZE:
                 self._reserve.record_arrival(now_s)
             elif voter and voter.first_arrived_s == now_s:
                 self._reserve.record_arrival(now_s, voter.claimed_cast_s)
@@ -93,7 +93,8 @@ class Lobby:
         if has_backlog := context.liveness.detect_backlog():
             self._pool.voters.clear()
         self._pool.remove_stale_tickets(now_s)
-        self._pool.expire_penalties(now_s)
+        if self._pool.expire_penalties(now_s):
+            self._reserve.record_arrival(now_s)
         self._watch_clusters(now_s)
         if has_backlog or not context.replica.is_live:
             self._reserve.record_arrival(now_s)

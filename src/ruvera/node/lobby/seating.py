@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from heapq import nsmallest
 from math import ceil
 
-from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM, compute_required_unexposed
+from ruvera.election.exposure import compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.node.lobby.messages import Ticket
@@ -124,12 +124,8 @@ def _select_reliable_members(
 
 def _compute_even_share(unexposed_count: int, exposed: list[WaitingVoter]) -> int:
     """Return how many of `unexposed_count` voters the next roster gets if all are seated."""
-    total_count = unexposed_count + min(len(exposed), unexposed_count // UNEXPOSED_PER_SECOND_SUM)
     share = max(USUAL_ROSTER_SIZE, _count_required_unexposed(exposed[:1]) + SPARE_COUNT)
-    roster_count = max(unexposed_count // share, 1)
-    if share == USUAL_ROSTER_SIZE:
-        roster_count = max(roster_count, ceil(total_count / MAX_CLUSTER_SIZE))
-    return ceil(unexposed_count / roster_count)
+    return ceil(unexposed_count / max(unexposed_count // share, 1))
 
 
 def _add_unreliable_members(

@@ -80,11 +80,14 @@ class TicketPool:
             if voter.expires_s > now_s and self._is_seatable(voter_index)
         }
 
-    def expire_penalties(self, now_s: float) -> None:
-        """Disregard the reports and absences of voters who have waited for MAX_PENALTY_S."""
+    def expire_penalties(self, now_s: float) -> bool:
+        """Make each voter reliable after MAX_PENALTY_S, and return whether any became so."""
+        has_expired = False
         for voter in self.voters.values():
-            if now_s - voter.arrived_s >= MAX_PENALTY_S:
+            if not voter.is_reliable and now_s - voter.arrived_s >= MAX_PENALTY_S:
                 voter.report_count = voter.absence_count = 0
+                has_expired = True
+        return has_expired
 
     def forget_departed_voters(self) -> None:
         """Forget the first arrival of each voter who is not waiting."""

@@ -1,0 +1,170 @@
+"""When a coordinator certifies, dissolves or is replaced, also if peers lie. Times are virtual."""
+
+import pytest
+
+from ruvera.crypto.elgamal import encode_ciphertexts, seal
+from ruvera.crypto.proofs import prove_sealed
+from ruvera.election.entries import ClusterAborted, ClusterReassigned
+from ruvera.ledger.state import ElectionState
+from ruvera.node.coordinator.finishing import Dissolving
+from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
+from ruvera.node.coordinator.round import Round, Stage
+from ruvera.node.coordinator.supervisor import request_adoption
+from ruvera.node.evidence.messages import EvidenceStored
+from ruvera.node.lobby.messages import StartCluster
+from ruvera.protocol import frames
+from ruvera.protocol.digests import compute_release_context
+from ruvera.serialization import encode
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.observers import list_entries, record_frames, record_messages
+
+BEFORE_DEAL, BEFORE_CONFIRM, BEFORE_RELEASE = 1 / 8, 3 / 8, 5 / 8
+
+
+def wait_for_cluster(election):
+    """Return the ID and the coordinator of the first open cluster."""
+    election.world.run_until(lambda: election.get_state().open_clusters, 10, poll_interval_s=0.005)
+    [(cluster_id, cluster)] = election.get_state().open_clusters.items()
+    return cluster_id, cluster.coordinator
+
+
+def is_certificate(request):
+    return isinstance(frames.decode_server_frame(request.frame), frames.Certificate)
+
+
+def deliver_only_some_certificates(election, count):
+    """Run until a coordinator has sent its 20 certificates, of which only `count` arrive."""
+    certificates = []
+
+    def should_drop(request):
+        if not is_certificate(request):
+            return False
+        certificates.append(request)
+        return count < len(certificates) <= 20
+
+    record_messages(election, ForwardRequest, should_drop)
+    election.wait_until(lambda: len(certificates) >= 20, 10, "certificates")
+    election.world.run_for(0.2)
+
+
+@pytest.mark.parametrize(("dropout_count", "expected_abort_count"), [(4, 0), (5, 1)])
+@pytest.mark.parametrize("vanish_at", [BEFORE_DEAL, BEFORE_CONFIRM])
+def test_twenty_members_need_sixteen_confirmations(
+    election, vanish_at, dropout_count, expected_abort_count
+):
+    certificates = record_frames(election, frames.Certificate)
+    election.add_devices(dropout_count, vanish_at=vanish_at)
+    election.add_devices(20 - dropout_count)
+    election.world.run_for(20)
+    assert len(list_entries(election, ClusterAborted)) == expected_abort_count
+    assert bool(certificates) == (expected_abort_count == 0)
+    assert election.list_exposed_voters() == []
+
+
+@pytest.mark.parametrize(
+    ("dropout_count", "certificate_count", "expected_ballot_count"),
+    [(4, 0, 20), (5, 0, 0), (5, 10, 20)],
+)
+def test_successor_needs_the_quorum_unless_a_certificate_is_out(
+    election, dropout_count, certificate_count, expected_ballot_count
+):
+    election.add_devices(20 - dropout_count, region=1, rtt_ms=70)
+    election.world.run_for(0.5)
+    election.add_devices(dropout_count, region=1, rtt_ms=70, vanish_at=BEFORE_RELEASE)
+    _, coordinator = wait_for_cluster(election)
+    deliver_only_some_certificates(election, certificate_count)
+    election.crash_server(coordinator)
+    election.wait_until(lambda: not election.get_state().open_clusters, 15, "end of the cluster")
+    assert election.get_state().ballot_count == expected_ballot_count
+    assert election.list_exposed_voters() == []
+
+
+def test_no_certificate_leaves_before_the_draft_is_durable(election):
+    certificates = record_frames(election, frames.Certificate)
+    confirmations = record_frames(election, frames.Confirm)
+    end_s = election.world.now_s + 10
+    record_messages(election, EvidenceStored, lambda _: election.world.now_s < end_s)
+    devices = election.add_devices(20, rtt_ms=70)
+    election.world.run_for(10)
+    assert (len(confirmations), certificates) == (20, [])
+    wait_for_receipts(election, devices, timeout_s=10)
+
+
+def test_dissolve_that_a_certificate_has_overtaken_is_reconsidered(election):
+    devices = election.add_devices(20, rtt_ms=70)
+    cluster_id, coordinator = wait_for_cluster(election)
+    cluster_round = election.world.hosts[coordinator].program.coordinator.rounds[cluster_id]
+    releases = record_frames(election, frames.Release)
+    record_messages(election, ForwardReply, lambda _: releases)
+    election.wait_until(lambda: len(releases) == 20, 5, "releases")
+    election.world.message_filters.pop()
+    cluster_round.enter_stage(Dissolving(cluster_round))
+    wait_for_receipts(election, devices, timeout_s=10)
+
+
+def test_exposed_members_are_trimmed_from_a_set_that_dropouts_unbalanced(election, monkeypatch):
+    monkeypatch.setattr(ElectionState, "get_exposure_count", lambda _, voter: int(voter < 4))
+    devices = election.add_devices(4 + 14)
+    election.add_devices(2, vanish_at=BEFORE_DEAL)
+    election.world.run_for(12)
+    assert election.get_state().ballot_count == 3 + 14
+    wait_for_receipts(election, devices + election.add_devices(20), timeout_s=10)
+    assert list_entries(election, ClusterAborted) == []
+    finish_election(election)
+
+
+@pytest.mark.parametrize("frame_type", [frames.Deal, frames.Report, frames.Release])
+def test_server_that_claims_every_member_cannot_disturb_the_cluster(election, frame_type):
+    starts, liar = record_messages(election, StartCluster), election.world.hosts[2].runtime
+    devices = election.add_devices(20, region=1, rtt_ms=300)
+    cluster_id, coordinator = wait_for_cluster(election)
+    key, messages = election.fetch_election_key(), []
+    for position, ticket in enumerate(starts[0][2].tickets, 1):
+        ciphertexts, context = [seal(key, 1, 1)], compute_release_context(cluster_id, position)
+        proof = prove_sealed(key, context, ciphertexts, [(1, 1)], election.rng)
+        fields = {
+            frames.Deal: (b"", b"", bytes(64)),
+            frames.Report: (1,),
+            frames.Release: (encode_ciphertexts(ciphertexts), proof),
+        }
+        frame = encode(frame_type(cluster_id, *fields[frame_type]))
+        liar.send(coordinator, AttachMember(cluster_id, ticket.voter_index, ticket.join_id, True))
+        messages.append(ForwardReply(ticket.voter_index, frame))
+    for _ in range(16):
+        for message in messages:
+            liar.send(coordinator, message)
+        election.world.run_for(0.1)
+    assert all(device.has_receipt for device in devices)
+
+
+def test_voter_whose_invalid_ballot_a_gateway_passed_on_is_reported(election, monkeypatch):
+    monkeypatch.setattr("ruvera.node.gateway.admission.verify_new_join", lambda *_: None)
+    election.add_devices(1, behavior="invalid_ballot")
+    wait_for_receipts(election, election.add_devices(20), timeout_s=20)
+    assert [entry.reported_voters for entry in list_entries(election, ClusterAborted)] == [(0,)]
+
+
+def test_forged_roster_copy_does_not_stop_a_successor(election):
+    cluster_id, liar = bytes(32), election.world.hosts[2]
+    liar.runtime.broadcast(range(5), ForwardRequest(cluster_id, (), b"not a roster", True))
+    request_adoption(election.world.hosts[1].program.context, cluster_id, 0)
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 25, "abort")
+
+
+def test_live_coordinator_that_withholds_its_round_is_replaced(election, monkeypatch):
+    devices = election.add_devices(20, rtt_ms=300)
+    cluster_id, coordinator = wait_for_cluster(election)
+    cluster_round = election.world.hosts[coordinator].program.coordinator.rounds[cluster_id]
+    cluster_round.stage = Stage(cluster_round)
+    monkeypatch.setattr(cluster_round, "check_timers", lambda: None)
+    wait_for_receipts(election, devices, timeout_s=90)
+    assert len(list_entries(election, ClusterReassigned)) == 1
+    assert election.list_exposed_voters() == []
+
+
+def test_leader_aborts_a_cluster_that_no_coordinator_ends(election, monkeypatch):
+    election.add_devices(20, rtt_ms=300)
+    wait_for_cluster(election)
+    for method_name in ("handle_reply", "check_timers"):
+        monkeypatch.setattr(Round, method_name, lambda *_: None)
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 155, "abort")

@@ -1,0 +1,79 @@
+"""Broken links and slow servers. Times are virtual."""
+
+from itertools import permutations
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.entries import ClusterOpened
+from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.routing import Envelope
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.observers import list_entries, record_messages
+
+
+def list_followers(election):
+    return [host.index for host in election.world.hosts if host.index != election.find_leader()]
+
+
+@pytest.mark.parametrize("link", list(permutations(range(3), 2)), ids=str)
+def test_voters_get_receipts_although_one_direction_of_a_link_is_cut(election, link):
+    sender, receiver = (list_followers(election)[rank] for rank in link)
+    election.world.block_links([sender], [receiver])
+    wait_for_receipts(election, election.add_devices(65, spread_s=2), timeout_s=30)
+    assert election.list_exposed_voters() == []
+
+
+@pytest.mark.parametrize("server_count", [5, 9])
+def test_voters_get_receipts_although_followers_reach_only_the_leader(election):
+    election.world.block_links(list_followers(election), list_followers(election))
+    wait_for_receipts(election, election.add_devices(150, spread_s=10), timeout_s=40)
+    assert election.list_exposed_voters() == []
+    election.world.heal_partitions()
+    election.world.run_for(1)
+    envelopes = record_messages(election, Envelope)
+    wait_for_receipts(election, election.add_devices(20), timeout_s=10)
+    assert envelopes == []
+
+
+@pytest.mark.parametrize("field", ["origin", "destination", "payload"])
+def test_changed_envelope_is_dropped(election, field):
+    world, envelopes = election.world, record_messages(election, Envelope)
+    world.block_links(list_followers(election), list_followers(election))
+    election.add_devices(20)
+    election.wait_until(lambda: envelopes, 10, "envelope")
+    _, relay, envelope = envelopes[0]
+    values = {"origin": relay, "destination": 5, "payload": envelope.payload[:-1] + b"\x7f"}
+    world.rejected_messages.clear()
+    world.hosts[relay].runtime.send(
+        envelope.destination, replace(envelope, **{field: values[field]})
+    )
+    world.run_for(0.1)
+    assert [text.split(":")[0] for text in world.rejected_messages] == ["envelope"]
+
+
+@pytest.mark.parametrize("fsync_s", [1.0, 2.5])
+@pytest.mark.parametrize("server_count", [8])
+def test_server_with_a_slow_disk_gets_no_role(election, fsync_s):
+    slow_server = list_followers(election)[0]
+    election.world.hosts[slow_server].extra_fsync_s = fsync_s
+    wait_for_receipts(election, election.add_devices(40), timeout_s=30)
+    election.world.run_for(5)
+    earlier_count = len(list_entries(election, ClusterOpened))
+    submissions = record_messages(election, SubmitTickets)
+    wait_for_receipts(election, election.add_devices(100, spread_s=1), timeout_s=10)
+    openings = list_entries(election, ClusterOpened)[earlier_count:]
+    assert slow_server not in {holder for entry in openings for holder in entry.holders}
+    assert slow_server not in {receiver for _, receiver, _ in submissions}
+
+
+@pytest.mark.parametrize("server_count", [12])
+def test_unreachable_server_is_chosen_as_neither_coordinator_nor_holder(election):
+    context = election.world.hosts[1].program.context
+    election.world.block_links([5], [1])
+    context.liveness.probe_server(5)
+    election.world.run_for(1.5)
+    placement = Placement(context)
+    assert {placement.select_coordinator([]) for _ in range(50)} == {1, 9}
+    assert 5 not in placement.select_holders(10, [1])

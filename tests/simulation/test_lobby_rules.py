@@ -1,0 +1,226 @@
+"""The lobby's four rules, with the production servers and client. Times are virtual."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.entries import ClusterAborted
+from ruvera.ledger.state import ElectionState
+from ruvera.node.lobby.messages import StartCluster, SubmitTickets
+from ruvera.node.lobby.reserve import WaitReason
+from ruvera.node.timing import QUIET_PERIOD_S
+from ruvera.serialization import encode
+from tests.simulation.device_socket import DeviceSocket
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.observers import list_entries, list_roster_sizes, record_messages
+from tests.simulation.outages import end_outage, start_outage
+
+
+def list_wait_reasons(election):
+    reasons = (node.lobby.wait_reason for node in election.world.list_programs())
+    return [reason for reason in reasons if reason]
+
+
+def send_hello(election, voter_index, earlier_wait_ms=0):
+    """Join on a connection that answers nothing, and return its socket."""
+    hello = replace(election.create_hello(voter_index), earlier_wait_ms=earlier_wait_ms)
+    socket = DeviceSocket(election.world.hosts[1], lambda *_: None)
+    socket.deliver_to_server(encode(hello))
+    return socket
+
+
+def reload_page(election, voter_index, duration_s):
+    """Join anew every 2 s, without stating the earlier wait, and leave for 0.2 s in between."""
+    for _ in range(duration_s // 2):
+        socket = send_hello(election, voter_index)
+        election.world.run_for(1.8)
+        socket._session.handle_disconnect()
+        election.world.run_for(0.2)
+
+
+def add_steady_traffic(election, voter_count, interval_s):
+    devices = []
+    for _ in range(voter_count):
+        devices += election.add_devices(1, rtt_ms=70)
+        election.world.run_for(interval_s)
+    return devices
+
+
+def compute_max_latency_s(devices):
+    return max(device.finish_s - device.row.arrival_s for device in devices)
+
+
+@pytest.mark.parametrize("voter_count", [20, 35, 40, 44, 59, 65, 90])
+def test_burst_has_receipts_within_ten_seconds(election, voter_count):
+    devices = election.add_devices(voter_count, spread_s=1)
+    election.add_devices(1, spread_s=1, vanish_at=1 / 8)
+    wait_for_receipts(election, devices, timeout_s=10)
+    assert min(list_roster_sizes(election)) >= 20
+
+
+def test_two_hundred_voters_a_minute_have_receipts_within_ten_seconds(election):
+    devices = add_steady_traffic(election, 260, interval_s=0.3)[160:220]
+    wait_for_receipts(election, devices)
+    assert compute_max_latency_s(devices) < 10
+
+
+def test_end_of_steady_traffic_strands_nobody(election):
+    wait_for_receipts(election, add_steady_traffic(election, 305, interval_s=0.125))
+
+
+def test_slow_lobbies_hand_their_voters_to_one_root(election):
+    for region in range(4):
+        election.add_devices(4, region=region, rtt_ms=70)
+    election.world.run_for(1)
+    assert max(node.lobby.voter_count for node in election.world.list_programs()) == 16
+    assert list_wait_reasons(election) == [WaitReason.TOO_FEW_VOTERS]
+    election.add_devices(4, rtt_ms=70)
+    election.world.run_for(1)
+    assert list_wait_reasons(election) == [WaitReason.RECENT_ARRIVAL]
+    wait_for_receipts(election, election.devices, timeout_s=6)
+    assert list_wait_reasons(election) == []
+
+
+@pytest.mark.parametrize(("voter_count", "expected_s"), [(19, 60), (12, 60), (10, 150)])
+def test_small_group_is_seated_after_its_wait(election, voter_count, expected_s):
+    devices = election.add_devices(voter_count, rtt_ms=70)
+    wait_for_receipts(election, devices)
+    assert expected_s < compute_max_latency_s(devices) < expected_s + 3
+
+
+def test_three_liars_cannot_force_a_small_roster(election):
+    election.add_devices(9, rtt_ms=70)
+    for voter_index in (100, 101, 102):
+        send_hello(election, voter_index, earlier_wait_ms=200_000)
+    election.world.run_for(10)
+    assert max(node.lobby.voter_count for node in election.world.list_programs()) == 12
+    assert list_roster_sizes(election) == []
+
+
+def test_reload_does_not_restart_the_wait_of_a_single_voter(election):
+    reload_page(election, 100, duration_s=60)
+    devices = election.add_devices(1, voter_index=100) + election.add_devices(11)
+    wait_for_receipts(election, devices, timeout_s=10)
+
+
+def test_reloading_voter_does_not_hold_the_reserve(election):
+    devices = election.add_devices(20, rtt_ms=70)
+    reload_page(election, 100, duration_s=10)
+    assert all(device.has_receipt for device in devices)
+
+
+def test_dissolve_does_not_restart_the_wait(election):
+    devices = election.add_devices(12, rtt_ms=70)
+    election.world.run_for(55)
+    election.add_devices(4, vanish_at=1 / 8)
+    wait_for_receipts(election, devices, timeout_s=30)
+    [abort] = list_entries(election, ClusterAborted)
+    assert abort.dissolve_proof is not None
+
+
+@pytest.mark.parametrize("close_delay_s", [5, 3600])
+def test_false_reports_of_every_voter_only_delay_them(election, monkeypatch, close_delay_s):
+    monkeypatch.setattr(ElectionState, "get_report_count", lambda *_: 255)
+    election.schedule_close(close_delay_s)
+    wait_for_receipts(election, election.add_devices(20), timeout_s=150)
+
+
+def test_voters_of_a_lost_roster_are_seated_with_the_reserve(election):
+    starts = record_messages(election, StartCluster, should_drop=lambda _: len(starts) == 1)
+    election.add_devices(15, rtt_ms=70)
+    election.world.run_for(10)
+    election.add_devices(5, rtt_ms=70)
+    election.world.run_for(1.9)
+    election.add_devices(20, rtt_ms=70)
+    wait_for_receipts(election, election.devices, timeout_s=10)
+
+
+def test_reserve_waits_for_the_close_and_the_quiet_period(election):
+    election.schedule_close(delay_s=55)
+    election.add_devices(45, rtt_ms=70)
+    election.world.run_for(50)
+    assert list_roster_sizes(election) == [20]
+    assert list_wait_reasons(election) == [WaitReason.BEFORE_CLOSE]
+    for delay_s in (QUIET_PERIOD_S - 1, 2 * QUIET_PERIOD_S - 2):
+        election.add_devices(1, reading_s=5 + delay_s, rtt_ms=70)
+    wait_for_receipts(election, election.devices, timeout_s=5 + 3 * QUIET_PERIOD_S)
+    assert list_roster_sizes(election) == [20, 27]
+    finish_election(election)
+
+
+def test_reserve_grows_with_the_traffic(election):
+    election.schedule_close(delay_s=20)
+    devices = election.add_devices(400, spread_s=4, rtt_ms=70)
+    election.world.run_for(19)
+    assert 50 <= sum(not device.has_receipt for device in devices) < 70
+
+
+def test_reserve_waits_for_the_members_of_an_open_cluster(election):
+    election.schedule_close(delay_s=3)
+    election.add_devices(15, vanish_at=5 / 8, rtt_ms=70)  # They confirm but never release.
+    devices = election.add_devices(5, rtt_ms=70)
+    election.world.run_for(1)
+    devices += election.add_devices(20, rtt_ms=70)
+    election.world.run_for(2 + QUIET_PERIOD_S + 2)
+    assert list_wait_reasons(election) == [WaitReason.OPEN_CLUSTER]
+    wait_for_receipts(election, devices, timeout_s=10 + QUIET_PERIOD_S)
+    finish_election(election)
+
+
+def test_quiet_period_restarts_after_an_outage(election):
+    election.schedule_close(delay_s=5)
+    election.add_devices(12, region=0, rtt_ms=70)
+    election.world.run_for(5 + QUIET_PERIOD_S - 2)
+    start_outage(election, "partition")
+    election.world.run_for(2)
+    end_outage(election)
+    election.world.run_for(QUIET_PERIOD_S - 2)
+    assert list_roster_sizes(election) == []
+    wait_for_receipts(election, election.devices, timeout_s=15)
+
+
+def test_reserve_is_seated_before_a_wait_nears_five_minutes(election):
+    election.schedule_close(delay_s=55)
+    devices = election.add_devices(12, rtt_ms=70)
+    for index in range(16):
+        election.add_devices(1, reading_s=60 + 15 * index, rtt_ms=70)
+    wait_for_receipts(election, devices)
+    assert 240 < compute_max_latency_s(devices) < 250
+
+
+@pytest.mark.parametrize(("grace_s", "remaining_s"), [(5, 4), (60, 15), (60, 1)])
+def test_ten_voters_are_seated_shortly_before_the_grace_ends(election, grace_s, remaining_s):
+    election.schedule_close(delay_s=5)
+    devices = election.add_devices(10, reading_s=5 + grace_s - remaining_s, rtt_ms=70)
+    wait_for_receipts(election, devices)
+    finish_election(election)
+
+
+@pytest.mark.parametrize("grace_s", [15])
+def test_stalled_cluster_does_not_hold_the_reserve_past_the_grace(election):
+    election.schedule_close(delay_s=3)
+    election.add_devices(20, vanish_at=5 / 8, rtt_ms=70)
+    election.world.run_for(1)
+    wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
+
+
+@pytest.mark.parametrize("field", ["signature", "join_id", "gateway", "voter_index"])
+@pytest.mark.parametrize("message_type", [SubmitTickets, StartCluster])
+def test_forged_ticket_enters_no_roster(election, message_type, field):
+    submissions = record_messages(election, SubmitTickets, lambda _: len(submissions) <= 10)
+    for voter_index in range(100, 110):
+        socket = send_hello(election, voter_index)
+        election.world.run_for(0.2)
+        socket._session.handle_disconnect()
+    ticket, *valid_tickets = [message.tickets[0] for _, _, message in submissions]
+    values = {"signature": bytes(64), "join_id": bytes(32), "gateway": 5, "voter_index": 10**6}
+    if hasattr(ticket.join.header, field):
+        header = replace(ticket.join.header, **{field: values[field]})
+        ticket = replace(ticket, join=replace(ticket.join, header=header))
+    else:
+        ticket = replace(ticket, **{field: values[field]})
+    message = SubmitTickets((ticket,))
+    if message_type is StartCluster:
+        message = StartCluster(bytes(32), (ticket, *valid_tickets), False)
+    election.world.hosts[2].runtime.send(0, message)
+    wait_for_receipts(election, election.add_devices(20), timeout_s=10)
+    assert list_roster_sizes(election) == [20]
