@@ -30,6 +30,7 @@ def run_seed(seed: int, voter_count: int, vanishing_share: float) -> Counter[str
             election.add_devices(1, DURATION_S, vanish_at=vanish_at, vote_again_after_s=20)
         election.world.run_for(rng.uniform(0, DURATION_S))
         election.silence_devices(election.devices[: round(vanishing_share * voter_count)])
+        election.world.run_for(DURATION_S)
         finish_election(election)
         return count_lost_voters(election)
 

@@ -7,6 +7,7 @@ from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.gateway import gateway as gateway_module
 from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
 from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.node.lobby.placement import Placement
 from ruvera.node.routing import Envelope
 from ruvera.protocol import frames
 from ruvera.protocol.digests import compute_join_id
@@ -203,6 +204,17 @@ def test_silent_device_loses_its_position(election, monkeypatch, voters_per_s):
     assert (silent.is_redirected, present.is_redirected) == (True, False)
 
 
+def test_devices_that_vanished_three_seconds_ago_get_no_seat_near_close(election):
+    election.schedule_close(delay_s=60)
+    vanishing_devices = election.add_devices(15, rtt_ms=70)
+    election.world.run_for(30)
+    election.silence_devices(vanishing_devices)
+    election.world.run_for(3)
+    rosters = record_frames(election, frames.Roster)
+    wait_for_receipts(election, election.add_devices(45, rtt_ms=70))
+    assert min(item.header.voter_index for _, roster in rosters for item in roster.members) == 15
+
+
 @pytest.mark.parametrize("is_queued", [False, True])
 def test_cast_that_is_about_to_time_out_gets_no_seat(election, monkeypatch, is_queued):
     limit_capacity(election, monkeypatch, voters_per_s=0 if is_queued else 1000)
@@ -260,6 +272,15 @@ def test_congested_gateway_queues_voters_until_it_recovers(election):
     wait_for_receipts(election, devices)
     assert not host.program.gateway.is_overloaded
     finish_election(election)
+
+
+def test_idle_gateway_queues_voters_while_their_coordinator_lags(election, monkeypatch):
+    host = select_follower(election)
+    coordinator = 4 if election.find_leader() == 0 else 0
+    monkeypatch.setattr(Placement, "select_coordinator", lambda *_: coordinator)
+    election.world.hosts[coordinator].extra_fsync_s = 0.8
+    election.add_devices(300, spread_s=4, region=host.region, rtt_ms=200)
+    election.wait_until(lambda: host.program.gateway.queued_count, 5, "queue")
 
 
 @pytest.mark.parametrize("server_count", [20])

@@ -147,6 +147,7 @@ def test_half_of_all_devices_vanish_at_once_in_the_last_minute(election, before_
     devices = election.add_devices(160, spread_s=60)
     election.world.run_for(60 - before_close_s)
     election.silence_devices(devices[::2])
+    election.world.run_for(before_close_s + 1)
     finish_election(election)
     assert any(device.has_vanished for device in devices)
     assert not count_lost_voters(election)

@@ -19,6 +19,7 @@ from ruvera.node.gateway.member_relay import MemberRelay
 from ruvera.node.gateway.ticket_sender import TicketSender
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import extract_certificate
 from ruvera.serialization import Decoder, encode
@@ -89,6 +90,13 @@ class AdmittedCasts:
         if attempt is not None and attempt.relay.cluster_id == cluster_id:
             attempt.relay.forward_reply(frame)
 
+    def has_lagging_coordinators(self) -> bool:
+        """Return whether most of the seated casts depend on a server that lags."""
+        lagging_servers = self._context.replica.lagging_servers
+        attempts = self._attempts.values() if lagging_servers else ()
+        coordinators = [item.relay.coordinator for item in attempts if item.relay.cluster_id]
+        return 2 * sum(server in lagging_servers for server in coordinators) > len(coordinators)
+
     def advance_casts(self) -> None:
         """Act on the ledger's state of every cast. Call it on every tick."""
         live_time_s = self._live_clock.get_time_s()
@@ -113,12 +121,15 @@ class AdmittedCasts:
                 cast.session.redirect()
 
     def _wait_for_seat(self, attempt: _Attempt) -> None:
-        context, session = self._context, attempt.cast.session
+        context, cast, session = self._context, attempt.cast, attempt.cast.session
         is_over = get_final_index(context.state) is not None
-        if is_over or attempt.cast.is_expired(context.runtime.get_monotonic_s()):
+        if is_over or cast.is_expired(context.runtime.get_monotonic_s()):
             session.finish(build_refusal(context, frames.RefusalReason.TOO_FEW_VOTERS))
         elif attempt.tickets.is_cut_off():
             session.redirect()
+        elif session.get_silence_s() > PEER_TIMEOUT_S / 2 + 2 * cast.hello.response_time_ms / 1000:
+            # A roster with many vanished members cannot even dissolve, and exposes the others.
+            attempt.tickets.withdraw()
         else:
             session.wait_reason = frames.WaitReason.LOBBY
             attempt.tickets.send_if_due()

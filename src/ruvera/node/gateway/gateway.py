@@ -313,8 +313,8 @@ class Gateway:
         else:
             self._redirect_sessions(now_s)
         self._admitted.advance_casts()
-        # Near close, a device must notice a silent gateway in time to join the last cluster.
-        max_interval_s = self._clock.get_time_until_close_s()
+        # Near close, both ends must notice the other's silence before the last clusters form.
+        max_interval_s = self._clock.get_time_until_close_s() - ROUND_TIMEOUT_S
         for session in [*self._pending_sessions, *(cast.session for cast in self._admitted)]:
             session.check_timers(now_s, max_interval_s)
 
@@ -342,5 +342,7 @@ class Gateway:
             self._limit.record_sample(voter_count, lag_s > LEADER_CONGESTED_LAG_S, min_limit=1)
         else:
             # The ledger's view also covers queues in the network, on the disk and at the leader.
-            is_lagging = self._context.replica.is_lagging
+            is_lagging = (
+                self._context.replica.is_lagging or self._admitted.has_lagging_coordinators()
+            )
             self._limit.record_sample(voter_count, is_lagging or lag_s > CONGESTED_LAG_S)

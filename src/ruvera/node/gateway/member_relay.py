@@ -34,7 +34,7 @@ class MemberRelay:
         self.cluster_id = cluster_id
         self._context = context
         self._clock = clock
-        self._coordinator: int | None = None
+        self.coordinator: int | None = None
         self._last_request = b""
         self._last_reply: bytes | None = None
         self._last_request_s = self._last_contact_s = self._unknown_since_s = clock.get_time_s()
@@ -48,7 +48,7 @@ class MemberRelay:
             self.cluster_id, self._unknown_since_s = message.cluster_id, now_s
         if self.cluster_id != message.cluster_id:
             return False
-        self._coordinator = sender
+        self.coordinator = sender
         self._last_request_s = self._last_contact_s = now_s
         if message.frame != self._last_request:
             self._last_request, self._last_reply = message.frame, None
@@ -60,39 +60,39 @@ class MemberRelay:
     def forward_reply(self, frame: bytes) -> None:
         """Pass the device's `frame` to the coordinator."""
         self._last_reply = frame
-        if self._coordinator is not None:
-            self._context.runtime.send(self._coordinator, ForwardReply(self.voter_index, frame))
+        if self.coordinator is not None:
+            self._context.runtime.send(self.coordinator, ForwardReply(self.voter_index, frame))
 
     def follow_cluster(self, cluster_id: bytes, now_s: float) -> None:
         """Keep this member attached to the coordinator of `cluster_id`, which has not ended."""
         context = self._context
         is_due = now_s - self._last_contact_s >= ATTACH_INTERVAL_S
         if cluster := context.state.open_clusters.get(cluster_id):
-            is_due |= cluster.coordinator != self._coordinator
-            self._coordinator = cluster.coordinator
+            is_due |= cluster.coordinator != self.coordinator
+            self.coordinator = cluster.coordinator
         else:
             self._adopt_if_overdue(cluster_id, now_s)
-        if is_due and self._coordinator is not None:
+        if is_due and self.coordinator is not None:
             self._last_contact_s = now_s
             has_roster = self.cluster_id is not None
             message = AttachMember(cluster_id, self.voter_index, self.join_id, has_roster)
-            context.runtime.send(self._coordinator, message)
-            context.liveness.probe_server(self._coordinator)
+            context.runtime.send(self.coordinator, message)
+            context.liveness.probe_server(self.coordinator)
 
     def is_cut_off(self, now_s: float) -> bool:
         """Return whether the link to the coordinator is broken, and no other route has worked."""
-        is_unreachable = self._coordinator in self._context.liveness.unreachable_servers
+        is_unreachable = self.coordinator in self._context.liveness.unreachable_servers
         return is_unreachable and now_s - self._last_request_s >= DEVICE_TIMEOUT_S
 
     def _may_coordinate(self, sender: int, cluster_id: bytes) -> bool:
         """Trust the ledger's coordinator or, before ClusterOpened, the roster's sender."""
         if cluster := self._context.state.open_clusters.get(cluster_id):
             return sender == cluster.coordinator
-        return self.cluster_id is None or self._coordinator in (None, sender)
+        return self.cluster_id is None or self.coordinator in (None, sender)
 
     def _adopt_if_overdue(self, cluster_id: bytes, now_s: float) -> None:
         context = self._context
-        is_orphan = self._coordinator not in context.replica.live_servers
+        is_orphan = self.coordinator not in context.replica.live_servers
         timeout_s = ORPHAN_ADOPTION_TIMEOUT_S if is_orphan else ADOPTION_TIMEOUT_S
         if now_s - self._unknown_since_s >= timeout_s:
             self._unknown_since_s = now_s

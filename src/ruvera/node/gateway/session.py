@@ -101,6 +101,10 @@ class Session:
         now_s = self._last_progress_s = self._runtime.get_monotonic_s()
         self._heartbeat_due_s = now_s + self._compute_interval_s(now_s, inf)
 
+    def get_silence_s(self) -> float:
+        """Return the age of the request that the device has not answered, or 0."""
+        return max(0.0, self._runtime.get_monotonic_s() + DEVICE_TIMEOUT_S - self._reply_due_s)
+
     def announce_wait(self, reason: WaitReason, expected_wait_s: float) -> None:
         """Send a heartbeat now, and later ones as rarely as after `expected_wait_s`."""
         now_s = self._runtime.get_monotonic_s()

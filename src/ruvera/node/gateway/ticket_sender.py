@@ -39,15 +39,16 @@ class TicketSender:
         return self._is_routed() and waited_s >= DEVICE_TIMEOUT_S
 
     def reset(self) -> None:
-        """Record that the voter is reserved, which makes every lobby discard the ticket."""
+        """Record that no lobby holds the ticket, as after a reservation."""
         self._lobby = None
 
     def withdraw(self) -> None:
-        """Remove the ticket, so that no cluster waits for a device that has left."""
+        """Remove the ticket until the next `send_if_due`, so that no absent device is seated."""
         if self._lobby is not None:
             message = WithdrawTicket(self._cast.voter_index, self._cast.join_id)
             lobbies = sorted({self._lobby, self._placement.get_root_lobby()})
             self._context.runtime.broadcast(lobbies, message)
+            self.reset()
 
     def _is_routed(self) -> bool:
         return self._lobby in self._context.liveness.unreachable_servers
