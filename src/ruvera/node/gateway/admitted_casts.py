@@ -126,7 +126,9 @@ class AdmittedCasts:
         if is_over or cast.is_expired(context.runtime.get_monotonic_s()):
             session.finish(build_refusal(context, frames.RefusalReason.TOO_FEW_VOTERS))
         elif attempt.tickets.is_cut_off():
-            session.redirect()
+            # The ticket may have arrived by another route, so it stays while the device moves.
+            attempt.tickets.reset()
+            session.redirect(server_index=self._placement.get_root_lobby())
         elif session.get_silence_s() > PEER_TIMEOUT_S / 2 + 2 * cast.hello.response_time_ms / 1000:
             # A roster with many vanished members cannot even dissolve, and exposes the others.
             attempt.tickets.withdraw()
