@@ -16,6 +16,7 @@ from ruvera.protocol.collectors import DealCollector
 from ruvera.serialization import Record, encode
 from tests.simulation.device_socket import DeviceSocket, Frame
 from tests.simulation.election import SimulatedElection
+from tests.support.ledgers import add_statements
 
 
 def propose_second_set(election: SimulatedElection) -> None:
@@ -41,6 +42,7 @@ def abort_released_cluster(election: SimulatedElection) -> None:
         if not is_done and isinstance(message, EvidenceStored) and message.is_complete:
             is_done = True
             entry = ClusterAborted(message.cluster_id, None, (), ())
+            entry = add_statements(election.configuration, entry, None)
             election.world.schedule(0, _submit_entries, election, entry)
         return True
 
@@ -51,7 +53,7 @@ def resubmit_counted_ballots(election: SimulatedElection) -> None:
     """Submit the last stored subtotal again, validly attested, under a new cluster ID."""
     entry, cluster_id = election.ledger.subtotals[-1], election.rng.randbytes(32)
     subtotal = replace(entry.subtotal, cluster_id=cluster_id)
-    digest = compute_subtotal_digest(election.manifest.digest, subtotal)
+    digest = compute_subtotal_digest(election.manifest.digest, subtotal, entry.completion_digest)
     identities = election.configuration.identities
     attestations = tuple(
         ServerSignature(item.server_index, identities[item.server_index].signing_key.sign(digest))
@@ -61,7 +63,7 @@ def resubmit_counted_ballots(election: SimulatedElection) -> None:
         election,
         ClusterOpened(cluster_id, entry.holders[0], subtotal.voter_indexes, entry.holders),
         replace(entry, subtotal=subtotal, attestations=attestations),
-        ClusterAborted(cluster_id, None, (), ()),
+        add_statements(election.configuration, ClusterAborted(cluster_id, None, (), ()), None),
     )
 
 
