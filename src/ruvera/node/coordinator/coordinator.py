@@ -122,9 +122,11 @@ class Coordinator:
                 cluster_round.check_timers()
 
     def _is_responsible(self, cluster_id: bytes) -> bool:
-        state = self._context.state
+        state, own_index = self._context.state, self._context.runtime.server_index
         if cluster := state.open_clusters.get(cluster_id):
-            return cluster.coordinator == self._context.runtime.server_index
+            return cluster.coordinator == own_index
+        if own_index in state.suspended_servers:
+            return False
         can_open = state.phase is Phase.OPEN and state.grace_ended_index is None
         return can_open and state.get_cluster_end_index(cluster_id) is None
 

@@ -10,7 +10,7 @@ from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.round import Round, Stage
 from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.node.lobby.tickets import get_exposure_count
-from ruvera.node.submission import RetryingSubmitter
+from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, Deal
@@ -63,7 +63,7 @@ class Dealing(Stage):
         entry = ClusterOpened(
             cluster_round.cluster_id, own_index, tuple(deals.positions), self._holders
         )
-        self._opening = encode_entry(entry)
+        self._opening = encode_entry(sign_entry(context, entry))
         self._submitter = RetryingSubmitter(context)
 
     def build_request(self, voter: int) -> bytes | None:

@@ -65,11 +65,11 @@ class Supervisor:
 
     def _handle_tick(self) -> None:
         replica, open_clusters = self._context.replica, self._context.state.open_clusters
-        if not replica.is_leader or not replica.is_live:
-            self._first_seen_s = {}
-            return
         now_s = self._clock.get_time_s()
+        # Followers track the ages too, so that a change of leader restarts no timeout.
         self._first_seen_s = {key: self._first_seen_s.get(key, now_s) for key in open_clusters}
+        if not replica.is_leader or not replica.is_live:
+            return
         self._submitted_s = {
             cluster_id: time_s
             for cluster_id, time_s in self._submitted_s.items()
@@ -101,7 +101,9 @@ class Supervisor:
 
     def _select_successor(self, cluster: OpenCluster) -> int:
         context = self._context
-        avoided = context.liveness.slow_servers | {cluster.coordinator}
+        avoided = (
+            context.liveness.slow_servers | context.state.suspended_servers | {cluster.coordinator}
+        )
         candidates = [server for server in context.replica.live_servers if server not in avoided]
         holders = [holder for holder in cluster.holders if holder in candidates]
         return context.runtime.rng.choice(holders or candidates or context.replica.live_servers)

@@ -158,13 +158,13 @@ class Placement:
     def _refresh_workers(self) -> None:
         """Group the usable servers by region. The leader is last, or omitted in a large one."""
         replica = self._context.replica
-        slow_servers = self._context.liveness.slow_servers
-        view = (replica.live_servers, replica.leader_index, slow_servers)
+        excluded = self._context.liveness.slow_servers | self._context.state.suspended_servers
+        view = (replica.live_servers, replica.leader_index, excluded)
         if view == self._view:
             return
         self._view = view
         self._workers = {}
-        usable_servers = [server for server in replica.live_servers if server not in slow_servers]
+        usable_servers = [server for server in replica.live_servers if server not in excluded]
         for server in usable_servers or [self._context.runtime.server_index]:
             self._workers.setdefault(self._regions[server], []).append(server)
         for workers in self._workers.values():
