@@ -19,7 +19,7 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, decode_device_frame
-from ruvera.runtime import call_periodically
+from ruvera.runtime import ConditionalTimer, call_periodically
 
 # The timeout of a dropout's deal is on the path of its clustermates' receipts.
 TICK_INTERVAL_S = timing.TICK_INTERVAL_S / 2
@@ -47,6 +47,9 @@ class Coordinator:
         self._fetcher = fetcher
         self._rosters = rosters
         self._clock = LiveClock(context)
+        self._timer = ConditionalTimer(
+            context.runtime, TICK_INTERVAL_S, self._handle_tick, lambda: bool(self.rounds)
+        )
         context.runtime.subscribe(StartCluster, self._handle_start)
         context.runtime.subscribe(ForwardReply, self._handle_reply)
         context.runtime.subscribe(AttachMember, self._handle_attach)
@@ -54,8 +57,7 @@ class Coordinator:
         context.machine.subscribe(self._handle_entry)
 
     def start(self) -> None:
-        """Start the timers."""
-        call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+        """Start to look for clusters that have no round."""
         call_periodically(self._context.runtime, ORPHAN_SCAN_INTERVAL_S, self._take_over_clusters)
 
     def _handle_start(self, sender: int, message: StartCluster) -> None:
@@ -150,4 +152,5 @@ class Coordinator:
     def _create_round(self, cluster_id: bytes, tickets: tuple[Ticket, ...]) -> Round:
         cluster_round = Round(self._context, self._placement, self._clock, cluster_id, tickets)
         self.rounds[cluster_id] = cluster_round
+        self._timer.start()
         return cluster_round
