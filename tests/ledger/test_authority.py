@@ -294,25 +294,49 @@ def test_claims_of_a_later_term_cause_ever_fewer_elections():
     assert cluster.find_leader() == leader and cluster.get_replica(leader).term < 1000
 
 
+def test_claims_of_several_servers_do_not_exhaust_the_votes_for_the_leader():
+    cluster = start_cluster(21)
+    leader, liars = cluster.find_leader(), cluster.list_followers()[:4]
+    for liar in liars * 25:
+        cluster.deliver_message(liar, leader, AcknowledgementBatch(2**31 - 1, ()))
+        cluster.world.run_for(0.3)
+        assert cluster.find_leader() == leader
+
+
+def build_superior_pre_vote(cluster, server):
+    status = cluster.get_replica(server)._election._voter.build_status()
+    return messages.PreVoteRequest(1, replace(status, last_term=2**30))
+
+
 def test_incessant_candidate_that_never_leads_does_not_prevent_an_election():
     cluster = start_cluster(5)
     liar, *honest_servers = cluster.list_followers()
     cluster.crash_servers([cluster.find_leader(), liar])
-
-    def interrupt_campaign(sender, receiver, message):
-        if isinstance(message, messages.PreVoteRequest) and receiver == liar:
-            request = replace(message, status=replace(message.status, last_term=2**30))
-            cluster.world.schedule(0.0001, cluster.deliver_message, liar, sender, request)
-        return True
+    size = len(cluster.committed)
 
     def request_votes():
         for voter in honest_servers:
+            cluster.deliver_message(liar, voter, build_superior_pre_vote(cluster, voter))
             request_vote(cluster, liar, voter, last_term=2**30)
         return len(cluster.committed) > size
 
-    size = len(cluster.committed)
-    cluster.world.message_filters.append(interrupt_campaign)
     cluster.world.run_until(request_votes, timeout_s=20)
+
+
+def test_candidate_gives_up_its_campaign_for_another_only_once():
+    cluster = start_cluster(5)
+    liar, candidate, *_ = cluster.list_followers()
+    cluster.crash_servers([cluster.find_leader(), liar])
+
+    def interrupt_campaign(sender, receiver, message):
+        if not isinstance(message, messages.PreVoteRequest):
+            return True
+        request = build_superior_pre_vote(cluster, sender)
+        cluster.world.schedule(0.0001, cluster.deliver_message, liar, sender, request)
+        return sender == candidate
+
+    cluster.world.message_filters.append(interrupt_campaign)
+    cluster.world.run_until(lambda: cluster.find_leader() == candidate, timeout_s=20)
 
 
 @pytest.mark.parametrize(("liar_count", "is_resumed"), [(1, True), (2, False)])

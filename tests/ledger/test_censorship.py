@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.election.entries import TermStarted, encode_entry
 from ruvera.ledger.leader import MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_ENTRIES
-from ruvera.ledger.messages import AcknowledgementBatch, Complaint, Submit
+from ruvera.ledger.messages import AcknowledgementBatch, Complaint, FetchReply, Submit
 from ruvera.ledger.payloads import MAX_PAYLOAD_BYTES
 from ruvera.ledger.submissions import CENSORSHIP_AGE_S, COMPLAINT_AGE_S, RESEND_AGE_S
 from tests.ledger.test_authority import request_vote
@@ -111,3 +111,15 @@ def test_leader_is_deposed_only_if_a_majority_suspects_it():
         cluster.world.run_for(7)
         cluster.wait_until_live(timeout_s=0)
     assert cluster.find_leader() != leader
+
+
+def test_complaint_does_not_interrupt_a_long_catch_up():
+    cluster = start_cluster(5)
+    leader, (liar, victim, *_) = cluster.find_leader(), cluster.list_followers()
+    cluster.world.message_filters.append(lambda _, __, message: not isinstance(message, FetchReply))
+    cluster.hosts[victim].wipe_disk()
+    cluster.start_servers([victim])
+    cluster.world.run_for(1)
+    cluster.deliver_message(liar, victim, Complaint(b"entry"))
+    cluster.world.run_for(CENSORSHIP_AGE_S - COMPLAINT_AGE_S + 1)
+    assert cluster.get_replica(victim).leader_index == leader

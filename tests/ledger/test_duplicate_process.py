@@ -42,6 +42,10 @@ def test_superseded_process_does_not_rejoin_in_a_cold_start():
     peers.clear()
     with pytest.raises(SupersededError):
         cluster.world.run_for(30)
+    successor = cluster.world.duplicates[replaced][0].program.replica._context
+    assert cluster.get_context(cluster.find_leader()).log.incarnations.is_current(
+        replaced, successor.nonce
+    )
 
 
 def test_leader_can_neither_forge_nor_replay_a_rejoined_entry():

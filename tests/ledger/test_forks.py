@@ -195,7 +195,7 @@ def test_server_is_silent_from_the_proof_of_a_fork_until_it_exits():
     other_cluster.restart_servers(other_cluster.indexes)
     other_cluster.wait_until_converged()
     victim, log = cluster.list_followers()[0], other_cluster.get_context(0).log
-    cluster.hosts[victim].extra_fsync_s = 5.0
+    cluster.hosts[victim].extra_fsync_s = 2.0
     proof = log.tree.prove_slice(2, 3, log.committed_size)
     cluster.deliver_message(1, victim, ForkProof(log.checkpoint, 2, log.tree.get_leaf(2), proof))
     records = cluster.record_messages(object)

@@ -188,7 +188,7 @@ class LeaderElection:
 
     def _start_vote(self, kind: ElectionKind) -> None:
         context = self._context
-        context.observe_term(self._terms.choose_next_term(kind))
+        context.observe_term(self._terms.choose_next_term())
         self._failed_kind = kind
         if self._voter.has_vote_budget(context.server_index):
             self._voter.use_vote_budget(context.server_index)

@@ -3,7 +3,6 @@
 from heapq import nlargest
 
 from ruvera.ledger.context import ReplicaContext
-from ruvera.ledger.messages import ElectionKind
 
 # A cycle is one term for each server.
 MAX_STEP_CYCLES = 16
@@ -21,13 +20,10 @@ class ReportedTerms:
         """Record that `server` claims to be in `term`."""
         self._terms[server] = term
 
-    def choose_next_term(self, kind: ElectionKind) -> int:
+    def choose_next_term(self) -> int:
         """Return a term of this server that exceeds the reported ones, as far as a step allows."""
         context = self._context
-        term = self._find_credible_term() + self._max_step
-        # A recovery takes the whole step, to outrank what only the lost servers have seen.
-        if kind is not ElectionKind.RECOVERY:
-            term = min(term, max(context.term, *self._terms))
+        term = min(self._find_credible_term() + self._max_step, max(context.term, *self._terms))
         return term + 1 + (context.server_index - term - 1) % context.manifest.server_count
 
     def compute_vote_limit(self) -> int:
