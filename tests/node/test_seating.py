@@ -62,7 +62,7 @@ def test_equal_devices_are_seated_in_order_of_arrival():
 
 @pytest.mark.parametrize(
     ("voter_count", "expected"),
-    [(19, []), (39, [39]), (44, [22, 22]), (65, [22, 22, 21]), (90, [23, 23, 22, 22])],
+    [(19, []), (39, [39]), (44, [22, 22]), (65, [21, 22, 22]), (90, [22, 22, 23, 23])],
 )
 def test_group_is_split_evenly(voter_count, expected):
     assert list_sizes(create_voters(voter_count), seats_everyone=True) == expected
@@ -81,6 +81,13 @@ def test_three_voters_cannot_overstate_the_wait(claim_count, expected_s):
     assert estimate_longest_wait_s(voters, now_s=1) == expected_s
 
 
+@pytest.mark.parametrize(("arrived_s", "is_selected"), [(0.3, True), (1.1, False)])
+def test_slow_device_overtakes_by_at_most_one_second(arrived_s, is_selected):
+    [slow_voter] = create_voters(1, response_time_ms=60_000, arrived_s=arrived_s)
+    [roster] = list_rosters([*create_voters(31), slow_voter], reserve_count=12)
+    assert (slow_voter in roster) == is_selected
+
+
 def test_exposed_voters_are_seated_first_and_with_two_spares():
     exposed = create_voters(30, exposure_count=1)
     [roster] = list_rosters(create_voters(20) + exposed)
@@ -93,7 +100,7 @@ def test_no_roster_uses_up_the_companions_of_a_voter_in_a_third_sum():
     assert list_rosters(voters) == [voters]
 
 
-@pytest.mark.parametrize(("unexposed_count", "exposed_count"), [(10, 2), (20, 5), (42, 9)])
+@pytest.mark.parametrize(("unexposed_count", "exposed_count"), [(10, 2), (20, 5), (44, 11)])
 def test_last_rosters_seat_every_exposed_voter_that_can_be_balanced(unexposed_count, exposed_count):
     voters = create_voters(unexposed_count) + create_voters(exposed_count, exposure_count=1)
     assert sum(list_sizes(voters, min_size=10, seats_everyone=True)) == len(voters)

@@ -6,8 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened
-from ruvera.node.lobby.messages import SubmitTickets
-from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.routing import Envelope
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import list_entries, record_messages
@@ -53,6 +52,22 @@ def test_changed_envelope_is_dropped(election, field):
     assert [text.split(":")[0] for text in world.rejected_messages] == ["envelope"]
 
 
+@pytest.mark.parametrize("is_mute", [False, True])
+def test_root_lobby_that_withholds_only_delays_the_voters(election, is_mute):
+    election.world.run_for(2)
+    root = election.world.hosts[0].program.placement.get_root_lobby()
+
+    def is_allowed(sender, _receiver, message):
+        if is_mute:
+            return sender != root or type(message).__module__.startswith("ruvera.ledger")
+        return sender != root or not isinstance(message, StartCluster)
+
+    election.world.message_filters.append(is_allowed)
+    devices = election.add_devices(60, spread_s=2)
+    election.add_devices(100, spread_s=120)
+    wait_for_receipts(election, devices, timeout_s=150)
+
+
 @pytest.mark.parametrize("fsync_s", [1.0, 2.5])
 @pytest.mark.parametrize("server_count", [8])
 def test_server_with_a_slow_disk_gets_no_role(election, fsync_s):
@@ -74,6 +89,6 @@ def test_unreachable_server_is_chosen_as_neither_coordinator_nor_holder(election
     election.world.block_links([5], [1])
     context.liveness.probe_server(5)
     election.world.run_for(1.5)
-    placement = Placement(context)
+    placement = election.world.hosts[1].program.placement
     assert {placement.select_coordinator([]) for _ in range(50)} == {1, 9}
     assert 5 not in placement.select_holders(10, [1])

@@ -32,6 +32,7 @@ def record_forwarded_voters(election: SimulatedElection) -> set[int]:
 
 
 @pytest.mark.usefixtures("local_clusters")
+@pytest.mark.parametrize("grace_s", [15])
 @pytest.mark.parametrize("voter_count", [301, 314])
 @pytest.mark.parametrize("server_count", [9])
 def test_busy_gateway_forwards_no_frame_and_strands_no_remainder(
@@ -44,7 +45,7 @@ def test_busy_gateway_forwards_no_frame_and_strands_no_remainder(
         election.world.run_for(0.01)
     election.schedule_close(delay_s=6)
     wait_for_receipts(election, election.devices, timeout_s=12)
-    # The gateway reaches LOCAL_TICKETS_PER_S at voter 140. The last 36 may be the remainder.
+    # The gateway reaches LOCAL_TICKET_RATE at voter 140. The last 36 may be the remainder.
     assert forwarded_voters.isdisjoint(range(145, voter_count - 36))
     finish_election(election)
 
@@ -68,7 +69,7 @@ def test_surge_without_lobby_reserves_strands_no_voter(
 
 @pytest.mark.usefixtures("local_clusters")
 def test_gateway_is_no_longer_local_once_its_tickets_stop(election: SimulatedElection) -> None:
-    roles = placement.Placement(election.world.hosts[1].program.context)
+    roles = election.world.hosts[1].program.placement
     for _ in range(200):
         roles.select_lobby()
     assert roles.is_local
@@ -80,7 +81,7 @@ def test_gateway_is_no_longer_local_once_its_tickets_stop(election: SimulatedEle
 def test_busy_gateway_is_local_only_in_a_region_of_three_or_more_servers(
     election: SimulatedElection, expected: bool
 ) -> None:
-    roles = placement.Placement(election.world.hosts[1].program.context)
+    roles = election.world.hosts[1].program.placement
     for _ in range(200):
         roles.select_lobby()
     assert roles.is_local is expected

@@ -166,6 +166,20 @@ def test_reserve_waits_for_the_members_of_an_open_cluster(election):
     finish_election(election)
 
 
+def test_reserve_keeps_companions_for_the_members_of_a_stalled_cluster(election):
+    election.add_devices(9, vanish_at=5 / 8, rtt_ms=70)
+    devices = election.add_devices(11, rtt_ms=70)
+    election.world.run_for(15)
+    election.schedule_close(delay_s=4)
+    wait_for_receipts(election, devices + election.add_devices(44, spread_s=1))
+
+
+@pytest.mark.parametrize("grace_s", [30])
+def test_group_that_arrives_at_the_end_of_the_grace_is_not_split(election):
+    election.schedule_close(delay_s=5)
+    wait_for_receipts(election, election.add_devices(19, 0.5, reading_s=33, rtt_ms=70))
+
+
 def test_quiet_period_restarts_after_an_outage(election):
     election.schedule_close(delay_s=5)
     election.add_devices(12, region=0, rtt_ms=70)

@@ -28,7 +28,7 @@ def run_provoking_election() -> None:
         misbehaviors.abort_released_cluster(election)
         election.add_devices(22)
         world.run_for(15)
-        election.add_devices(22)
+        election.add_devices(160, spread_s=1)  # Each exposed voter needs four, and spares.
         wait_for_receipts(election, election.devices)
         misbehaviors.resubmit_counted_ballots(election)
         world.run_for(2)

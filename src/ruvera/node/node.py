@@ -43,11 +43,11 @@ class TallyNode:
         context = NodeContext(
             runtime, storage, manifest, roll, identity, replica, machine, liveness
         )
-        placement = Placement(context)
         rosters = RosterCache(context)
         self.context = context
         self.lifecycle = Lifecycle(context, closing_store)
         self.clock = self.lifecycle.clock
+        self.placement = placement = Placement(context, self.clock)
         self.evidence = EvidenceFetcher(context)
         self.evidence_store = EvidenceStore(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)

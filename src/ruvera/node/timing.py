@@ -30,6 +30,8 @@ TICKET_LIFETIME_S = 2 * (TICKET_REFRESH_INTERVAL_S + PEER_TIMEOUT_S)
 ARRIVAL_SPREAD_S = DEVICE_TIMEOUT_S / 2
 # Every casting device that can reach a server arrives within this time.
 QUIET_PERIOD_S = MAX_RECONNECT_DELAY_S + DEVICE_TIMEOUT_S
+# The root lobby moves after this time, so a server that ignores tickets only delays them.
+ROOT_TURN_S = QUIET_PERIOD_S + DEVICE_TIMEOUT_S
 ROUND_TIMEOUT_S = CAST_DEADLINE_S / 5
 # After these waits, a roster needs only 12 and 10 members.
 SMALL_ROSTER_WAIT_S = CAST_DEADLINE_S / 5
@@ -60,6 +62,7 @@ verify_ascending(
     TICKET_LIFETIME_S,
     DEVICE_TIMEOUT_S,
     QUIET_PERIOD_S,
+    ROOT_TURN_S,
     SMALL_ROSTER_WAIT_S,
     MIN_ROSTER_WAIT_S,
     MAX_RESERVE_WAIT_S,

@@ -45,6 +45,7 @@ class Lobby:
         # The number of tickets at which a roster may be possible before the next tick.
         self._trigger_count = 0
         self._ballot_count = 0
+        self._root = context.runtime.server_index
         self._reported_reserve_count = 0
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.machine.subscribe(self._handle_entry)
@@ -74,14 +75,22 @@ class Lobby:
             if ticket.voter_index in self._seated:
                 continue
             voter = self._pool.add_ticket(sender, ticket, now_s)
-            # A return restarts the quiet period only while no roster is possible anyway.
-            if voter and self.voter_count <= MIN_SET_SIZE:
-                self._reserve.record_arrival(now_s)
-            elif voter and voter.first_arrived_s == now_s:
-                self._reserve.record_arrival(now_s, voter.claimed_cast_s)
+            if voter is not None:
+                self._record_arrival(voter, now_s)
+        # A root can form any roster in its own turn, so it gains nothing by overstating a wait.
+        if sender in (self._placement.get_previous_root(), self._placement.get_root_lobby()):
+            for ticket, wait_ms in zip(message.tickets, message.lobby_waits_ms, strict=False):
+                self._pool.backdate_arrival(ticket.voter_index, now_s - wait_ms / 1000)
         if self.voter_count >= self._trigger_count and self._context.replica.is_live:
             self._pool.remove_stale_tickets(now_s)
             self._form_rosters(now_s)
+
+    def _record_arrival(self, voter: WaitingVoter, now_s: float) -> None:
+        if self.voter_count <= MIN_SET_SIZE:
+            # A return restarts the quiet period only while no roster is possible anyway.
+            self._reserve.record_arrival(voter.joined_s)
+        if voter.first_arrived_s == now_s:
+            self._reserve.record_arrival(voter.joined_s, voter.claimed_cast_s)
 
     def _handle_entry(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
         if self._seated and isinstance(entry, ClusterOpened):
@@ -109,9 +118,13 @@ class Lobby:
         if self._ballot_count != state.ballot_count:
             self._ballot_count = state.ballot_count
             self._pool.forget_departed_voters()
-        # A voter can invent a cluster, but not one with reservations.
-        if self._seated or any(item.reserved_voters for item in state.open_clusters.values()):
-            self._reserve.record_open_cluster(now_s)
+        if self._pool.voters or self._is_root():
+            self._reserve.watch_clusters(state.open_clusters, now_s)
+        if self._seated or not self._is_root():
+            self._reserve.record_pending_voters(now_s)
+        if self._root not in self._context.replica.live_servers:
+            self._reserve.record_arrival(now_s)  # Its tickets and its devices are on their way.
+        self._root = self._placement.get_root_lobby()
         for voter_index, (seated_s, coordinator) in list(self._seated.items()):
             if now_s - seated_s >= timing.ROSTER_TIMEOUT_S:
                 del self._seated[voter_index]
@@ -124,14 +137,12 @@ class Lobby:
         oldest_s = now_s - self._placement.get_handover_delay_s()
         if any(voter.arrived_s <= oldest_s for voter in voters):
             tickets = tuple(
-                replace(
-                    voter.ticket,
-                    waited_ms=int(1000 * min(now_s - voter.joined_s, timing.CAST_DEADLINE_S)),
-                )
+                replace(voter.ticket, waited_ms=_convert_wait_to_ms(now_s - voter.joined_s))
                 for voter in voters
             )
+            waits_ms = tuple(_convert_wait_to_ms(now_s - voter.first_arrived_s) for voter in voters)
             self._pool.voters.clear()
-            self._runtime.send(root, SubmitTickets(tickets))
+            self._runtime.send(root, SubmitTickets(tickets, waits_ms))
             self._context.liveness.probe_server(root)
 
     def _form_rosters(self, now_s: float) -> None:
@@ -142,7 +153,7 @@ class Lobby:
         is_root, period = self._is_root(), self._clock.period
         min_size = MIN_SET_SIZE if period is Period.GRACE else compute_min_size(wait_s)
         size = self._placement.get_roster_size()
-        reserve_count = self._reserve.compute_count(is_root, wait_s)
+        reserve_count = self._reserve.compute_count(reliable, is_root, wait_s)
         if not is_root and self._placement.is_surging():
             reserve_count = 0  # The many partly filled lobbies of a surge are a reserve together.
         if len(reliable) < min_size or period is Period.CLOSED:
@@ -191,6 +202,10 @@ class Lobby:
                 self._seated[ticket.voter_index] = self._runtime.get_monotonic_s(), coordinator
             nonce = self._runtime.rng.randbytes(32)
             self._runtime.send(coordinator, StartCluster(nonce, tickets, is_last))
+
+
+def _convert_wait_to_ms(wait_s: float) -> int:
+    return int(1000 * min(wait_s, timing.CAST_DEADLINE_S))
 
 
 def _compute_backoff_s(voter: WaitingVoter) -> float:

@@ -27,9 +27,10 @@ class Ticket(Record, frozen=True):
 
 
 class SubmitTickets(Record, frozen=True, tag="submit_tickets"):
-    """Adds tickets to the receiver's lobby."""
+    """Adds tickets to the receiver's lobby. A lobby states how long each has waited in it."""
 
     tickets: tuple[Ticket, ...]
+    lobby_waits_ms: tuple[Index, ...] = ()
 
 
 class WithdrawTicket(Record, frozen=True, tag="withdraw_ticket"):

@@ -7,12 +7,14 @@ disagree for a moment only cost time.
 from collections.abc import Collection
 from itertools import zip_longest
 
+from ruvera.crypto.hashing import hash_fields
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.election.limits import compute_attester_count
 from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.seating import USUAL_ROSTER_SIZE
 from ruvera.node.lobby.traffic import RATE_WINDOW_S, RateMeter, TrafficMeter
-from ruvera.node.timing import HANDOVER_DELAY_S, TICKET_REFRESH_INTERVAL_S
+from ruvera.node.timing import HANDOVER_DELAY_S, ROOT_TURN_S, TICKET_REFRESH_INTERVAL_S
 
 # Rates are events a second. A region adds lobbies, so that none of them saturates its server.
 CLUSTER_RATE_PER_LOBBY = 16
@@ -41,7 +43,9 @@ LARGE_ROSTER_SIZE = 24
 class Placement:
     """Assigns roles to the live servers."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
+        self._clock = clock
+        self._root = self._previous_root = context.runtime.server_index
         self._context = context
         self._regions = [server.region for server in context.manifest.servers]
         self._own_region = self._regions[context.runtime.server_index]
@@ -75,9 +79,14 @@ class Placement:
         return workers[self._context.runtime.rng.randrange(lobby_count) if lobby_count > 1 else 0]
 
     def get_root_lobby(self) -> int:
-        """Return the lobby that slow lobbies hand their voters to: the first region's first."""
+        """Return the lobby that slow lobbies hand their voters to."""
         self._refresh_workers()
-        return self._workers[min(self._workers)][0]
+        return self._root
+
+    def get_previous_root(self) -> int:
+        """Return the server that hosted the root lobby before the current one."""
+        self._refresh_workers()
+        return self._previous_root
 
     def get_handover_delay_s(self) -> float:
         """Return how long this server's lobby tries to fill a roster, unless it is the root."""
@@ -159,7 +168,8 @@ class Placement:
         """Group the usable servers by region. The leader is last, or omitted in a large one."""
         replica = self._context.replica
         excluded = self._context.liveness.slow_servers | self._context.state.suspended_servers
-        view = (replica.live_servers, replica.leader_index, excluded)
+        turn = max(0, int(self._clock.get_time_s() // ROOT_TURN_S))
+        view = (turn, replica.live_servers, replica.leader_index, excluded)
         if view == self._view:
             return
         self._view = view
@@ -172,3 +182,16 @@ class Placement:
             is_large = len(workers) >= MIN_REGION_SIZE_TO_EXEMPT_LEADER
             if is_large and workers[-1] == replica.leader_index:
                 workers.pop()
+        self._select_root(turn)
+
+    def _select_root(self, turn: int) -> None:
+        """Use rendezvous hashing, so that the failure of another server does not move the root."""
+        leader = self._context.replica.leader_index
+        root = min(
+            (server for workers in self._workers.values() for server in workers),
+            key=lambda server: (server == leader, hash_fields("root-lobby", turn, server)),
+        )
+        if root != self._root:
+            self._previous_root, self._root = self._root, root
+        # As its region's first lobby, the root has companions for the voters that it is handed.
+        self._workers[self._regions[root]].sort(key=lambda server: server != root)

@@ -1,10 +1,13 @@
 """The voters whom a lobby keeps back, so that the last arrivals still find a roster."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from enum import Enum
 from math import inf
+from statistics import median
 
+from ruvera.election.exposure import compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
+from ruvera.ledger.state import OpenCluster
 from ruvera.node import timing
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.seating import (
@@ -14,6 +17,8 @@ from ruvera.node.lobby.seating import (
     estimate_longest_wait_s,
 )
 from ruvera.node.lobby.traffic import TrafficMeter
+
+MAX_COMPANION_COUNT = 4 * MAX_CLUSTER_SIZE
 
 
 class WaitReason(Enum):
@@ -33,23 +38,40 @@ class Reserve:
     def __init__(self, clock: ElectionClock, traffic: TrafficMeter) -> None:
         self._clock = clock
         self._traffic = traffic
+        self._opening_times_s: dict[bytes, float] = {}
+        self._stalled_voter_count = 0
         self._closing_count = 0
-        self._last_cast_s = self._last_arrival_s = self._last_open_cluster_s = -inf
+        self._last_cast_s = self._last_arrival_s = self._last_pending_s = -inf
 
-    def record_arrival(self, now_s: float, cast_s: float = inf) -> None:
+    def record_arrival(self, joined_s: float, cast_s: float = inf) -> None:
         """Restart the quiet period, for a voter who cast at `cast_s` or after a fault."""
-        self._last_arrival_s = now_s
-        self._last_cast_s = max(self._last_cast_s, min(cast_s, now_s))
+        self._last_arrival_s = max(self._last_arrival_s, joined_s)
+        self._last_cast_s = max(self._last_cast_s, min(cast_s, joined_s))
 
-    def record_open_cluster(self, now_s: float) -> None:
-        """Record that the members of a cluster may still return to the lobby."""
-        self._last_open_cluster_s = now_s
+    def record_pending_voters(self, now_s: float) -> None:
+        """Record that voters may be on their way from a cluster or from another lobby."""
+        self._last_pending_s = now_s
+
+    def watch_clusters(self, clusters: Mapping[bytes, OpenCluster], now_s: float) -> None:
+        """Follow the open `clusters`. A voter can invent one, but not one with reservations."""
+        self._opening_times_s = {
+            cluster_id: self._opening_times_s.get(cluster_id, now_s)
+            for cluster_id, cluster in clusters.items()
+            if cluster.reserved_voters
+        }
+        if self._opening_times_s:
+            self.record_pending_voters(now_s)
+        self._stalled_voter_count = sum(
+            len(clusters[cluster_id].reserved_voters)
+            for cluster_id, opened_s in self._opening_times_s.items()
+            if now_s - opened_s >= timing.ARRIVAL_SPREAD_S
+        )
 
     def is_closing(self, wait_s: float) -> bool:
         """Return whether a roster that took `wait_s` to fill may be the last before the close."""
         return self._clock.get_time_until_close_s() <= max(timing.SMALL_ROSTER_WAIT_S, wait_s)
 
-    def compute_count(self, is_root: bool, wait_s: float) -> int:
+    def compute_count(self, voters: Collection[WaitingVoter], is_root: bool, wait_s: float) -> int:
         """Return how many unexposed voters stay behind when a lobby forms a roster."""
         count = MIN_SET_SIZE * is_root if self._traffic.is_steady() else USUAL_ROSTER_SIZE
         if not self.is_closing(wait_s):
@@ -58,6 +80,10 @@ class Reserve:
         if is_root:
             # A larger reserve can balance more exposed voters. This one fills within a second.
             self._closing_count = max(self._closing_count, round(self._traffic.get_voter_rate()))
+        exposure_counts = [voter.exposure_count for voter in voters] + [
+            1
+        ] * self._stalled_voter_count
+        count = max(count, min(compute_required_unexposed(exposure_counts), MAX_COMPANION_COUNT))
         return max(count, SMALL_ROSTER_SIZE, min(self._closing_count, MAX_CLUSTER_SIZE))
 
     def find_wait_reason(self, voters: Collection[WaitingVoter], now_s: float) -> WaitReason | None:
@@ -73,16 +99,20 @@ class Reserve:
                 return None if is_quiet or is_due else WaitReason.RECENT_ARRIVAL
             if after_close_s < 0:
                 return WaitReason.BEFORE_CLOSE
-            if remaining_s <= timing.ROSTER_TIMEOUT_S:
+            if remaining_s <= timing.HANDOVER_DELAY_S:
                 return None
             quiet_s = min(now_s - self._last_arrival_s, after_close_s)
-            is_quiet = quiet_s >= min(timing.QUIET_PERIOD_S, remaining_s)
+            # The rest of the grace leaves time to repeat a cluster that dissolves.
+            is_quiet = quiet_s >= min(timing.QUIET_PERIOD_S, remaining_s / 4)
+            if is_quiet and remaining_s <= timing.ROSTER_TIMEOUT_S:
+                return None
         else:
-            age_s = now_s - min(voter.arrived_s for voter in voters)
-            is_steady = self._traffic.is_steady()
-            if age_s >= (timing.ARRIVAL_SPREAD_S if is_steady else timing.QUIET_PERIOD_S):
+            ages_s = [now_s - voter.arrived_s for voter in voters]
+            if self._traffic.is_steady() and max(ages_s) >= timing.ARRIVAL_SPREAD_S:
+                return None
+            if median(ages_s) >= timing.QUIET_PERIOD_S:
                 return None
             is_quiet = now_s - self._last_cast_s >= timing.ARRIVAL_SPREAD_S
-        if now_s - self._last_open_cluster_s < timing.PEER_TIMEOUT_S:
+        if now_s - self._last_pending_s < timing.PEER_TIMEOUT_S:
             return WaitReason.OPEN_CLUSTER
         return None if is_quiet else WaitReason.RECENT_ARRIVAL

@@ -3,13 +3,12 @@
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from heapq import nsmallest
-from math import ceil
 
-from ruvera.election.exposure import compute_required_unexposed
+from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM, compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.node.lobby.messages import Ticket
-from ruvera.node.timing import MIN_ROSTER_WAIT_S, SMALL_ROSTER_WAIT_S
+from ruvera.node.timing import MIN_ROSTER_WAIT_S, PEER_TIMEOUT_S, SMALL_ROSTER_WAIT_S
 
 # Sizes that are divisible by 4 need the smallest share of confirmations.
 USUAL_ROSTER_SIZE = 20
@@ -81,12 +80,19 @@ def select_rosters(
     for voter in voters:
         group = exposed if voter.exposure_count else unexposed
         (group if voter.is_reliable else unreliable).append(voter)
+    # The reserve then consists of fast devices, which can best afford to wait.
+    unexposed.sort(key=lambda voter: voter.joined_s - _compute_priority_s(voter.ticket))
     while roster := _select_reliable_members(unexposed, exposed, policy):
         _add_unreliable_members(manifest, roster, unreliable, policy)
         yield roster
         members = set(roster)
         for group in (unexposed, exposed, unreliable):
             group[:] = [voter for voter in group if voter not in members]
+
+
+def _compute_priority_s(ticket: Ticket) -> float:
+    """Return the time of a device's join and deal, with a bound for a device that lies."""
+    return min(2 * ticket.response_time_ms / 1000, PEER_TIMEOUT_S)
 
 
 def _count_required_unexposed(voters: Iterable[WaitingVoter]) -> int:
@@ -103,8 +109,7 @@ def _select_reliable_members(
     spare_count = SPARE_COUNT
     if policy.seats_everyone:
         available_count = _compute_even_share(available_count, exposed)
-        # In the last roster, a voter who may be trimmed from the set loses nothing by trying.
-        spare_count *= available_count < len(unexposed)
+        spare_count = 0  # A voter who may be trimmed from the set loses nothing by trying.
     members: list[WaitingVoter] = []
     for voter in exposed:
         limit = min(available_count, MAX_CLUSTER_SIZE - len(members) - 1)
@@ -124,8 +129,12 @@ def _select_reliable_members(
 
 def _compute_even_share(unexposed_count: int, exposed: list[WaitingVoter]) -> int:
     """Return how many of `unexposed_count` voters the next roster gets if all are seated."""
-    share = max(USUAL_ROSTER_SIZE, _count_required_unexposed(exposed[:1]) + SPARE_COUNT)
-    return ceil(unexposed_count / max(unexposed_count // share, 1))
+    roster_count = unexposed_count // max(USUAL_ROSTER_SIZE, _count_required_unexposed(exposed[:1]))
+    if roster_count <= 1:
+        return unexposed_count
+    # A share that is no multiple of an exposed voter's weight would waste companions.
+    step = UNEXPOSED_PER_SECOND_SUM if exposed else 1
+    return unexposed_count // roster_count // step * step
 
 
 def _add_unreliable_members(

@@ -72,6 +72,13 @@ class TicketPool:
         )
         return None if current else voter
 
+    def backdate_arrival(self, voter_index: int, arrived_s: float) -> None:
+        """Count the time that a waiting voter has spent in the previous root lobby."""
+        if voter := self.voters.get(voter_index):
+            voter.first_arrived_s = min(voter.first_arrived_s, arrived_s)
+            voter.arrived_s = max(voter.first_arrived_s, min(voter.joined_s, voter.arrived_s))
+            self._first_arrivals_s[voter_index] = voter.first_arrived_s
+
     def remove_stale_tickets(self, now_s: float) -> None:
         """Remove the tickets that have expired, or whose voters can no longer be seated."""
         self.voters = {
@@ -86,7 +93,7 @@ class TicketPool:
         for voter in self.voters.values():
             if not voter.is_reliable and now_s - voter.arrived_s >= MAX_PENALTY_S:
                 voter.report_count = voter.absence_count = 0
-                has_expired = True
+                voter.arrived_s, has_expired = now_s, True
         return has_expired
 
     def forget_departed_voters(self) -> None:
