@@ -12,6 +12,7 @@ from ruvera.client.tls import format_authority, get_pinned_context
 from ruvera.election.manifest import ServerInfo
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import HELLO_HEADER, encode_hello_header
+from ruvera.tcp_options import delay_acknowledgements, reset_on_close
 from ruvera.websocket import WebSocketProtocol
 
 VOTE_PATH = "/v1/vote"
@@ -146,6 +147,9 @@ async def open_websocket(server: ServerInfo) -> Connection:
     tcp_transport, receiver = await loop.create_connection(_Receiver, server.host, server.port)
     context, transport = get_pinned_context(server.certificate), None
     if not tcp_transport.is_closing():
+        tcp_socket = tcp_transport.get_extra_info("socket")
+        delay_acknowledgements(tcp_socket)
+        reset_on_close(tcp_socket)
         transport = await loop.start_tls(
             tcp_transport, receiver, context, server_hostname=server.host
         )

@@ -15,6 +15,7 @@ import aiofastnet
 
 from ruvera.errors import InputError
 from ruvera.server.resolver import resolve_host
+from ruvera.tcp_options import delay_acknowledgements
 
 logger = logging.getLogger(__name__)
 
@@ -118,6 +119,7 @@ class TlsListener:
         self._is_closed = False
         listening_socket.setblocking(False)
         listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        delay_acknowledgements(listening_socket)
         self._start_accepting()
 
     def close(self) -> None:
