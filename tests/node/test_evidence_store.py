@@ -16,6 +16,7 @@ from ruvera.runtime import DeleteRange, Put, Table
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.support.elections import OFFICER_KEY
+from tests.support.ledgers import add_signature
 
 CLUSTER_ID = b"c" * 32
 DELETE_ALL_EVIDENCE = DeleteRange(Table.EVIDENCE, b"", b"\xff" * 80)
@@ -46,7 +47,8 @@ def submit_entry(election, server, entry):
 
 def open_cluster(election, coordinator, cluster_id=CLUSTER_ID):
     voters = tuple(range(100 + 20 * coordinator, 120 + 20 * coordinator))
-    submit_entry(election, coordinator, ClusterOpened(cluster_id, coordinator, voters, (0, 1, 2)))
+    entry = ClusterOpened(cluster_id, coordinator, voters, (0, 1, 2))
+    submit_entry(election, coordinator, add_signature(election.configuration, entry, coordinator))
     assert cluster_id in election.get_state().open_clusters
 
 
@@ -127,6 +129,7 @@ def test_completion_is_not_acknowledged_after_its_draft_was_rejected(election):
 
 
 def test_sender_exhausts_only_its_own_limit_and_an_abort_frees_it(election, monkeypatch):
+    monkeypatch.setattr("ruvera.ledger.suspensions.SUSPENSION_SCORE", 100)
     monkeypatch.setattr(store, "MAX_OPEN_EVIDENCE_BYTES", 3 * (store.PART_OVERHEAD_BYTES + 1))
     open_cluster(election, coordinator=1)
     messages = [StoreEvidence(CLUSTER_ID, bytes([index]), None, False) for index in range(20)]
