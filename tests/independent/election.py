@@ -26,6 +26,7 @@ SECOND_DEVICE_SHARE = 0.02
 MAX_READING_S = 8
 POLL_INTERVAL_S = 0.25
 REQUEST_TIMEOUT_S = 3
+LEDGER_TIMEOUT_S = 10
 SCENARIO_TIMEOUT_S = 330
 
 
@@ -78,6 +79,7 @@ class Election:
                 self.history.failures.append(f"unfinished after {SCENARIO_TIMEOUT_S} s")
             except ExceptionGroup:
                 self.history.failures.append(traceback.format_exc())
+            await asyncio.gather(*map(self._record_ledger, self._list_honest_servers()))
         return self.history
 
     def expect_condition(self, is_met, failure):
@@ -220,18 +222,26 @@ class Election:
         self.schedule_load(0, self.scenario.close_s)
         await self.scenario.inject_faults(self)
         await asyncio.gather(*self._voter_tasks)
-        for server in self.servers:
-            if server.is_running and server.index not in self.history.malicious_servers:
-                await self.wait_for_json(server, "/v1/result")
-                self.history.ledgers[server.index] = await self._fetch_ledger(server)
+        for server in self._list_honest_servers():
+            await self.wait_for_json(server, "/v1/result")
         for task in self._observer_tasks:
             task.cancel()
         await self.run_command("export", "--election", "election", "--output", "record")
         self.history.verify_output = await self.run_command("verify", "record")
 
-    async def _fetch_ledger(self, server):
-        entries, start = [], 0
-        while start is not None:
-            page = await self.wait_for_json(server, f"/v1/ledger?start={start}&limit=1000")
-            entries, start = entries + page["entries"], page["next_start"]
-        return [(b64decode(entry["payload"]), b64decode(entry["verdict"])) for entry in entries]
+    def _list_honest_servers(self):
+        malicious = self.history.malicious_servers
+        return [item for item in self.servers if item.is_running and item.index not in malicious]
+
+    async def _record_ledger(self, server):
+        rows, start = [], 0
+        try:
+            async with asyncio.timeout(LEDGER_TIMEOUT_S):
+                while start is not None:
+                    page = await self.wait_for_json(server, f"/v1/ledger?start={start}&limit=1000")
+                    for entry in page["entries"]:
+                        rows.append((b64decode(entry["payload"]), b64decode(entry["verdict"])))
+                    start = page["next_start"]
+            self.history.ledgers[server.index] = rows
+        except TimeoutError:
+            self.history.failures.append(f"server {server.index} returned no ledger")
