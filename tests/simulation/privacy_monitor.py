@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import takewhile
@@ -9,8 +10,9 @@ from math import ceil
 from operator import is_not
 
 from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
 from ruvera.protocol import frames
-from ruvera.protocol.roster import derive_cluster
+from ruvera.protocol.roster import derive_cluster, verify_confirmations
 from ruvera.runtime import Table
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.device_socket import DeviceSocket, Frame
@@ -49,7 +51,7 @@ class PrivacyMonitor:
         self.clusters: dict[bytes, ObservedCluster] = {}
         self.joins: dict[frames.JoinHeader, frames.Join] = {}
         self._manifest = manifest
-        self._roster_nonces: set[bytes] = set()
+        self._rosters: set[frames.Roster] = set()
         self._dealt_clusters: dict[frames.JoinHeader, bytes] = {}
         self._seats: defaultdict[int, list[ObservedCluster]] = defaultdict(list)
         self._certified_clusters: list[ObservedCluster] = []
@@ -59,16 +61,9 @@ class PrivacyMonitor:
         match frame:
             case frames.Hello():
                 self.joins[frame.join.header] = frame.join
-            case frames.Roster() if frame.nonce not in self._roster_nonces:
-                self._roster_nonces.add(frame.nonce)
-                headers = [member.header for member in frame.members]
-                cluster_id = derive_cluster(self._manifest, frame.nonce, headers).cluster_id
-                self.clusters[cluster_id] = ObservedCluster(frame)
-            case frames.Certificate() if not self.clusters[frame.cluster_id].certified_voters:
-                cluster = self.clusters[frame.cluster_id]
-                members = [cluster.roster.members[position - 1] for position in frame.positions]
-                cluster.certified_voters = frozenset(m.header.voter_index for m in members)
-                self._certified_clusters.append(cluster)
+            case frames.Roster() | frames.Certificate():
+                with suppress(VerificationError):  # A malicious server may have forged it.
+                    self._record_request(frame)
             case frames.Deal() | frames.Confirm() | frames.Release() | frames.Dissolve():
                 assert socket.hello is not None
                 self._check_reply(socket.hello.join.header, frame)
@@ -81,6 +76,22 @@ class PrivacyMonitor:
             for voter, deal in cluster.deals.items():
                 if deal.shares[:SHARE_PREFIX_BYTES] in content:
                     raise ViolationError("P2", f"a share of voter {voter} is on a server's disk")
+
+    def _record_request(self, frame: frames.Roster | frames.Certificate) -> None:
+        if isinstance(frame, frames.Roster):
+            if frame not in self._rosters:
+                self._rosters.add(frame)
+                headers = [member.header for member in frame.members]
+                cluster_id = derive_cluster(self._manifest, frame.nonce, headers).cluster_id
+                self.clusters.setdefault(cluster_id, ObservedCluster(frame))
+        elif (cluster := self.clusters.get(frame.cluster_id)) and not cluster.certified_voters:
+            headers = [member.header for member in cluster.roster.members]
+            verify_confirmations(
+                derive_cluster(self._manifest, cluster.roster.nonce, headers), frame
+            )
+            voters = (headers[position - 1].voter_index for position in frame.positions)
+            cluster.certified_voters = frozenset(voters)
+            self._certified_clusters.append(cluster)
 
     def _check_reply(self, header: frames.JoinHeader, reply: frames.ClusterReply) -> None:
         cluster, voter = self.clusters[reply.cluster_id], header.voter_index
