@@ -1,13 +1,29 @@
-"""Ed25519 signatures. libsodium rejects small-order and non-canonical keys and signatures."""
+"""Ed25519 signatures.
 
-from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypair
-from nacl.exceptions import BadSignatureError
+Verification gives libsodium's verdicts: it uses the cofactorless equation, and rejects small-order
+points and non-canonical encodings. vodozemac is faster; see journal/ballot-cpu.md.
+"""
+
+from binascii import b2a_base64
+
+from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
+from vodozemac import Ed25519PublicKey, Ed25519Signature, KeyException, SignatureException
 
 from ruvera.errors import VerificationError
 
 SEED_SIZE = 32
 PUBLIC_KEY_SIZE = 32
 SIGNATURE_SIZE = 64
+
+_FIELD_PRIME = 2**255 - 19
+_ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+_SMALL_ORDER_YS = (0, 1, _FIELD_PRIME - 1, _ORDER_8_Y, _FIELD_PRIME - _ORDER_8_Y)
+# An encoded point is its y coordinate, followed by the sign bit of its x coordinate.
+_FORBIDDEN_POINTS = frozenset(
+    (y + sign_bit).to_bytes(PUBLIC_KEY_SIZE, "little")
+    for y in (*_SMALL_ORDER_YS, *range(_FIELD_PRIME, 2**255))
+    for sign_bit in (0, 2**255)
+)
 
 
 class SigningKey:
@@ -26,13 +42,19 @@ class SigningKey:
 
 def verify_signature(public_key: bytes, message: bytes, signature: bytes) -> None:
     """Raise VerificationError unless `signature` is the signature of `message` by `public_key`."""
-    # The binding reads 32 bytes from `public_key` without checking its length.
     if len(public_key) != PUBLIC_KEY_SIZE or len(signature) != SIGNATURE_SIZE:
         raise VerificationError(
             f"public key and signature have {len(public_key)} and {len(signature)} bytes, "
             f"expected {PUBLIC_KEY_SIZE} and {SIGNATURE_SIZE}"
         )
+    if public_key in _FORBIDDEN_POINTS or signature[:PUBLIC_KEY_SIZE] in _FORBIDDEN_POINTS:
+        raise VerificationError("signature is invalid: a point is non-canonical or has small order")
     try:
-        crypto_sign_open(signature + message, public_key)
-    except BadSignatureError as error:
+        key = Ed25519PublicKey.from_base64(_encode_base64(public_key))
+        key.verify_signature(message, Ed25519Signature.from_base64(_encode_base64(signature)))
+    except (KeyException, SignatureException) as error:
         raise VerificationError("signature is invalid") from error
+
+
+def _encode_base64(data: bytes) -> str:
+    return b2a_base64(data).rstrip(b"=\n").decode()
