@@ -7,7 +7,8 @@ import sys
 import time
 
 from ruvera.node.gateway.gateway import Gateway
-from ruvera.runtime import Runtime, call_periodically
+from ruvera.node.timing import TICK_INTERVAL_S
+from ruvera.runtime import Runtime, compute_tick_delay_s
 
 MAX_FILE_DESCRIPTORS = 10_240
 # The other descriptors stay free for peer connections and files.
@@ -17,7 +18,6 @@ REPLAY_HANDSHAKES_PER_S = 100
 # A client opens a second connection after 1 s. Without this limit, a long accept queue would spend
 # every handshake on a connection that its client has replaced. See journal/admission-queue.md.
 MAX_ACCEPT_DELAY_S = 0.6
-LAG_SAMPLE_INTERVAL_S = 0.05
 LAG_SMOOTHING_FACTOR = 0.25
 # One long stall, such as a paused process, is not sustained overload.
 MAX_LAG_SAMPLE_S = 0.6
@@ -53,11 +53,12 @@ class AdmissionControl:
 
     def __init__(self, runtime: Runtime, gateway: Gateway, descriptor_limit: int) -> None:
         self.refused_count = 0
+        self._runtime = runtime
         self._gateway = gateway
         self._descriptor_limit = descriptor_limit
         self._last_sample_s = time.monotonic()
         self._handshake_tokens = float(REPLAY_HANDSHAKES_PER_S)
-        call_periodically(runtime, LAG_SAMPLE_INTERVAL_S, self._sample_lag)
+        self._schedule_sample()
 
     def should_admit(self, tcp_socket: socket.socket) -> bool:
         """Return whether to serve the newly accepted `tcp_socket`."""
@@ -72,10 +73,15 @@ class AdmissionControl:
             self._handshake_tokens -= 1
         return True
 
-    def _sample_lag(self) -> None:
+    def _schedule_sample(self) -> None:
+        delay_s = compute_tick_delay_s(self._runtime, TICK_INTERVAL_S)
+        self._runtime.call_later(delay_s, lambda: self._sample_lag(delay_s))
+
+    def _sample_lag(self, delay_s: float) -> None:
         elapsed_s = time.monotonic() - self._last_sample_s
         self._last_sample_s += elapsed_s
-        lag_s = min(max(elapsed_s - LAG_SAMPLE_INTERVAL_S, 0.0), MAX_LAG_SAMPLE_S)
+        self._schedule_sample()
+        lag_s = min(max(elapsed_s - delay_s, 0.0), MAX_LAG_SAMPLE_S)
         gateway = self._gateway
         gateway.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - gateway.event_loop_lag_s)
         self._handshake_tokens = min(
