@@ -255,7 +255,7 @@ def create_device(row: TraceRow, scenario: Scenario, rng: Random) -> TimedDevice
     if rng.random() < scenario.browser_share:
         device.deal_compute_ms = rng.randint(300, 2000)
     if rng.random() < scenario.liar_share:
-        device.row = replace(row, vanish_at=1 / 8, return_after_s=None)
+        device.row = replace(row, vanish_at=2 / 8, return_after_s=None)
         device.false_response_time_ms = scenario.liar_response_time_ms
     return device
 

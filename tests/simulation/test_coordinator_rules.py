@@ -18,7 +18,7 @@ from ruvera.serialization import encode
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.observers import list_entries, record_frames, record_messages
 
-BEFORE_DEAL, BEFORE_CONFIRM, BEFORE_RELEASE = 1 / 8, 3 / 8, 5 / 8
+BEFORE_DEAL, BEFORE_CONFIRM, BEFORE_RELEASE = 2 / 8, 3 / 8, 5 / 8
 
 
 def wait_for_cluster(election):

@@ -8,6 +8,7 @@ from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.lobby.reserve import WaitReason
 from ruvera.node.timing import QUIET_PERIOD_S
+from ruvera.protocol.frames import Present, Waiting
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
@@ -21,9 +22,14 @@ def list_wait_reasons(election):
 
 
 def send_hello(election, voter_index, earlier_wait_ms=0):
-    """Join on a connection that answers nothing, and return its socket."""
+    """Join on a connection that answers only heartbeats, and return its socket."""
     hello = replace(election.create_hello(voter_index), earlier_wait_ms=earlier_wait_ms)
-    socket = DeviceSocket(election.world.hosts[1], lambda *_: None)
+
+    def answer_heartbeat(socket, frame):
+        if isinstance(frame, Waiting) and frame.is_reply_required:
+            election.world.schedule(0, socket.deliver_to_server, encode(Present()))
+
+    socket = DeviceSocket(election.world.hosts[1], answer_heartbeat)
     socket.deliver_to_server(encode(hello))
     return socket
 
@@ -52,7 +58,7 @@ def compute_max_latency_s(devices):
 @pytest.mark.parametrize("voter_count", [20, 35, 40, 44, 59, 65, 90])
 def test_burst_has_receipts_within_ten_seconds(election, voter_count):
     devices = election.add_devices(voter_count, spread_s=1)
-    election.add_devices(1, spread_s=1, vanish_at=1 / 8)
+    election.add_devices(1, spread_s=1, vanish_at=2 / 8)
     wait_for_receipts(election, devices, timeout_s=10)
     assert min(list_roster_sizes(election)) >= 20
 
@@ -111,7 +117,7 @@ def test_reloading_voter_does_not_hold_the_reserve(election):
 def test_dissolve_does_not_restart_the_wait(election):
     devices = election.add_devices(12, rtt_ms=70)
     election.world.run_for(55)
-    election.add_devices(4, vanish_at=1 / 8)
+    election.add_devices(4, vanish_at=2 / 8)
     wait_for_receipts(election, devices, timeout_s=30)
     [abort] = list_entries(election, ClusterAborted)
     assert abort.dissolve_proof is not None

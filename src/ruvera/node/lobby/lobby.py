@@ -45,6 +45,7 @@ class Lobby:
         # The number of tickets at which a roster may be possible before the next tick.
         self._trigger_count = 0
         self._ballot_count = 0
+        self._next_watch_s = 0.0
         self._root = context.runtime.server_index
         self._reported_reserve_count = 0
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
@@ -118,7 +119,9 @@ class Lobby:
         if self._ballot_count != state.ballot_count:
             self._ballot_count = state.ballot_count
             self._pool.forget_departed_voters()
-        if self._pool.voters or self._is_root():
+        # An idle lobby watches too, because it may be the next root.
+        if self._pool.voters or now_s >= self._next_watch_s:
+            self._next_watch_s = now_s + timing.PEER_TIMEOUT_S
             self._reserve.watch_clusters(state.open_clusters, now_s)
         if self._seated or not self._is_root():
             self._reserve.record_pending_voters(now_s)
