@@ -63,9 +63,11 @@ class Replica:
         signing_key: SigningKey,
         machine: StateMachine,
         relay_group_size: int = RELAY_GROUP_SIZE,
+        is_admissible: Callable[[bytes], bool] = lambda _: True,
     ) -> None:
         self._context = context = ReplicaContext(runtime, storage, manifest, signing_key, machine)
         self._relay_group_size = relay_group_size
+        self._is_admissible = is_admissible
         self._is_replayed = False
         self._leader: Leader | None = None
         forks = ForkResolver(context, self._step_down)
@@ -274,14 +276,14 @@ class Replica:
 
     def _handle_submit(self, sender: int, message: Submit) -> None:
         verify_submission(message.payload)
-        if self._leader is not None:
+        if self._leader is not None and self._is_admissible(message.payload):
             self._leader.enqueue_payload(sender, message.payload)
 
     def _handle_complaint(self, sender: int, message: Complaint) -> None:
         self._handle_submit(sender, Submit(message.payload))
         # A server that is still catching up would not see the entry commit in time.
         is_current = self.is_ready or self._context.matched_size >= self._follower.leader_size
-        if self._leader is None and is_current:
+        if self._leader is None and is_current and self._is_admissible(message.payload):
             self._submissions.handle_complaint(sender, message.payload)
 
     def _handle_authority_request(self, sender: int, request: AuthorityRequest) -> None:
