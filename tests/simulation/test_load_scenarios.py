@@ -85,3 +85,14 @@ def test_busy_gateway_is_local_only_in_a_region_of_three_or_more_servers(
     for _ in range(200):
         roles.select_lobby()
     assert roles.is_local is expected
+
+
+@pytest.mark.parametrize("server_count", [16])
+@pytest.mark.parametrize(("is_surging", "expected"), [(False, [0, 1, 2, 3]), (True, [2, 2, 3, 3])])
+def test_busiest_region_attests_for_no_other_region_in_a_surge(
+    election: SimulatedElection, is_surging: bool, expected: list[int]
+) -> None:
+    roles = placement.Placement(election.world.hosts[1].program.context)
+    wait_for_receipts(election, election.add_devices(60, spread_s=1, region=0))
+    roles.is_surging = lambda: is_surging
+    assert sorted(holder % 4 for holder in roles.select_holders(4, [1])) == expected

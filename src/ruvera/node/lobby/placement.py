@@ -21,8 +21,10 @@ CLUSTER_RATE_PER_LOBBY = 16
 MIN_SERVERS_PER_LOBBY = 4
 # In a smaller region, the leader's share of the clusters would overload the other servers.
 MIN_REGION_SIZE_TO_EXEMPT_LEADER = 5
-# The CPU time of a cluster's gateways and coordinator, in units of one attester's.
-COORDINATION_COST = 5.0
+# The CPU time of a cluster's gateways and coordinator, in units of one attester's. It includes
+# their packets; see journal/ballot-cpu.md.
+COORDINATION_COST = 9.0
+SURGE_HOLDERS_PER_REGION = 2
 # Applied at each new cluster, so that a region's load reflects about the last 100.
 LOAD_DECAY_FACTOR = 0.99
 # A gateway that fills clusters alone and coordinates them forwards no frame, but its voters wait
@@ -113,7 +115,8 @@ class Placement:
     def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
         """Return up to `count` random live servers, spread over the regions.
 
-        The first holders also attest, so the other regions lead, in ascending order of load.
+        The first holders also attest, so the other regions lead, in ascending order of load. In a
+        surge each takes two holders, which spares the busiest region.
         """
         self._refresh_workers()
         rng = self._context.runtime.rng
@@ -129,7 +132,9 @@ class Placement:
             rng.sample(workers, min(len(workers), count + len(excluded)))
             for workers in map(self._workers.__getitem__, regions)
         ]
-        candidates = [server for row in zip_longest(*samples) for server in row]
+        first_count = SURGE_HOLDERS_PER_REGION if self.is_surging() else 1
+        candidates = [server for sample in samples for server in sample[:first_count]]
+        candidates += [server for row in zip_longest(*samples) for server in row]
         liveness = self._context.liveness
         avoided = liveness.unreachable_servers | liveness.slow_servers
         holders = [
