@@ -122,7 +122,7 @@ def print_service_order(history_path: Path) -> None:
 @click.option("--trace", "trace_path", type=click.Path(exists=True, path_type=Path), required=True)
 @click.option("--output", "output_directory", type=click.Path(path_type=Path), required=True)
 @click.option("--servers", "server_count", default=4)
-@click.option("--busy-loops", "busy_loop_count", default=8, help="Other load on the servers' core.")
+@click.option("--busy-loops", "busy_loop_count", default=6, help="Other load on the servers' core.")
 @click.option("--workers", "worker_count", default=3)
 @click.option("--grace-s", default=float(DEFAULT_GRACE_S))
 def main(

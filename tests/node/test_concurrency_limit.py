@@ -46,6 +46,16 @@ def test_limit_stops_at_the_minimum_and_recovers_within_ten_seconds() -> None:
     assert get_capacity(limit) == MAX_LIMIT
 
 
+def test_limit_that_is_in_full_use_does_not_double_within_two_seconds() -> None:
+    limit = ConcurrencyLimit()
+    record_samples(limit, 100, is_congested=True)
+    for _ in range(4):
+        capacity = get_capacity(limit)
+        for _ in range(10):
+            limit.record_sample(get_capacity(limit), is_congested=False)
+        assert capacity < get_capacity(limit) < 2 * capacity
+
+
 def test_congested_former_leader_returns_to_the_usual_minimum() -> None:
     limit = ConcurrencyLimit()
     record_samples(limit, 100, is_congested=True, min_limit=1)

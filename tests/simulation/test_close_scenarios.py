@@ -107,14 +107,26 @@ def test_outage_across_close_refuses_only_late_voters(
     start_outage(election, action)
     if action != "power_loss":
         devices += election.add_devices(20, region=3)  # Server 3 runs, but is unavailable.
-    election.world.run_for(outage_s)
-    end_outage(election)
-    election.wait_until_open()
-    election.world.run_for(2)
+    election.world.run_for(8)
     late_devices = election.add_devices(20, spread_s=outage_s)
+    election.world.run_for(outage_s - 8)
+    end_outage(election)
     wait_for_receipts(election, devices)
     finish_election(election)
     assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
+
+
+def test_voters_who_waited_long_before_an_outage_across_close_are_admitted(
+    election: SimulatedElection,
+) -> None:
+    election.schedule_close(delay_s=40)
+    devices = election.add_devices(12, rtt_ms=70)
+    election.world.run_for(5)
+    start_outage(election, "power_loss")
+    election.world.run_for(50)
+    end_outage(election)
+    wait_for_receipts(election, devices)
+    finish_election(election)
 
 
 def test_voters_who_arrived_without_a_majority_are_admitted_after_a_power_loss(

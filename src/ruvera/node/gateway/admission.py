@@ -35,7 +35,7 @@ def build_refusal(context: NodeContext, reason: RefusalReason) -> Refused:
     return Refused(reason, None if index is None else context.replica.prove_entry(index))
 
 
-def verify_election(context: NodeContext, frame: Open | Hello) -> None:
+def _verify_election(context: NodeContext, frame: Open | Hello) -> None:
     """Verify that `frame` is for this protocol version and this election."""
     if frame.version != PROTOCOL_VERSION:
         raise RefusalError(RefusalReason.UNSUPPORTED_VERSION)
@@ -45,7 +45,7 @@ def verify_election(context: NodeContext, frame: Open | Hello) -> None:
 
 def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
     """Verify that the voter's current key signed the join, and return the join ID."""
-    verify_election(context, hello)
+    _verify_election(context, hello)
     header = hello.join.header
     # Clustermates see the header but not the ballot, so this keeps them from resuming as the voter.
     if compute_ballot_digest(hello.join.ballot) != header.ballot_digest:
@@ -59,15 +59,28 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
         raise RefusalError(RefusalReason.WRONG_CODE) from error
 
 
-def verify_period_is_known(clock: ElectionClock) -> None:
+def _verify_period_is_known(clock: ElectionClock) -> None:
     """Raise UndecidedError if the opening time may have passed, but voting has not opened here."""
     if clock.period is Period.BEFORE_OPENING and not clock.is_opening_ahead():
         raise UndecidedError
 
 
+def verify_open(context: NodeContext, clock: ElectionClock, frame: Open) -> None:
+    """Verify `frame`, and that this server's Welcome would tell the device the true state."""
+    _verify_election(context, frame)
+    _verify_period_is_known(clock)
+    if context.replica.is_ready and clock.period is Period.CLOSED:
+        return
+    # A stale ledger may lack an extension or a new code, so its Welcome could refuse a voter.
+    # Without GraceStarted, it would let a newcomer cast after the closing time.
+    is_unproven = clock.period is Period.GRACE and context.state.grace_started_index is None
+    if is_unproven or not context.replica.is_live:
+        raise UndecidedError
+
+
 def verify_period(clock: ElectionClock) -> None:
     """Verify that voting is open or in its grace, during which any voter is admitted."""
-    verify_period_is_known(clock)
+    _verify_period_is_known(clock)
     if clock.period is Period.CLOSED:
         raise RefusalError(RefusalReason.CLOSED)
     if clock.period is Period.BEFORE_OPENING:

@@ -2,7 +2,7 @@
 
 A voter's work arrives over the seconds after its admission, so queueing voters only while the
 server lags reacts too late and oscillates. A limit on concurrency admits one voter for each that
-finishes, whichever resource is the bottleneck. See journal/overload-control.md.
+finishes, whichever resource is the bottleneck. See journal/admission-queue.md.
 """
 
 # One gateway alone can always fill a cluster and the lobby's reserve.
@@ -32,7 +32,8 @@ class ConcurrencyLimit:
         self._limit = max(self._limit, min_limit)  # A former leader had a lower minimum.
         if self._congested_count >= MIN_CONGESTED_SAMPLE_COUNT and voter_count >= min_limit:
             self._limit = max(min_limit, DECREASE_FACTOR * min(self._limit, voter_count))
-        elif self._clear_count >= FAST_RECOVERY_SAMPLE_COUNT:
+        elif self._clear_count >= FAST_RECOVERY_SAMPLE_COUNT and voter_count < self._limit:
+            # With a queue, each increase is used at once, and a fast one would overshoot.
             self._limit = min(MAX_LIMIT, FAST_INCREASE_FACTOR * self._limit)
         elif not is_congested:
             self._limit = min(MAX_LIMIT, INCREASE_FACTOR * self._limit + 1)

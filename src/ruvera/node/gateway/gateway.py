@@ -29,7 +29,7 @@ from ruvera.node.gateway.session import (
     GatewayFrame,
     Session,
 )
-from ruvera.node.lifecycle.clock import ElectionClock, Period
+from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import ROUND_TIMEOUT_S
 from ruvera.protocol import frames
@@ -153,13 +153,7 @@ class Gateway:
             session.redirect()
 
     def _handle_open(self, session: Session, frame: frames.Open) -> None:
-        context = self._context
-        admission.verify_election(context, frame)
-        # A stale ledger may lack an extension or a new code, so its Welcome could refuse a voter.
-        is_final = context.replica.is_ready and self._clock.period is Period.CLOSED
-        if not context.replica.is_live and not is_final:
-            raise admission.UndecidedError
-        admission.verify_period_is_known(self._clock)
+        admission.verify_open(self._context, self._clock, frame)
         self._idle.add_session(session, frame.voter_index)
         if not self._availability.is_available():
             session.redirect()
