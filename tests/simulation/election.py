@@ -29,7 +29,7 @@ from tests.simulation.event_loop import VirtualEventLoop
 from tests.simulation.ledger_monitor import LedgerMonitor
 from tests.simulation.privacy_monitor import PrivacyMonitor
 from tests.simulation.violations import ViolationError
-from tests.simulation.world import START_WALL_TIME_S, World
+from tests.simulation.world import START_WALL_TIME_S, Host, World
 from tests.support.closing import MemoryClosingStore
 from tests.support.elections import TestElection, create_test_election
 
@@ -77,6 +77,8 @@ def _create_configuration(server_count: int, option_count: int, grace_s: float) 
 class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     """Starts initialized servers. The monitors check every event until the context exits."""
 
+    malicious_servers: frozenset[int] = frozenset()
+
     def __init__(
         self, seed: int, server_count: int, option_count: int = 2, grace_s: float = DEFAULT_GRACE_S
     ) -> None:
@@ -86,7 +88,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.world = World(
             seed, [server.region for server in self.manifest.servers], self._boot_node
         )
-        self.ledger = LedgerMonitor(self.world, self.manifest)
+        self.ledger = self._create_ledger_monitor()
         self.privacy = PrivacyMonitor(self.manifest)
         self.frame_observers = [self.ledger.check_frame, self.privacy.check_frame]
         # A key directory survives the loss of its data directory.
@@ -112,9 +114,17 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             host.crash()
         self._loop.close()
 
+    def list_honest_hosts(self) -> list[Host[TallyNode]]:
+        """Return the hosts of the servers that are not malicious."""
+        return [host for host in self.world.hosts if host.index not in self.malicious_servers]
+
+    def list_honest_nodes(self) -> list[TallyNode]:
+        """Return the nodes that run on those hosts and are not paused."""
+        return [host.program for host in self.list_honest_hosts() if host.is_running]
+
     def get_state(self) -> ElectionState:
         """Return the most advanced committed state of any running server."""
-        states = (node.context.state for node in self.world.list_programs())
+        states = (node.context.state for node in self.list_honest_nodes())
         return max(states, key=lambda state: state.size)
 
     def find_leader(self) -> int | None:
@@ -135,7 +145,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
 
     def fetch_election_key(self) -> Point | None:
         """Return the verified election key, once any ready server has published it."""
-        for node in () if self._election_key else self.world.list_programs():
+        for node in () if self._election_key else self.list_honest_nodes():
             replica, index = node.context.replica, node.context.state.opened_index
             if replica.is_ready and index is not None:
                 self._election_key = verify_election_key(self.manifest, replica.prove_entry(index))
@@ -225,7 +235,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         try:
             self.world.run_until(predicate, timeout_s, poll_interval_s=0.1)
         except TimeoutError:
-            nodes = self.world.list_programs()
+            nodes = self.list_honest_nodes()
             blockers = sorted({text for node in nodes for text in node.describe_blockers()})
             description = f"no {goal} within {timeout_s} s; blockers: {blockers}"
             raise ViolationError("liveness", description) from None
@@ -237,7 +247,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             return node.context.replica.is_live and node.context.state.election_key is not None
 
         self.wait_until(
-            lambda: all(map(is_open, self.world.list_programs())), timeout_s, "open election"
+            lambda: all(map(is_open, self.list_honest_nodes())), timeout_s, "open election"
         )
 
     def wait_for_devices(self, devices: list[SimulatedDevice], timeout_s: float = 300) -> None:
@@ -248,9 +258,12 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             "result for every device",
         )
 
-    def _boot_node(self, runtime: Runtime, storage: Storage) -> TallyNode:
+    def _create_ledger_monitor(self) -> LedgerMonitor:
+        return LedgerMonitor(self.world, self.manifest)
+
+    def _create_node(self, runtime: Runtime, storage: Storage) -> TallyNode:
         identity = self.configuration.identities[runtime.server_index]
-        node = TallyNode(
+        return TallyNode(
             runtime,
             storage,
             self.manifest,
@@ -258,6 +271,9 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             identity,
             self.closing_stores[runtime.server_index],
         )
+
+    def _boot_node(self, runtime: Runtime, storage: Storage) -> TallyNode:
+        node = self._create_node(runtime, storage)
         self._powered_off_servers.discard(runtime.server_index)
         self.ledger.attach_node(node)
         node.start()
