@@ -92,7 +92,7 @@ def test_busy_gateway_is_local_only_in_a_region_of_three_or_more_servers(
 def test_busiest_region_attests_for_no_other_region_in_a_surge(
     election: SimulatedElection, is_surging: bool, expected: list[int]
 ) -> None:
-    roles = placement.Placement(election.world.hosts[1].program.context)
+    roles = election.world.hosts[1].program.placement
     wait_for_receipts(election, election.add_devices(60, spread_s=1, region=0))
     roles.is_surging = lambda: is_surging
     assert sorted(holder % 4 for holder in roles.select_holders(4, [1])) == expected

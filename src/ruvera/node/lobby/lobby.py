@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterOpened, Entry, Verdict
+from ruvera.election.entries import ClusterAborted, ClusterOpened, Entry, Verdict
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -89,11 +89,13 @@ class Lobby:
     def _record_arrival(self, voter: WaitingVoter, now_s: float) -> None:
         if self.voter_count <= MIN_SET_SIZE:
             # A return restarts the quiet period only while no roster is possible anyway.
-            self._reserve.record_arrival(voter.joined_s)
+            self._reserve.record_return(voter.joined_s)
         if voter.first_arrived_s == now_s:
             self._reserve.record_arrival(voter.joined_s, voter.claimed_cast_s)
 
-    def _handle_entry(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if isinstance(entry, ClusterAborted) and entry.dissolve_proof and verdict.is_dissolved:
+            self._reserve.record_dissolve(len(entry.dissolve_proof.keys.signing_keys))
         if self._seated and isinstance(entry, ClusterOpened):
             for voter_index in entry.voter_indexes:
                 self._seated.pop(voter_index, None)

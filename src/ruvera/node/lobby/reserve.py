@@ -40,6 +40,8 @@ class Reserve:
         self._traffic = traffic
         self._opening_times_s: dict[bytes, float] = {}
         self._stalled_voter_count = 0
+        self._last_stall_s = self._last_return_s = -inf
+        self._dissolved_size = inf
         self._closing_count = 0
         self._last_cast_s = self._last_arrival_s = self._last_pending_s = -inf
 
@@ -47,6 +49,15 @@ class Reserve:
         """Restart the quiet period, for a voter who cast at `cast_s` or after a fault."""
         self._last_arrival_s = max(self._last_arrival_s, joined_s)
         self._last_cast_s = max(self._last_cast_s, min(cast_s, joined_s))
+
+    def record_return(self, joined_s: float) -> None:
+        """Record a voter who may be among the first to return from a failed cluster."""
+        self._last_arrival_s = max(self._last_arrival_s, joined_s)
+        self._last_return_s = max(self._last_return_s, joined_s)
+
+    def record_dissolve(self, member_count: int) -> None:
+        """Record how many voters can return from the latest dissolved cluster."""
+        self._dissolved_size = member_count
 
     def record_pending_voters(self, now_s: float) -> None:
         """Record that voters may be on their way from a cluster or from another lobby."""
@@ -61,11 +72,15 @@ class Reserve:
         }
         if self._opening_times_s:
             self.record_pending_voters(now_s)
-        self._stalled_voter_count = sum(
+        stalled_count = sum(
             len(clusters[cluster_id].reserved_voters)
             for cluster_id, opened_s in self._opening_times_s.items()
             if now_s - opened_s >= timing.ARRIVAL_SPREAD_S
         )
+        # The members of an aborted cluster need time to return as exposed voters.
+        is_expired = now_s - self._last_stall_s >= timing.ARRIVAL_SPREAD_S
+        if is_expired or stalled_count >= self._stalled_voter_count:
+            self._stalled_voter_count, self._last_stall_s = stalled_count, now_s
 
     def is_closing(self, wait_s: float) -> bool:
         """Return whether a roster that took `wait_s` to fill may be the last before the close."""
@@ -94,7 +109,8 @@ class Reserve:
             after_close_s = -self._clock.get_time_until_close_s()
             if wait_s >= timing.MAX_RESERVE_WAIT_S:
                 # Voters who return from an outage have all waited long, and must not be split.
-                is_quiet = now_s - self._last_cast_s >= timing.ARRIVAL_SPREAD_S
+                quiet_s = now_s - max(self._last_cast_s, self._last_return_s)
+                is_quiet = quiet_s >= timing.ARRIVAL_SPREAD_S
                 is_due = wait_s >= timing.MAX_RESERVE_WAIT_S + timing.QUIET_PERIOD_S
                 return None if is_quiet or is_due else WaitReason.RECENT_ARRIVAL
             if after_close_s < 0:
@@ -112,7 +128,8 @@ class Reserve:
                 return None
             if median(ages_s) >= timing.QUIET_PERIOD_S:
                 return None
-            is_quiet = now_s - self._last_cast_s >= timing.ARRIVAL_SPREAD_S
+            return_s = self._last_return_s if len(voters) < self._dissolved_size else -inf
+            is_quiet = now_s - max(self._last_cast_s, return_s) >= timing.ARRIVAL_SPREAD_S
         if now_s - self._last_pending_s < timing.PEER_TIMEOUT_S:
             return WaitReason.OPEN_CLUSTER
         return None if is_quiet else WaitReason.RECENT_ARRIVAL
