@@ -65,7 +65,7 @@ class ScenarioResult:
     def compute_resume_s(self) -> float:
         """Return the longest time without a receipt after a fault, while a majority is up.
 
-        The last lobby waits for close by design, so gaps after the last arrival do not count.
+        The reserve waits for close by design, so every gap but the first ends at the last arrival.
         """
         faults = self.summary["faults"]
         if not faults:
@@ -76,8 +76,12 @@ class ScenarioResult:
             start_s = min(fault.start_s for fault in faults)
         end_s = max(start_s, *(row.arrival_s for row in self.scenario.rows))
         times_s = [item.finish_s for item in self.histories if item.outcome == "receipt"]
-        gaps = pairwise(sorted([start_s, *times_s]))
-        return max((last - first for first, last in gaps if start_s <= first <= end_s), default=0.0)
+        durations_s = [
+            (last_s if first_s == start_s else min(last_s, end_s)) - first_s
+            for first_s, last_s in pairwise(sorted([start_s, *times_s]))
+            if start_s <= first_s <= end_s
+        ]
+        return max(durations_s, default=0.0)
 
 
 class BreakpointCluster(LocalCluster):
