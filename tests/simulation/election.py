@@ -325,7 +325,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                     await asyncio.sleep(row.arrival_s - world.now_s)
                 device.result = await client.cast(choice)
             except DeviceVanishedError:
-                device.has_vanished = True
+                device.has_vanished, device.return_s = True, None
             finally:
                 device.commitment_digests = client.device.commitment_digests
 
