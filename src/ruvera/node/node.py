@@ -37,7 +37,14 @@ class TallyNode:
         closing_store: ClosingStore,
     ) -> None:
         machine = ElectionMachine(manifest)
-        replica = Replica(runtime, storage, manifest, identity.signing_key, machine)
+        replica = Replica(
+            runtime,
+            storage,
+            manifest,
+            identity.signing_key,
+            machine,
+            is_admissible=machine.is_admissible,
+        )
         liveness = LivenessMonitor(runtime, replica)
         runtime = RoutingRuntime(runtime, manifest, identity.signing_key, replica, liveness)
         context = NodeContext(
