@@ -71,3 +71,17 @@ def test_unsigned_rejoin_request_adds_no_entry():
     cluster.deliver_message(follower, leader, request)
     cluster.world.run_for(1)
     assert len(cluster.committed) == size
+
+
+def test_truncated_rejoined_entry_restores_the_previous_incarnation():
+    cluster = start_cluster(3)
+    restarted = cluster.list_followers()[0]
+    nonce = cluster.get_context(restarted).nonce
+    cluster.restart_servers([restarted])
+    cluster.wait_until_live()
+    incarnations = cluster.get_context(restarted).log.incarnations
+    index = incarnations.get_rejoin_index(restarted)
+    incarnations.truncate(index + 1)
+    assert incarnations.is_superseded(restarted, nonce)
+    incarnations.truncate(index)
+    assert incarnations.is_current(restarted, nonce)

@@ -202,3 +202,10 @@ def test_server_is_silent_from_the_proof_of_a_fork_until_it_exits():
     with pytest.raises(ForkError):
         cluster.world.run_for(6)
     assert victim not in {sender for sender, _, _ in records}
+
+
+def test_notice_of_a_known_checkpoint_is_not_answered():
+    cluster = start_cluster(5)
+    answers = cluster.record_messages(ForkNotice | ForkProof)
+    cluster.deliver_message(1, 0, ForkNotice(cluster.get_replica(0).checkpoint))
+    assert answers == []

@@ -103,3 +103,12 @@ def test_commits_resume_within_10_s_of_the_return_of_a_majority(server_count):
     cluster.world.heal_partitions()
     cluster.wait_until_live(timeout_s=9)
     cluster.commit_payloads(timeout_s=1)
+
+
+def test_deposed_leader_does_not_append_its_queued_entries():
+    cluster = start_cluster(3)
+    leader = cluster.find_leader()
+    cluster.get_replica(leader).submit(b"queued")
+    cluster.get_context(leader).observe_term(cluster.get_replica(leader).term + 1)
+    cluster.world.run_for(0.1)
+    assert b"queued" not in cluster.hosts[leader].program.accepted
