@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterAborted
+from ruvera.election.entries import ClusterAborted, ClusterOpened
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.lobby.reserve import WaitReason
@@ -67,6 +67,15 @@ def test_two_hundred_voters_a_minute_have_receipts_within_ten_seconds(election):
     devices = add_steady_traffic(election, 260, interval_s=0.3)[160:220]
     wait_for_receipts(election, devices)
     assert compute_max_latency_s(devices) < 10
+
+
+def test_slow_devices_of_all_regions_share_one_roster(election):
+    for region in range(4):
+        election.add_devices(1, region=region, rtt_ms=1500, reading_s=6 + region)
+    election.add_devices(300, spread_s=12, reading_s=5, rtt_ms=70)
+    wait_for_receipts(election, election.devices, timeout_s=30)
+    rosters = [entry.voter_indexes for entry in list_entries(election, ClusterOpened)]
+    assert sum(min(roster) < 4 for roster in rosters) == 1
 
 
 def test_end_of_steady_traffic_strands_nobody(election):

@@ -17,6 +17,7 @@ from ruvera.node.lobby.seating import (
     USUAL_ROSTER_SIZE,
     SeatingPolicy,
     WaitingVoter,
+    batch_slow_voters,
     compute_min_size,
     estimate_longest_wait_s,
     select_rosters,
@@ -138,15 +139,18 @@ class Lobby:
                 self._context.liveness.probe_server(coordinator)
 
     def _hand_over_if_due(self, now_s: float) -> None:
-        voters, root = self._pool.voters.values(), self._placement.get_root_lobby()
+        voters, root = list(self._pool.voters.values()), self._placement.get_root_lobby()
         oldest_s = now_s - self._placement.get_handover_delay_s()
-        if any(voter.arrived_s <= oldest_s for voter in voters):
+        if all(voter.arrived_s > oldest_s for voter in voters):
+            voters = [voter for voter in voters if voter.is_slow]
+        if voters:
             tickets = tuple(
                 replace(voter.ticket, waited_ms=_convert_wait_to_ms(now_s - voter.joined_s))
                 for voter in voters
             )
             waits_ms = tuple(_convert_wait_to_ms(now_s - voter.first_arrived_s) for voter in voters)
-            self._pool.voters.clear()
+            for ticket in tickets:
+                del self._pool.voters[ticket.voter_index]
             self._runtime.send(root, SubmitTickets(tickets, waits_ms))
             self._context.liveness.probe_server(root)
 
@@ -170,6 +174,7 @@ class Lobby:
         ):
             self._wait_reason = reason
             candidates = self._list_candidates(now_s, max_report_count=0)
+            candidates = batch_slow_voters(candidates, now_s)
             self._start_clusters(candidates, SeatingPolicy(size, reserve_count), is_last=False)
         else:
             self._wait_reason = WaitReason.TOO_FEW_UNEXPOSED

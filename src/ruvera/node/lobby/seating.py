@@ -8,7 +8,12 @@ from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM, compute_required_
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.node.lobby.messages import Ticket
-from ruvera.node.timing import MIN_ROSTER_WAIT_S, PEER_TIMEOUT_S, SMALL_ROSTER_WAIT_S
+from ruvera.node.timing import (
+    ARRIVAL_SPREAD_S,
+    MIN_ROSTER_WAIT_S,
+    PEER_TIMEOUT_S,
+    SMALL_ROSTER_WAIT_S,
+)
 
 # Sizes that are divisible by 4 need the smallest share of confirmations.
 USUAL_ROSTER_SIZE = 20
@@ -36,6 +41,11 @@ class WaitingVoter:
     def claimed_cast_s(self) -> float:
         """The time of the cast, according to the device and its gateway."""
         return self.joined_s - self.ticket.earlier_wait_ms / 1000
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether the device states a response time that would delay its clustermates."""
+        return self.ticket.response_time_ms >= 1000 * PEER_TIMEOUT_S
 
     @property
     def is_reliable(self) -> bool:
@@ -68,6 +78,12 @@ def compute_min_size(wait_s: float) -> int:
     if wait_s >= MIN_ROSTER_WAIT_S:
         return MIN_SET_SIZE
     return SMALL_ROSTER_SIZE if wait_s >= SMALL_ROSTER_WAIT_S else USUAL_ROSTER_SIZE
+
+
+def batch_slow_voters(voters: list[WaitingVoter], now_s: float) -> list[WaitingVoter]:
+    """Return `voters` without the slow ones until the first is due, so that they share a roster."""
+    is_due = any(voter.is_slow and now_s - voter.arrived_s >= ARRIVAL_SPREAD_S for voter in voters)
+    return voters if is_due else [voter for voter in voters if not voter.is_slow]
 
 
 def select_rosters(
