@@ -3,6 +3,7 @@
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import {
+  abandonCast,
   checkScreen,
   clickButton,
   downloadFile,
@@ -23,6 +24,7 @@ test("an added member votes in the grace, and finds the receipt after the server
   onTestFinished(() => browser.close());
   const openTab = () => openDevice(browser, { timezoneId: "UTC" });
   const [page, latePage, statusPage] = await Promise.all([openTab(), openTab(), openTab()]);
+  const [idlePage, failedPage] = await Promise.all([openTab(), openTab()]);
   const election = await startElection({ durationS: DURATION_S });
   onTestFinished(election.stop);
   const closesAtS = election.closesAtS + EXTENSION_S;
@@ -36,6 +38,8 @@ test("an added member votes in the grace, and finds the receipt after the server
   const clustermates = Array.from({ length: 20 }, () => election.allocateVoter().index);
   await election.callController("open_ballots", clustermates);
 
+  await reviewChoice(idlePage, election.allocateVoter(site.url).link, 1);
+  await abandonCast(failedPage, election.allocateVoter(site.url).link);
   await latePage.goto(replacedVoter.link);
   await latePage.getByText("It may have been replaced").waitFor();
   await reviewChoice(page, addedLink, 1);
@@ -54,6 +58,7 @@ test("an added member votes in the grace, and finds the receipt after the server
   await waitForHeading(page, "Your ballot is saved");
   const facts = await page.locator(".receipt").textContent();
 
+  for (const tab of [idlePage, failedPage]) await waitForHeading(tab, "Voting has closed");
   const recordPath = await downloadFile(statusPage, "Download the election record");
   const outputDirectory = join(election.directory, "certificate");
   await runRuvera([

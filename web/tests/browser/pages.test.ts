@@ -7,6 +7,7 @@ import type { Page } from "playwright-core";
 import { describe, expect, onTestFinished, test } from "vitest";
 import { getItem } from "../../src/arrays.ts";
 import {
+  abandonCast,
   checkScreen,
   clickButton,
   downloadFile,
@@ -234,10 +235,7 @@ describe("voter page", () => {
 
   test("a cast that was abandoned long ago is not resumed", async () => {
     const page = await openDevice(browser);
-    await joinLobby(page, election.allocateVoter().link);
-    await prependWorkerSource(page, "Date.now = () => new Date().getTime() + 600_000;");
-    await page.reload();
-    await waitForHeading(page, "No receipt: please vote again");
+    await abandonCast(page, election.allocateVoter().link);
     await checkScreen(page, "no_receipt");
   });
 

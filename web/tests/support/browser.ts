@@ -98,6 +98,14 @@ export async function joinLobby(page: Page, link: string): Promise<string> {
   return gatewayUrl;
 }
 
+/** Casts a ballot, and reloads the page with a clock that is ten minutes later. */
+export async function abandonCast(page: Page, link: string): Promise<void> {
+  await joinLobby(page, link);
+  await prependWorkerSource(page, "Date.now = () => new Date().getTime() + 600_000;");
+  await page.reload();
+  await waitForHeading(page, "No receipt: please vote again");
+}
+
 /** Returns each decoded device state in the IndexedDB of `page`. */
 export async function readStoredStates(page: Page): Promise<unknown[]> {
   const states = await page.evaluate(async () => {
