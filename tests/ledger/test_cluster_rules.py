@@ -44,7 +44,7 @@ def test_only_free_voters_are_reserved(ledger):
     ledger.count_ballots(range(10))
     other_id = ledger.open_cluster(range(10, 20))
     entry = ClusterOpened(CLUSTER_ID, 2, (30, 9, 10, 31), (2, 3))
-    assert ledger.append_entry(entry).unreserved_voters == (9, 10)
+    assert ledger.append_signed_entry(entry, 2).unreserved_voters == (9, 10)
     assert ledger.state.open_clusters[CLUSTER_ID][:4] == (2, 0, (30, 31), (2, 3))
     assert ledger.append_entry(entry).rejection == Rejection.DUPLICATE
     abort_cluster(ledger, CLUSTER_ID)

@@ -60,6 +60,7 @@ def test_forged_opening_counts_against_the_leader_that_admitted_it():
     ledger.append_entry(TermStarted(3, 3))
     abort_open_clusters(ledger)
     assert ledger.state.suspended_servers == {LEADER}
+    assert ledger.state.get_exposure_count(0) == ledger.state.get_report_count(0) == 0
 
 
 @pytest.mark.parametrize("signer", [0, 1])
@@ -96,8 +97,10 @@ def test_coordinator_has_a_bounded_number_of_open_clusters():
     assert append_opening(ledger, 0).is_accepted
 
 
-@pytest.mark.parametrize(("server_count", "expected_count"), [(4, 280), (5, 30), (9, 20)])
-def test_invented_clusters_raise_the_counts_of_a_tenth_of_the_roll(server_count, expected_count):
+@pytest.mark.parametrize(("server_count", "expected_count"), [(4, 280), (5, 20), (9, 10)])
+def test_invented_clusters_raise_the_counts_only_within_their_servers_budget(
+    server_count, expected_count
+):
     ledger = create_ledger(server_count)
     state = ledger.state
     for first_voter in range(0, 280, 10):

@@ -11,7 +11,7 @@ from ruvera.node.liveness import LivenessMonitor
 from tests.simulation.world import START_WALL_TIME_S, World
 from tests.support.closing import MemoryClosingStore
 from tests.support.elections import create_test_election
-from tests.support.ledgers import attest_subtotal, create_subtotal
+from tests.support.ledgers import add_signature, attest_subtotal, create_subtotal
 
 
 class CeremonyServer:
@@ -101,7 +101,7 @@ class Ceremony:
 
     def create_cluster_entries(self, subtotal):
         opened = ClusterOpened(subtotal.cluster_id, 0, subtotal.voter_indexes, (0,))
-        return opened, attest_subtotal(self.election, subtotal)
+        return add_signature(self.election, opened, 0), attest_subtotal(self.election, subtotal)
 
     def count_ballots(self, voters, yes_count):
         self.commit_entries(*self.create_cluster_entries(self.create_subtotal(voters, yes_count)))

@@ -55,11 +55,7 @@ class FaultInjector:
 
     def start_faults(self, mean_gap_s: float) -> None:
         """Start a period of faults of a random subset of the kinds (swarm testing)."""
-        actions = [
-            *(self._crash_hosts, self._pause_hosts, self._partition_hosts, self._wipe_disks),
-            *(self._roll_back_disks, self._slow_disks, self._skew_clocks, self._degrade_network),
-            *(self._reset_connections, self._cut_follower_links),
-        ]
+        actions = self._list_actions()
         self._actions = self._rng.sample(actions, self._rng.randint(2, len(actions)))
         self._mean_gap_s = mean_gap_s
         self._coordinator_fault_probability = self._rng.choice([0, 0.3, 0.6])
@@ -73,6 +69,13 @@ class FaultInjector:
         self._trigger_type = None
         for revert in list(self._reverts):
             self._revert_fault(revert)
+
+    def _list_actions(self) -> list[Callable[[list[Host]], Revert]]:
+        return [
+            *(self._crash_hosts, self._pause_hosts, self._partition_hosts, self._wipe_disks),
+            *(self._roll_back_disks, self._slow_disks, self._skew_clocks, self._degrade_network),
+            *(self._reset_connections, self._cut_follower_links),
+        ]
 
     def _schedule_step(self, delay_s: float, callback: Callable[[], None]) -> None:
         """Schedule `callback`, and cancel the step that was scheduled before."""
@@ -169,15 +172,20 @@ class FaultInjector:
 
     def _replace_disks(self, hosts: list[Host], select_disk: Callable[[Host], Disk]) -> Revert:
         """Crash `hosts`, and replace as many of their disks as the fault model allows."""
-        self._stale_hosts = [host for host in self._stale_hosts if not self._has_recovered(host)]
+        stale_hosts = self._select_stale_hosts(hosts)
         revert = self._crash_hosts(hosts)
+        for host in stale_hosts:
+            logger.info("replacing the disk of server %d", host.index)
+            host.restore_disk(select_disk(host))
+        return revert
+
+    def _select_stale_hosts(self, hosts: list[Host]) -> list[Host]:
+        """Return those of `hosts` that may lose data now, and record that they do."""
+        self._stale_hosts = [host for host in self._stale_hosts if not self._has_recovered(host)]
         for host in hosts:
             if host not in self._stale_hosts and len(self._stale_hosts) < self._max_stale_count:
                 self._stale_hosts.append(host)
-            if host in self._stale_hosts:
-                logger.info("replacing the disk of server %d", host.index)
-                host.restore_disk(select_disk(host))
-        return revert
+        return [host for host in hosts if host in self._stale_hosts]
 
     def _has_recovered(self, host: Host) -> bool:
         """Return whether `host` has rejoined and stores all evidence that it acknowledged."""

@@ -9,7 +9,7 @@ from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE, check_history
 from ruvera.simulator.device_runner import extract_ballot
 from ruvera.simulator.history import DeviceHistory, ServerResult, StoredSubtotal
 from tests.simulation.election import SimulatedDevice, SimulatedElection
-from tests.simulation.ledger_monitor import has_evidence
+from tests.simulation.trust_monitor import TrustMonitor
 from tests.simulation.violations import ViolationError
 
 RESULT_TIMEOUT_S = 60
@@ -64,26 +64,33 @@ def check_grace(election: SimulatedElection) -> float:
     return end_s
 
 
-def finish_election(election: SimulatedElection) -> None:
+def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEOUT_S) -> None:
     """Close the election, wait for the result on every server, and check the whole history."""
     world = election.world
     if election.close_s > world.now_s:
         election.schedule_close()
     election.wait_until(
-        lambda: all(h.program and h.program.context.state.counts for h in world.hosts),
-        election.manifest.grace_s + RESULT_TIMEOUT_S,
+        lambda: all(
+            h.program and h.program.context.state.counts for h in election.list_honest_hosts()
+        ),
+        election.manifest.grace_s + timeout_s,
         "result on every server",
     )
     election.wait_for_devices(election.devices)
+    has_forked = isinstance(election.ledger, TrustMonitor) and election.ledger.has_forked
+    if has_forked:
+        election.ledger.follow_branch(election.list_honest_nodes()[0])
     violations = check_history(
         [_build_history(index, device) for index, device in enumerate(election.devices)],
         [_build_stored_subtotal(entry) for entry in election.ledger.subtotals],
         [
             ServerResult(index, list(node.context.state.counts or ()))
-            for index, node in enumerate(world.list_programs())
+            for index, node in enumerate(election.list_honest_nodes())
         ],
         election.close_s - MAX_CLOCK_ERROR_S,
     )
+    # A fork can drop receipted entries, which their receipts then prove.
+    violations = [item for item in violations if not (has_forked and item.promise == "P1")]
     if violations:
         raise ViolationError(violations[0].promise, violations[0].description)
     check_grace(election)
@@ -94,15 +101,15 @@ def finish_election(election: SimulatedElection) -> None:
 
 def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> None:
     """Wait until every holder of `entry` stores its evidence, and verify each distinct copy."""
-    cluster_id = entry.subtotal.cluster_id
-    hosts = [election.world.hosts[holder] for holder in entry.holders]
+    key = (entry.subtotal.cluster_id, entry.subtotal.draft_digest, entry.completion_digest)
+    hosts = [host for host in election.list_honest_hosts() if host.index in entry.holders]
     election.wait_until(
-        lambda: all(has_evidence(host.disk, cluster_id) for host in hosts),
+        lambda: all(read_evidence(host.disk, *key).is_complete for host in hosts),
         EVIDENCE_REPAIR_TIMEOUT_S,
         "evidence on every holder",
     )
     election_key, electorate = election.fetch_election_key(), election.configuration.electorate
-    for stored in dict.fromkeys(read_evidence(host.disk, cluster_id) for host in hosts):
+    for stored in dict.fromkeys(read_evidence(host.disk, *key) for host in hosts):
         evidence = encode_evidence(stored.draft, stored.completion)
         verify_evidence(election.manifest, election_key, entry.subtotal, evidence, electorate)
 
@@ -121,7 +128,8 @@ def _build_history(row_index: int, device: SimulatedDevice) -> DeviceHistory:
         cluster_id=extract_ballot(result.receipt).cluster_id if device.has_receipt else None,
         commitments=[digest.hex() for digest in device.commitment_digests],
         reason=result.reason if result else "",
-        return_s=device.return_s,
+        # A device may vanish in a repeated cast too.
+        return_s=device.return_s if result else None,
     )
 
 

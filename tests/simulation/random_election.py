@@ -37,7 +37,7 @@ def run_election(election: SimulatedElection) -> None:
 
     injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
     for _ in range(rng.choice([1, 1, 2, 2, 3, 6])):
-        _add_mixed_devices(election, rng.randint(12, 42), spread_s=rng.choice([0.2, 2, 6]))
+        add_mixed_devices(election, rng.randint(12, 42), spread_s=rng.choice([0.2, 2, 6]))
         world.run_for(rng.uniform(3, 12))
     injector.heal_faults()
     election.wait_until_open(RECOVERY_TIMEOUT_S)
@@ -54,7 +54,7 @@ def _close_under_faults(election: SimulatedElection, injector: FaultInjector) ->
     close_delay_s = rng.choice([3, 10, 30])
     election.schedule_close(close_delay_s)
     if rng.random() < 0.8:
-        _add_mixed_devices(election, rng.randint(5, 60), close_delay_s + 1, may_vote_again=True)
+        add_mixed_devices(election, rng.randint(5, 60), close_delay_s + 1, may_vote_again=True)
     fault_start_s = rng.choice([0, 0, 0, GRACE_S]) + close_delay_s + rng.uniform(-10, 25)
     world.run_for(max(0, fault_start_s))
     injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
@@ -70,7 +70,7 @@ def _close_under_faults(election: SimulatedElection, injector: FaultInjector) ->
     election.lost_voter_counts = count_lost_voters(election)
 
 
-def _add_mixed_devices(
+def add_mixed_devices(
     election: SimulatedElection, count: int, spread_s: float, may_vote_again: bool = False
 ) -> None:
     rng = election.rng

@@ -9,13 +9,20 @@ import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
+from unittest.mock import patch
 
+from ruvera.crypto import signing
+from tests.simulation import random_attacks, random_election
 from tests.simulation.election import SimulatedElection
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.random_election import create_election, run_election
+from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
 from tests.simulation.tracing import enable_tracing
+
+ALL_BUGS = PLANTED_BUGS | PLANTED_TRUST_BUGS
+# The other seeds have malicious servers or duplicate processes.
+HONEST_SEED_INTERVAL = 6
 
 
 class SeedReport(NamedTuple):
@@ -30,12 +37,17 @@ class SeedReport(NamedTuple):
 def run_seed(seed: int, planted_bug: str | None = None, is_traced: bool = False) -> SeedReport:
     """Run the election of `seed`. Any exception, of the product or of a check, is a failure."""
     failure, start_s = None, time.process_time()
-    patch = PLANTED_BUGS[planted_bug]() if planted_bug else nullcontext()
-    with patch, create_election(seed) as election:
+    scenario = random_attacks if seed % HONEST_SEED_INTERVAL else random_election
+    with (
+        ALL_BUGS[planted_bug]() if planted_bug else nullcontext(),
+        # All simulated parties share this process, so it verifies each distinct signature once.
+        patch.object(signing, "crypto_sign_open", cache(signing.crypto_sign_open)),
+        scenario.create_election(seed) as election,
+    ):
         if is_traced:
             enable_tracing(election)
         try:
-            run_election(election)
+            scenario.run_election(election)
         except Exception as error:
             failure = f"at {election.world.now_s:.2f} s: {type(error).__name__}: {error}"
             if is_traced:
@@ -57,7 +69,7 @@ def _collect_statistics(election: SimulatedElection) -> Counter[str]:
         suffix = verdict.rejection or ("dissolved" if verdict.is_dissolved else "accepted")
         statistics[f"entry.{type(entry).__name__}.{suffix}"] += 1
     for description, count in election.world.rejected_messages.items():
-        statistics[f"rejected_message.{description}"] += count
+        statistics[f"rejected_message.{description.partition(':')[0]}"] += count
     return statistics
 
 
@@ -67,7 +79,7 @@ def main() -> int:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--processes", type=int, default=1)
-    parser.add_argument("--planted-bug", choices=PLANTED_BUGS, help="run with this bug patched in")
+    parser.add_argument("--planted-bug", choices=ALL_BUGS, help="run with this bug patched in")
     parser.add_argument("--trace", action="store_true", help="log faults, entries and frames")
     options = parser.parse_args()
     if min(options.seed_count, options.processes) < 1:

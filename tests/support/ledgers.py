@@ -26,6 +26,7 @@ from ruvera.election.limits import (
     compute_closing_quorum,
     compute_holder_count,
 )
+from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
 from tests.support.elections import OFFICER_KEY, TestElection
 
@@ -86,6 +87,21 @@ def corrupt_key_share(dealing: threshold.Dealing, receiver_index: int) -> thresh
     shares = bytearray(dealing.encrypted_shares)
     shares[(receiver_index + 1) * SCALAR_SIZE - 1] ^= 1
     return replace(dealing, encrypted_shares=bytes(shares))
+
+
+def create_dissolve_proof(
+    manifest: Manifest, member_count: int, signature_count: int, rng: Random
+) -> tuple[bytes, cluster.DissolveProof]:
+    """Return the ID of a new roster, and a proof signed by its first members."""
+    members = [SigningKey(rng.randbytes(32)) for _ in range(member_count)]
+    keys = cluster.RosterKeys(bytes(32), tuple(member.public_key for member in members))
+    cluster_id = cluster.compute_cluster_id(manifest.digest, keys)
+    digest = cluster.compute_dissolve_digest(cluster_id)
+    signatures = tuple(
+        cluster.MemberSignature(position, member.sign(digest))
+        for position, member in enumerate(members[:signature_count], start=1)
+    )
+    return cluster_id, cluster.DissolveProof(keys, signatures)
 
 
 class LedgerBuilder:
@@ -200,16 +216,7 @@ class LedgerBuilder:
     def create_dissolve_proof(
         self, member_count: int, signature_count: int
     ) -> tuple[bytes, cluster.DissolveProof]:
-        """Return the ID of a new roster, and a proof signed by its first members."""
-        members = [SigningKey(self.rng.randbytes(32)) for _ in range(member_count)]
-        keys = cluster.RosterKeys(bytes(32), tuple(member.public_key for member in members))
-        cluster_id = cluster.compute_cluster_id(self.manifest.digest, keys)
-        digest = cluster.compute_dissolve_digest(cluster_id)
-        signatures = tuple(
-            cluster.MemberSignature(position, member.sign(digest))
-            for position, member in enumerate(members[:signature_count], start=1)
-        )
-        return cluster_id, cluster.DissolveProof(keys, signatures)
+        return create_dissolve_proof(self.manifest, member_count, signature_count, self.rng)
 
     def append_signed_entry(self, entry: entries.SignedEntry, server_index: int) -> Verdict:
         return self.append_entry(add_signature(self.election, entry, server_index))

@@ -45,7 +45,7 @@ from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 MAX_INCIDENT_COUNT = 255
 # A malicious server can open and abort clusters of voters who never joined. The budgets of f
 # servers cover one in this many voters, so sets can still be balanced. Devices count regardless.
-VOTERS_PER_BUDGETED_INCIDENT = 10
+VOTERS_PER_BUDGETED_INCIDENT = 25
 
 _MUTABLE_TYPES = (
     dict,
@@ -348,12 +348,15 @@ class ElectionState:
         self.encrypted_total.add_subtotal(subtotal.ciphertexts)
 
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
-        server = self._find_responsible_server(self.open_clusters[entry.cluster_id])
-        if server is not None:
+        cluster, server = self.open_clusters[entry.cluster_id], None
+        voters = self._end_cluster(entry.cluster_id)
+        if cluster.opening is not None:
+            server = cluster.opening.coordinator
+            if not is_signed_by_coordinator(self.manifest, cluster.opening):
+                server, voters = cluster.opening_leader, set()
             score = DISSOLVE_SCORE if verdict.is_dissolved else STALL_SCORE
             self._failure_scores = self._failure_scores.add_failure(server, score)
             self.abort_count += 1
-        voters = self._end_cluster(entry.cluster_id)
         for kind, counts, affected_voters in (
             ("exposure", self._exposure_counts, set() if verdict.is_dissolved else voters),
             ("absence", self._absence_counts, voters.intersection(entry.absent_voters)),
@@ -361,13 +364,6 @@ class ElectionState:
         ):
             if server is None or self._use_incident_budget(server, kind, len(affected_voters)):
                 _increment_counts(counts, affected_voters)
-
-    def _find_responsible_server(self, cluster: OpenCluster) -> int | None:
-        """Return the first coordinator, or the leader if that admitted a forged entry."""
-        if cluster.opening is None:
-            return None
-        is_authentic = is_signed_by_coordinator(self.manifest, cluster.opening)
-        return cluster.opening.coordinator if is_authentic else cluster.opening_leader
 
     def _use_incident_budget(self, server: int, kind: str, voter_count: int) -> bool:
         """Charge `voter_count` to `server`, and return whether any of its budget was left."""

@@ -1,0 +1,62 @@
+"""Each of these removes one rule of trust between servers from the product."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from operator import attrgetter
+from unittest.mock import patch
+
+from ruvera.election.entries import Verdict
+from tests.simulation.planted_bugs import Patch
+
+
+def adopt_fetched_verdicts() -> Patch:
+    return patch("ruvera.ledger.catch_up._list_trusted_records", lambda reply: list(reply.records))
+
+
+def follow_unelected_leader() -> Patch:
+    return patch("ruvera.ledger.follower.verify_authority", lambda *_: None)
+
+
+def accept_f_attesters() -> Patch:
+    return patch("ruvera.ledger.rules.clusters.compute_attester_count", attrgetter("fault_limit"))
+
+
+def close_with_majority() -> Patch:
+    return patch("ruvera.ledger.rules.statements.compute_closing_quorum", attrgetter("majority"))
+
+
+def keep_censoring_leader() -> Patch:
+    return patch("ruvera.ledger.submissions.Submissions.handle_tick", lambda _: None)
+
+
+def abort_without_consent() -> Patch:
+    return patch("ruvera.ledger.rules.clusters.judge_statements", lambda *_: Verdict())
+
+
+@contextmanager
+def open_with_majority() -> Iterator[None]:
+    compute_quorum = attrgetter("majority")
+    with (
+        patch("ruvera.ledger.rules.keys.compute_opening_quorum", compute_quorum),
+        patch("ruvera.node.lifecycle.key_generation.compute_opening_quorum", compute_quorum),
+    ):
+        yield
+
+
+def keep_superseded_process() -> Patch:
+    return patch("ruvera.ledger.incarnations.Incarnations.is_superseded", lambda *_: False)
+
+
+PLANTED_TRUST_BUGS = {
+    function.__name__: function
+    for function in (
+        adopt_fetched_verdicts,
+        follow_unelected_leader,
+        accept_f_attesters,
+        close_with_majority,
+        keep_censoring_leader,
+        abort_without_consent,
+        open_with_majority,
+        keep_superseded_process,
+    )
+}

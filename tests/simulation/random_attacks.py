@@ -1,0 +1,137 @@
+"""One election whose malicious servers, attacks and other faults all follow from a seed."""
+
+import logging
+from random import Random
+
+from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
+from tests.simulation.faults import FaultInjector, Revert
+from tests.simulation.final_checks import finish_election
+from tests.simulation.ledger_monitor import PROMISED_HOLDER_COUNT
+from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.random_election import LATE_BURST_SIZE, add_mixed_devices
+from tests.simulation.world import Host
+from tests.support.malicious_server import ALL_ATTACKS
+
+logger = logging.getLogger(__name__)
+
+# Each server count with its f and its weight. A seed's cost grows with the count.
+SIZES = ((5, 1, 70), (6, 1, 8), (9, 2, 20), (17, 4, 2))
+GRACE_S = 30
+# Each malicious server may delay as the leader, as a lobby and as a coordinator in turn.
+PROGRESS_TIMEOUT_S = 900
+MIN_BALLOT_COUNT = 3 * PROMISED_MIN_SET_SIZE
+BURST_INTERVAL_S = 60
+
+
+class DuplicateInjector(FaultInjector):
+    """Also starts second processes: of an honest server by mistake, or of the malicious ones."""
+
+    def __init__(self, election: MaliciousElection) -> None:
+        super().__init__(election)
+        # One honest holder must keep its copy of the evidence.
+        honest_holder_count = PROMISED_HOLDER_COUNT - len(election.malicious_servers)
+        self._max_stale_count = min(self._max_stale_count, honest_holder_count - 1)
+
+    def _list_actions(self) -> list:
+        actions = [*super()._list_actions(), self._duplicate_process]
+        if self._election.malicious_servers:
+            # After an empty disk, a cold start needs the malicious votes or `ruvera recover`.
+            actions[actions.index(self._wipe_disks)] = self.fork_ledger
+        return actions
+
+    def fork_ledger(self, _hosts: list[Host] | None = None) -> Revert:
+        election = self._election
+        if election.malicious_servers & self._world.duplicates.keys():
+            return lambda: None
+        servers = [host.index for host in election.list_honest_hosts()]
+        return election.fork_ledger(set(self._rng.sample(servers, len(servers) // 2)))
+
+    def _duplicate_process(self, hosts: list[Host]) -> Revert:
+        host, rng = hosts[0], self._rng
+        is_excluded = host.index in {*self._election.malicious_servers, *self._world.duplicates}
+        if is_excluded or not host.is_running or not self._select_stale_hosts([host]):
+            return lambda: None
+        probability = rng.choice([0, 0.3, 0.6])
+        others = [item.index for item in self._world.hosts if item is not host]
+        peers = {index for index in others if rng.random() < probability}
+        # The first process later returns on some links.
+        self._world.schedule(rng.uniform(0, 3), peers.update, rng.sample(others, len(others) // 2))
+        disk = rng.choice(self._snapshots[host.index])
+        return self._election.duplicate_process(host.index, peers, disk)
+
+    def _has_recovered(self, host: Host) -> bool:
+        return host.index not in self._world.duplicates and super()._has_recovered(host)
+
+
+def create_election(seed: int) -> MaliciousElection:
+    """Return the election of `seed`."""
+    rng = Random(f"attacks/{seed}")
+    [(server_count, fault_limit, _)] = rng.choices(SIZES, [size[2] for size in SIZES])
+    servers = rng.sample(range(server_count), server_count)
+    if rng.random() < 0.5:
+        servers.sort(key=lambda index: index != 1)  # Server 1 is usually the first leader.
+    [malicious_count] = rng.choices([0, 1, fault_limit], [1, 2, 9])
+    probability = rng.choice([0.15, 0.3, 0.6])
+    attacks = [attack for attack in ALL_ATTACKS if rng.random() < probability]
+    return MaliciousElection(seed, server_count, servers[:malicious_count], attacks, GRACE_S)
+
+
+def run_election(election: MaliciousElection) -> None:
+    """Vote and close under faults. Those heal before each liveness check; the attacks never end."""
+    rng, world = election.rng, election.world
+    names = [attack.name.lower() for attack in ALL_ATTACKS if attack in election.attacks]
+    logger.info("servers %s are malicious: %s", sorted(election.malicious_servers), names)
+    election.fault_names += names if election.malicious_servers else []
+    world.conditions.remote_delay_s = rng.uniform(0.005, 0.045)
+    world.conditions.max_fsync_s = rng.choice([0.002, 0.02, 0.1])
+    injector = DuplicateInjector(election)
+    if rng.random() < 0.6:  # Otherwise the faults start during key generation.
+        election.wait_until(election.fetch_election_key, PROGRESS_TIMEOUT_S, "election key")
+    injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
+    add_mixed_devices(election, rng.randint(36, 48), rng.choice([0.2, 6]), may_vote_again=True)
+    world.run_for(rng.uniform(5, 20))
+    injector.heal_faults()
+    election.wait_until(election.fetch_election_key, PROGRESS_TIMEOUT_S, "election key")
+    _wait_for_unexposed_voters(election)
+
+    election.schedule_close(5)
+    heal_fork = injector.fork_ledger() if rng.random() < 0.15 else None
+    if heal_fork or rng.random() < 0.5:
+        add_mixed_devices(election, 36 if heal_fork else rng.randint(12, 24), spread_s=4)
+    world.run_for(rng.choice([0, GRACE_S]) + rng.uniform(0, 5))
+    injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
+    world.run_for(rng.uniform(4, 14))
+    injector.heal_faults()
+    if heal_fork:
+        world.run_for(max(election.close_s + 2 * GRACE_S - world.now_s, 0))
+        heal_fork()
+    finish_election(election, PROGRESS_TIMEOUT_S)
+
+
+def _wait_for_unexposed_voters(election: MaliciousElection) -> None:
+    """Require several clusters, and a receipt for each connected voter who is not exposed.
+
+    An exposed voter needs up to 20 new companions, which would multiply the cost of a seed.
+    """
+    world = election.world
+    devices = [device for device in election.devices if device.row.behavior == "honest"]
+    next_burst_s, next_check_s = world.now_s + 5, 0.0
+
+    def is_served() -> bool:
+        nonlocal next_burst_s, next_check_s
+        if world.now_s < next_check_s or not election.list_honest_nodes():
+            return False
+        next_check_s = world.now_s + 1
+        waiting_voters = {
+            device.row.voter_index
+            for device in devices
+            if not device.has_receipt and (device.finish_s is None or device.result is not None)
+        }.difference(election.list_exposed_voters())
+        if not waiting_voters and election.get_state().ballot_count >= MIN_BALLOT_COUNT:
+            return True
+        if world.now_s >= next_burst_s:
+            next_burst_s += BURST_INTERVAL_S
+            election.add_devices(LATE_BURST_SIZE, spread_s=0.5)
+        return False
+
+    election.wait_until(is_served, PROGRESS_TIMEOUT_S, "receipt for every unexposed voter")

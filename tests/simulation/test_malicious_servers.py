@@ -1,0 +1,174 @@
+"""Elections with malicious servers: seeded ones, single attacks, and removed rules."""
+
+from functools import partial
+from typing import get_args
+from unittest.mock import patch
+
+import pytest
+
+from ruvera.election.entries import Entry, Recovered, Rejoined, TermStarted
+from tests.simulation import random_attacks
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
+from tests.simulation.violations import ViolationError
+from tests.support import malicious_server
+from tests.support.malicious_replica import Attack
+from tests.support.malicious_server import ServerAttack
+
+FIRST_LEADER = 1
+FOLLOWER = 0
+GRACE_S = 30
+
+
+def create_election(server, *attacks):
+    """Return an election of five servers. Only FIRST_LEADER may campaign for the first term."""
+    election = MaliciousElection(0, 5, [server], attacks, GRACE_S)
+    world = election.world
+
+    def filter_message(sender, _receiver, message):
+        is_campaign = message.__struct_config__.tag == "ledger.pre_vote"
+        return not is_campaign or sender == FIRST_LEADER or bool(election.ledger.entries)
+
+    world.message_filters.append(filter_message)
+    world.run_until(lambda: election.ledger.entries, 10, poll_interval_s=0.001)
+    assert election.find_leader() == FIRST_LEADER
+    return election
+
+
+def run_attack(server, *attacks):
+    with create_election(server, *attacks) as election:
+        election.wait_until_open(60)
+        election.world.run_for(5)
+        wait_for_receipts(election, election.add_devices(24, region=3))
+        finish_election(election, timeout_s=120)
+
+
+def run_fork_across_close():
+    with create_election(FOLLOWER) as election:
+        election.wait_until_open()
+        heal_fork = election.fork_ledger({2, 3})
+        election.world.run_for(5)
+        devices = election.add_devices(22, region=1) + election.add_devices(22, region=2)
+        wait_for_receipts(election, devices)
+        election.schedule_close()
+        election.world.run_for(2 * GRACE_S)
+        heal_fork()
+        finish_election(election, timeout_s=120)
+        assert election.ledger.has_forked and sum(election.get_state().counts) == 22
+
+
+def run_opening_without_two_servers():
+    with create_election(FOLLOWER, ServerAttack.WITHHOLD_RESULT) as election:
+        election.world.run_until(lambda: election.world.hosts[2].program.context.replica.is_live, 1)
+        election.world.isolate_servers([3, 4])
+        election.world.run_for(10)
+        election.world.heal_partitions()
+        election.wait_until_open()
+
+
+def run_duplicate_process():
+    with create_election(FOLLOWER) as election:
+        election.wait_until_open()
+        world, peers = election.world, set()
+        election.duplicate_process(2, peers, world.hosts[2].disk.create_snapshot())
+        world.run_for(3)
+        peers.update({FIRST_LEADER, 3})
+        world.run_for(10)
+        assert world.duplicates[2][0].exit_errors
+
+
+SCENARIOS = {
+    "adopt_fetched_verdicts": (
+        partial(run_attack, FIRST_LEADER, ServerAttack.FORGE_VERDICTS),
+        "verdicts",
+    ),
+    "follow_unelected_leader": (
+        partial(run_attack, FOLLOWER, ServerAttack.FORGE_AUTHORITY),
+        "authority",
+    ),
+    "accept_f_attesters": (
+        partial(run_attack, FOLLOWER, ServerAttack.FORGE_SUBTOTALS),
+        "attestation",
+    ),
+    "close_with_majority": (run_fork_across_close, "closing"),
+    "keep_censoring_leader": (partial(run_attack, FIRST_LEADER, Attack.CENSOR), "liveness"),
+    "abort_without_consent": (
+        partial(run_attack, FOLLOWER, ServerAttack.FORGE_TRANSITIONS),
+        "censorship",
+    ),
+    "open_with_majority": (run_opening_without_two_servers, "opening"),
+    "keep_superseded_process": (run_duplicate_process, "identity"),
+}
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_claims_hold_under_random_attacks(seed):
+    with random_attacks.create_election(seed) as election:
+        random_attacks.run_election(election)
+        assert election.fault_names and election.get_state().counts
+
+
+@pytest.mark.parametrize("name", PLANTED_TRUST_BUGS)
+def test_attack_succeeds_only_without_its_rule(name):
+    run_scenario, promise = SCENARIOS[name]
+    run_scenario()
+    with PLANTED_TRUST_BUGS[name](), pytest.raises(ViolationError, match=f"^{promise}: "):
+        run_scenario()
+
+
+@patch.multiple(malicious_server, MESSAGE_INTERVAL_S=0.02, ENTRY_INTERVAL_S=0.1)
+def test_every_message_and_entry_type_is_forged():
+    with create_election(FOLLOWER, Attack.FORGE, Attack.REPLAY) as election:
+        election.add_devices(24)
+        election.world.run_for(20)
+        finish_election(election, timeout_s=300)
+        forged_types = {key for attack, key in election.coalition.counts if attack is Attack.FORGE}
+        forged_tags = {item.__struct_config__.tag for item in forged_types}
+        assert forged_tags >= election.world.hosts[2].runtime._handlers.keys()
+        assert forged_types.issuperset(get_args(Entry))
+        rejected_types = {type(item[1]) for item in election.ledger.entries if item[2].rejection}
+        assert rejected_types >= set(get_args(Entry)) - {TermStarted, Rejoined, Recovered}
+
+
+def run_steady_traffic(election, duration_s):
+    """Require a receipt, from one cast, for the voters of the first 20 s of `duration_s`."""
+    election.wait_until_open()
+    devices = election.add_devices(40, 20)
+    election.world.run_for(20)
+    election.add_devices(duration_s, duration_s)
+    wait_for_receipts(election, devices)
+
+
+@pytest.mark.parametrize(
+    "attack",
+    [
+        ServerAttack.INVENT_CLUSTERS,
+        ServerAttack.DISSOLVE_CLUSTERS,
+        ServerAttack.STALL_CLUSTERS,
+        ServerAttack.DROP_TICKETS,
+        ServerAttack.SEAT_TWICE,
+    ],
+)
+def test_voters_get_receipts_despite_a_malicious_follower(attack):
+    with create_election(FOLLOWER) as election:
+        election.wait_until_open()
+        root = election.list_honest_nodes()[0].lobby._placement.get_root_lobby()
+    with create_election(root, attack) as election:
+        run_steady_traffic(election, 240)
+
+
+@pytest.mark.parametrize(
+    ("attacks", "timeout_s"),
+    [
+        ((ServerAttack.INVENT_CLUSTERS,), 30),
+        ((ServerAttack.SEIZE_CLUSTERS, ServerAttack.DISSOLVE_CLUSTERS), 130),
+    ],
+)
+def test_leader_that_spoils_clusters_is_deposed(attacks, timeout_s):
+    with create_election(FIRST_LEADER, *attacks) as election:
+        leaders = []
+        election.world.schedule(timeout_s, lambda: leaders.append(election.find_leader()))
+        run_steady_traffic(election, 240)
+        election.world.run_until(lambda: leaders, timeout_s)
+        assert leaders[0] not in (None, FIRST_LEADER)

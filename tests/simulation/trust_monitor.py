@@ -1,0 +1,165 @@
+"""The claims that hold with f malicious servers, checked at each event of an honest server."""
+
+import logging
+from collections import defaultdict
+from collections.abc import Collection
+
+from ruvera.election import entries
+from ruvera.election.entries import Entry, Verdict
+from ruvera.election.manifest import Manifest
+from ruvera.ledger.messages import AcknowledgementBatch, VoteReply
+from ruvera.node.node import TallyNode
+from ruvera.serialization import Record
+from tests.simulation.device_socket import DeviceSocket, Frame
+from tests.simulation.ledger_monitor import LedgerMonitor, _describe_entry, has_evidence
+from tests.simulation.violations import ViolationError
+from tests.simulation.world import World
+
+logger = logging.getLogger(__name__)
+
+# The promised 20 s, on a clock that is 2% fast.
+MIN_ABORT_AGE_S = 19.5
+
+
+class TrustMonitor(LedgerMonitor):
+    """Adds the rules of trust between servers to the checks of `LedgerMonitor`.
+
+    With `may_fork`, malicious servers lie to the ledger, so committed entries may be replaced.
+    `entries` and `subtotals` then follow the branch of the honest server that committed last.
+    """
+
+    def __init__(
+        self, world: World[TallyNode], manifest: Manifest, malicious_servers: Collection[int]
+    ) -> None:
+        super().__init__(world, manifest)
+        self.may_fork = self.has_forked = False
+        self._malicious_servers = set(malicious_servers)
+        self._judged_entries: set[tuple[int, bytes, bytes]] = set()
+        self._voters_by_term: defaultdict[int, set[int]] = defaultdict(set)
+        self._commit_times_s: dict[tuple[int, bytes], float] = {}
+        self._opening_times_s: dict[bytes, float] = {}
+        self._closing_roots: set[bytes] = set()
+
+    def attach_node(self, node: TallyNode) -> None:
+        context = node.context
+        if context.runtime.server_index in self._malicious_servers:
+            return
+        append_payload, submit_payload = context.machine.append, context.replica.submit
+
+        def check_append(payload: bytes, known_verdict: bytes | None = None) -> bytes:
+            index, verdict = context.machine.size, append_payload(payload, known_verdict)
+            if known_verdict is None:
+                self._judged_entries.add((index, payload, verdict))
+            elif (index, payload, verdict) not in self._judged_entries:
+                raise ViolationError("verdicts", f"no honest server computed verdict {index}")
+            return verdict
+
+        def check_submission(payload: bytes) -> None:
+            if isinstance(entries.try_decode_entry(payload), entries.DecryptionShared):
+                self._check_closing_root(node)
+            submit_payload(payload)
+
+        context.machine.append, context.replica.submit = check_append, check_submission
+        super().attach_node(node)
+
+    def check_frame(self, socket: DeviceSocket, frame: Frame) -> None:
+        is_honest = socket.host.index not in self._malicious_servers
+        if is_honest and socket.runtime is socket.host.runtime and not self.may_fork:
+            super().check_frame(socket, frame)
+
+    def follow_branch(self, node: TallyNode) -> None:
+        """Make `entries` and `subtotals` those that `node` has committed."""
+        self._pairs = node.context.replica.read_entries(0, node.context.state.size)
+        self.entries, self.subtotals = [], []
+        for index, (payload, verdict) in enumerate(self._pairs):
+            self._record_entry(index, payload, entries.decode_verdict(verdict))
+
+    def _record_entry(self, index: int, payload: bytes, verdict: Verdict) -> None:
+        time_s = self._commit_times_s.setdefault((index, payload), self._world.now_s)
+        if (entry := entries.try_decode_entry(payload)) is not None:
+            self.entries.append((time_s, entry, verdict))
+        if verdict.is_accepted and isinstance(entry, entries.SubtotalCommitted):
+            self.subtotals.append(entry)
+
+    def _check_commit(self, node: TallyNode, index: int, entry: Entry, verdict: Verdict) -> None:
+        # A payload that does not decode reaches no listener, so earlier indexes may be new too.
+        first_index = min(index, len(self._pairs))
+        pairs = node.context.replica.read_entries(first_index, index + 1 - first_index)
+        for pair_index, pair in enumerate(pairs, first_index):
+            if pair_index == len(self._pairs):
+                self._log_entry(pair_index, pair)
+                if not self.may_fork:
+                    self._check_durable(pair_index, pair)
+                self._pairs.append(pair)
+                self._latest_commit_term = node.context.replica.term
+                self._record_entry(pair_index, pair[0], entries.decode_verdict(pair[1]))
+            elif pair != self._pairs[pair_index]:
+                if not self.may_fork:
+                    raise ViolationError("P1", f"committed entry {pair_index} was replaced")
+                self.has_forked = True
+                self.follow_branch(node)
+        if verdict.is_accepted:
+            self._check_accepted_entry(node, entry)
+
+    def _log_entry(self, index: int, pair: tuple[bytes, bytes]) -> None:
+        if logger.isEnabledFor(logging.INFO):
+            description = _describe_entry(entries.try_decode_entry(pair[0]))
+            logger.info("entry %d: %s %s", index, description, entries.decode_verdict(pair[1]))
+
+    def _check_accepted_entry(self, node: TallyNode, entry: Entry) -> None:
+        now_s, replica = self._world.now_s, node.context.replica._context
+        match entry:
+            case entries.ElectionOpened():
+                servers = node.context.state.confirmed_servers - self._malicious_servers
+                if len(servers) < self._majority:
+                    raise ViolationError("opening", f"only {servers} have honest key shares")
+            case entries.ClusterOpened() | entries.ClusterReassigned():
+                self._opening_times_s.setdefault(entry.cluster_id, now_s)
+            case entries.ClusterAborted(dissolve_proof=None):
+                if (age_s := now_s - self._opening_times_s[entry.cluster_id]) < MIN_ABORT_AGE_S:
+                    raise ViolationError("censorship", f"a cluster was aborted after {age_s:.1f} s")
+            case entries.SubtotalCommitted():
+                self._check_attesters(entry)
+            case entries.ElectionClosed():
+                self.is_closed = True
+                self._check_closing_root(node)
+            case entries.Rejoined(server=replica.server_index) if replica.is_member:
+                if replica.log.incarnations.get_nonce(entry.server) != replica.nonce:
+                    raise ViolationError("identity", f"server {entry.server} has two processes")
+
+    def _check_attesters(self, entry: entries.SubtotalCommitted) -> None:
+        attesters = {item.server_index for item in entry.attestations} - self._malicious_servers
+        disks = [disk for index in attesters for disk in self._world.hosts[index].list_disks()]
+        if not any(has_evidence(disk, entry.subtotal.cluster_id) for disk in disks):
+            raise ViolationError("attestation", "no honest attester stored a subtotal's evidence")
+
+    def _check_closing_root(self, node: TallyNode) -> None:
+        state = node.context.state
+        if state.closed_index is None:
+            raise ViolationError("P5", "a decryption share left a server before close")
+        if len(self._servers_past_close | self._malicious_servers) < self._majority:
+            raise ViolationError("P5", f"closed by the clocks of {self._servers_past_close}")
+        self._closing_roots.add(state.compute_closing_root())
+        if len(self._closing_roots) > 1:
+            raise ViolationError("closing", "honest servers decrypt two totals")
+
+    def _check_message(self, sender: int, receiver: int, message: Record) -> bool:
+        if sender in self._malicious_servers:
+            return True
+        host = self._world.get_endpoint(sender, receiver)
+        if host.get_wall_time_s() >= self._manifest.closes_at_s:
+            self._servers_past_close.add(sender)
+        match message:
+            case VoteReply() if message.vote is not None:
+                self._voters_by_term[message.status.term].add(sender)
+            case AcknowledgementBatch(term, (item,)) if item.server == sender and item.signature:
+                leader = term % self._manifest.server_count
+                voters = {leader, *self._malicious_servers, *self._voters_by_term[term]}
+                if len(voters) < self._majority:
+                    raise ViolationError("authority", f"only {voters} elected leader {leader}")
+        if host is self._world.hosts[sender] and not self.may_fork:
+            super()._check_message(sender, receiver, message)
+        return True
+
+    def _check_payloads(self, payloads: tuple[bytes, ...]) -> None:
+        """Honest servers pass on others' payloads, so `attach_node` checks only their own."""

@@ -1,0 +1,300 @@
+"""A whole malicious server: the production node on a `Runtime` that lies for it in every role."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from random import Random
+from typing import Any, get_args
+
+from msgspec.structs import replace
+
+from ruvera.crypto.signing import SigningKey
+from ruvera.election import entries
+from ruvera.election.checkpoint import ServerSignature, pack_signatures
+from ruvera.election.entries import Verdict, encode_entry, encode_verdict
+from ruvera.ledger import messages
+from ruvera.ledger.authentication import compute_vote_digest, sign_leader_message
+from ruvera.node.coordinator.finishing import Attesting, Dissolving
+from ruvera.node.coordinator.messages import ForwardReply
+from ruvera.node.coordinator.round import Ending, Stage
+from ruvera.node.lifecycle.statements import StatementBatch
+from ruvera.node.lobby.messages import StartCluster, SubmitTickets
+from ruvera.node.node import TallyNode
+from ruvera.node.routing import Envelope, RoutedMessage
+from ruvera.node.submission import sign_entry
+from ruvera.runtime import Runtime, call_periodically
+from ruvera.serialization import Record, encode
+from tests.support.forgery import Forger
+from tests.support.ledgers import corrupt_key_share, create_dissolve_proof, create_subtotal
+from tests.support.malicious_replica import Attack, MaliciousRuntime
+
+MESSAGE_INTERVAL_S = 0.2
+ENTRY_INTERVAL_S = 2.0
+INVENTED_CLUSTER_SIZE = 20
+
+
+class ServerAttack(Enum):
+    """`Attack.FORGE`, `REPLAY` and `WITHHOLD` apply to every message type. These are targeted."""
+
+    FORGE_VERDICTS = auto()  # as the leader, accepts an invalid entry and lets peers fetch it
+    FORGE_AUTHORITY = auto()  # starts a term with only the malicious servers' votes
+    FORGE_SUBTOTALS = auto()  # submits a subtotal without evidence
+    FORGE_TRANSITIONS = auto()  # aborts clusters and closes with only the malicious statements
+    CORRUPT_DEALING = auto()  # deals invalid key shares to some servers
+    WITHHOLD_RESULT = auto()  # makes no statement and releases no decryption share
+    INVENT_CLUSTERS = auto()  # reserves the next voters, also in another server's name
+    SEIZE_CLUSTERS = auto()  # as the leader, assigns every cluster to itself
+    DISSOLVE_CLUSTERS = auto()  # as a coordinator
+    STALL_CLUSTERS = auto()  # as a coordinator, obtains the sum and withholds it
+    DROP_TICKETS = auto()  # as a lobby
+    SEAT_TWICE = auto()  # as a lobby, gives each roster to two coordinators
+
+
+ALL_ATTACKS = (*Attack, *ServerAttack)
+
+
+@dataclass
+class Coalition:
+    """The malicious servers' keys and `attacks`, which may change during a run."""
+
+    signing_keys: dict[int, SigningKey]
+    attacks: set[Attack | ServerAttack]
+    # How often each attack was applied to each message or entry type.
+    counts: Counter[tuple[Attack, type]] = field(default_factory=Counter)
+
+    def sign_digest(self, digest: bytes) -> tuple[ServerSignature, ...]:
+        keys = sorted(self.signing_keys.items())
+        return tuple(ServerSignature(index, key.sign(digest)) for index, key in keys)
+
+
+class MaliciousServer:
+    """The `Runtime` of `node`, which `create_node` builds on it."""
+
+    def __init__(
+        self, runtime: Runtime, coalition: Coalition, create_node: Callable[[Runtime], TallyNode]
+    ) -> None:
+        self._coalition, self._attacks = coalition, coalition.attacks
+        self._runtime = MaliciousRuntime(runtime, coalition.attacks)
+        self._runtime.false_verdict = encode_verdict(Verdict(entries.Rejection.MALFORMED))
+        self.server_index, self.rng = runtime.server_index, runtime.rng
+        self.get_monotonic_s, self.call_later = runtime.get_monotonic_s, runtime.call_later
+        self.get_wall_time_s = runtime.get_wall_time_s
+        self._rng = Random(runtime.rng.getrandbits(64))
+        self._message_types: list[type] = []
+        self._withheld: set[tuple[type, int]] = set()
+        self.node = create_node(self)
+        self._context = context = self.node.context
+        self._peers = context.replica._context.peers
+        self._forger = Forger(self._rng, context.manifest.server_count)
+        self._submit_payload, context.replica.submit = context.replica.submit, self._filter_payload
+        self._runtime.attach_replica(context.replica)
+        context.machine.subscribe(self._handle_entry)
+        call_periodically(runtime, MESSAGE_INTERVAL_S, self._send_false_messages)
+        call_periodically(runtime, ENTRY_INTERVAL_S, self._submit_false_entries)
+
+    def subscribe(self, message_type: type, handler: Callable[[int, Any], None]) -> None:
+        def handle_message(sender: int, message: Record) -> None:
+            self._forger.add_record(message)
+            if message_type is ForwardReply:
+                self._sabotage_rounds()
+            if message_type is not SubmitTickets or ServerAttack.DROP_TICKETS not in self._attacks:
+                handler(sender, message)
+
+        self._message_types.append(message_type)
+        self._runtime.subscribe(message_type, handle_message)
+
+    def send(self, receiver_index: int, message: Record) -> None:
+        self.broadcast([receiver_index], message)
+
+    def broadcast(self, receiver_indexes: Iterable[int], message: Record) -> None:
+        """Equivocate: each receiver gets `message`, its own forgery of it, or nothing."""
+        attacks, rng = self._attacks, self._rng
+        self._forger.add_record(message)
+        if isinstance(message, StatementBatch) and ServerAttack.WITHHOLD_RESULT in attacks:
+            return
+        if isinstance(message, StartCluster) and ServerAttack.SEAT_TWICE in attacks:
+            self._runtime.send(rng.choice(self._peers), replace(message, nonce=rng.randbytes(32)))
+        if type(message).__module__ == messages.__name__:
+            self._runtime.broadcast(receiver_indexes, message)
+            return
+        for receiver in receiver_indexes:
+            if (type(message), receiver) in self._withheld:
+                continue
+            is_forged = Attack.FORGE in attacks and receiver in self._peers and rng.random() < 0.05
+            self._runtime.send(
+                receiver, self._forger.mutate_record(message) if is_forged else message
+            )
+
+    def _sample_peers(self) -> list[int]:
+        return self._rng.sample(self._peers, self._rng.randint(1, len(self._peers)))
+
+    def _select_false_record(self, record_types: Iterable[type]) -> Record | None:
+        """Return a forged or replayed record of one of `record_types`, if the attacks allow."""
+        rng, seen_records = self._rng, self._forger.records
+        record_type, attack = rng.choice(record_types), rng.choice([Attack.FORGE, Attack.REPLAY])
+        if attack not in self._attacks or record_type not in seen_records:
+            attack = Attack.FORGE
+        if attack not in self._attacks:
+            return None
+        self._coalition.counts[attack, record_type] += 1
+        if attack is Attack.REPLAY:
+            return rng.choice(seen_records[record_type])
+        return self._sign_record(self._forger.forge_record(record_type))
+
+    def _sign_record(self, record: Record) -> Record:
+        """Return `record` with every signature that the malicious servers can make."""
+        context = self._context
+        manifest, key = context.manifest, context.identity.signing_key
+        if isinstance(record, entries.SignedEntry):
+            return sign_entry(context, record)
+        if isinstance(record, entries.JointEntry):
+            digest = entries.compute_statement_digest(manifest.digest, record)
+            return replace(record, statements=self._coalition.sign_digest(digest))
+        match record:
+            case entries.KeyDealt(dealer, dealing):
+                digest = entries.compute_dealing_digest(manifest.digest, dealer, dealing)
+                return replace(record, signature=key.sign(digest))
+            case messages.Append() | messages.Commit():
+                return sign_leader_message(manifest, key, record)
+            case Envelope():
+                message = self._forger.forge_record(self._rng.choice(get_args(RoutedMessage)))
+                fields = (self.server_index, self._rng.choice(self._peers), encode(message))
+                signed = Envelope(*fields, key.sign(context.runtime._compute_digest(*fields)))
+                return self._rng.choice([record, signed])
+        return record
+
+    def _send_false_messages(self) -> None:
+        if Attack.WITHHOLD not in self._attacks:
+            self._withheld = set()
+        elif self._rng.random() < 0.02:
+            types = [item for item in self._message_types if self._rng.random() < 0.3]
+            self._withheld = {(item, peer) for item in types for peer in self._sample_peers()}
+        if (message := self._select_false_record(self._message_types)) is not None:
+            self._runtime._runtime.broadcast(self._sample_peers(), message)
+
+    def _submit_entry(self, entry: Record) -> None:
+        """Submit `entry`, without the checks of the production code."""
+        replica, payload = self._context.replica, encode_entry(entry)
+        if replica.is_leader:
+            replica._leader.enqueue_payload(self.server_index, payload)
+        elif replica.leader_index is not None:
+            self._runtime.send(replica.leader_index, messages.Submit(payload))
+            if self._rng.random() < 0.1:
+                self._runtime.broadcast(self._peers, messages.Complaint(payload))
+
+    def _filter_payload(self, payload: bytes) -> None:
+        entry = entries.decode_entry(payload)
+        if isinstance(entry, entries.KeyDealt) and ServerAttack.CORRUPT_DEALING in self._attacks:
+            for peer in self._sample_peers():
+                entry = replace(entry, dealing=corrupt_key_share(entry.dealing, peer))
+            payload = encode_entry(self._sign_record(entry))
+        is_share = isinstance(entry, entries.DecryptionShared)
+        if not is_share or ServerAttack.WITHHOLD_RESULT not in self._attacks:
+            self._submit_payload(payload)
+
+    def _handle_entry(self, _index: int, entry: entries.Entry, verdict: Verdict) -> None:
+        if not verdict.is_accepted:
+            return
+        self._forger.add_record(entry)
+        if isinstance(entry, entries.ClusterOpened) and self._context.replica.is_live:
+            if ServerAttack.SEIZE_CLUSTERS in self._attacks:
+                reassignment = entries.ClusterReassigned(entry.cluster_id, self.server_index, 1)
+                self._submit_entry(self._sign_record(reassignment))
+            if ServerAttack.FORGE_TRANSITIONS in self._attacks:
+                abort = entries.ClusterAborted(entry.cluster_id, None, (), ())
+                self._submit_entry(self._sign_record(abort))
+
+    def _sabotage_rounds(self) -> None:
+        for cluster_round in self.node.coordinator.rounds.values():
+            stage = cluster_round.stage
+            if ServerAttack.STALL_CLUSTERS in self._attacks:
+                if isinstance(stage, Attesting):
+                    cluster_round.stage = Stage(cluster_round)
+            elif ServerAttack.DISSOLVE_CLUSTERS in self._attacks and not isinstance(
+                stage, Dissolving | Ending
+            ):
+                cluster_round.enter_stage(Dissolving(cluster_round))
+
+    def _submit_false_entries(self) -> None:
+        if not self._context.replica.is_live:
+            return
+        if (entry := self._select_false_record(get_args(entries.Entry))) is not None:
+            self._submit_entry(entry)
+        actions = [
+            action
+            for attack, action in (
+                (ServerAttack.FORGE_VERDICTS, self._forge_verdict),
+                (ServerAttack.FORGE_AUTHORITY, self._forge_authority),
+                (ServerAttack.FORGE_SUBTOTALS, self._forge_subtotal),
+                (ServerAttack.FORGE_TRANSITIONS, self._forge_close),
+                (ServerAttack.INVENT_CLUSTERS, self._invent_cluster),
+            )
+            if attack in self._attacks
+        ]
+        if actions and self._context.state.election_key is not None:
+            self._rng.choice(actions)()
+
+    def _forge_verdict(self) -> None:
+        replica, state = self._context.replica, self._context.state
+        if replica.is_leader:
+            payload = encode_entry(entries.GraceStarted(entries.convert_to_ms(state.closes_at_s)))
+            record = messages.LogRecord(replica.term, payload, encode_verdict(Verdict()))
+            replica._context.log.append_records([record])
+            replica._leader._send_round((b"after a forged verdict",))
+
+    def _forge_authority(self) -> None:
+        manifest, replica = self._context.manifest, self._context.replica
+        log, kind = replica._context.log, messages.ElectionKind.MEMBERS
+        term = (replica.term // manifest.server_count + 1) * manifest.server_count
+        term += self.server_index
+        votes = self._coalition.sign_digest(compute_vote_digest(manifest, term, kind))
+        append = messages.Append(
+            term=term,
+            sent_at_s=0.0,
+            previous_size=log.size,
+            previous_root=log.get_root(log.size),
+            payloads=(encode_entry(entries.TermStarted(term, self.server_index)),),
+            committed_size=log.committed_size,
+            live_servers=replica.live_servers,
+            lagging_servers=(),
+            authority=messages.Authority(kind, pack_signatures(votes)),
+        )
+        self._runtime.broadcast(self._peers, self._sign_record(append))
+
+    def _forge_subtotal(self) -> None:
+        manifest, key, rng = self._context.manifest, self._context.state.election_key, self._rng
+        voters = tuple(range(manifest.roll_size - INVENTED_CLUSTER_SIZE, manifest.roll_size))
+        if not all(map(self._context.state.is_free, voters)):
+            return
+        subtotal = create_subtotal(key, rng.randbytes(32), voters, [1] * manifest.slot_count, rng)
+        holders = tuple(self._coalition.signing_keys)
+        opening = entries.ClusterOpened(subtotal.cluster_id, self.server_index, voters, holders)
+        self._submit_entry(self._sign_record(opening))
+        digest = entries.compute_subtotal_digest(manifest.digest, subtotal)
+        for repeat_count in (1, manifest.majority):
+            attestations = self._coalition.sign_digest(digest) * repeat_count
+            self._submit_entry(entries.SubtotalCommitted(subtotal, holders, attestations, 0))
+
+    def _forge_close(self) -> None:
+        state, term = self._context.state, self._context.replica.term
+        root = state.compute_closing_root()
+        transitions = [
+            entries.GraceStarted(entries.convert_to_ms(state.closes_at_s)),
+            entries.GraceEnded(entries.convert_to_ms(state.compute_grace_end_s())),
+            entries.ClosePrepared(term, root),
+            entries.ElectionClosed(term=term, root=root),
+        ]
+        self._submit_entry(self._sign_record(self._rng.choice(transitions)))
+
+    def _invent_cluster(self) -> None:
+        """Reserve the first free voters, who in a test are the ones that wait or cast next."""
+        manifest, rng = self._context.manifest, self._rng
+        free_voters = filter(self._context.state.is_free, range(manifest.roll_size))
+        voters = tuple(free_voters)[:INVENTED_CLUSTER_SIZE]
+        cluster_id, proof = create_dissolve_proof(manifest, 10, 10, rng)
+        coordinator = rng.choice([self.server_index, rng.choice(self._peers)])
+        opening = entries.ClusterOpened(cluster_id, coordinator, voters, (coordinator,))
+        self._submit_entry(self._sign_record(opening))
+        if rng.random() < 0.7:
+            self._submit_entry(entries.ClusterAborted(cluster_id, proof, voters, voters))
