@@ -78,6 +78,7 @@ class Scenario:
     pareto_shape: float | None
     browser_share: float
     liar_share: float
+    region_loss_s: float | None
     liar_response_time_ms: int
 
 
@@ -132,7 +133,8 @@ class Replay(World[TallyNode]):
             host.start()
         self.entries: list[Entry] = []
         self.contexts = [node.context for node in self.list_programs()]
-        self.contexts[0].machine.subscribe(self._record_entry)
+        self._sockets: list[DeviceSocket] = []
+        self.contexts[-1].machine.subscribe(self._record_entry)
 
     def transmit_message(self, sender: int, receiver: int, message: Record, data: bytes) -> None:
         round_trips_ms = REGION_ROUND_TRIPS_MS[self.hosts[sender].region]
@@ -170,6 +172,16 @@ class Replay(World[TallyNode]):
             device.has_vanished |= device.result is None
             device.commitment_digests = client.device.commitment_digests
         device.finish_s = self.now_s
+
+    def kill_busiest_region(self) -> None:
+        """Crash the servers of region 0, and reset their devices' connections."""
+        for socket in self._sockets:
+            if socket.host.region == 0:
+                socket.close_server_side()
+        for host in self.hosts:
+            if host.region == 0:
+                host.crash()
+        self.contexts = [node.context for node in self.list_programs()]
 
     def verify_count(self, devices: list[TimedDevice]) -> None:
         """Close the election, and compare every server's result with the counted choices."""
@@ -216,6 +228,7 @@ class Replay(World[TallyNode]):
         host = self.hosts[self.election.manifest.servers.index(server)]
         socket = TimedSocket(host, record_frame)
         socket.device = device
+        self._sockets.append(socket)
         return socket
 
 
@@ -308,6 +321,8 @@ def replay_trace(scenario: Scenario, trace_path: Path, seed: int) -> dict[str, o
     for device in devices:
         task = loop.create_task(replay.run_device(device, Random(rng.getrandbits(64))))
         task.add_done_callback(asyncio.Task.result)
+    if scenario.region_loss_s is not None:
+        replay.schedule_at(TRACE_START_S + scenario.region_loss_s, replay.kill_busiest_region)
     start_s, end_s = scenario.window_s
     measured = [device for device in devices if start_s <= device.row.arrival_s < end_s]
     timeout_s = TRACE_START_S + end_s + 2 * CAST_TIMEOUT_S
@@ -328,6 +343,7 @@ def replay_trace(scenario: Scenario, trace_path: Path, seed: int) -> dict[str, o
 @click.option("--liar-share", default=0.0, help="Share that misstates its speed and never deals.")
 @click.option("--liar-response-time-ms", default=60_000, help="The response time that they state.")
 @click.option("--browser-share", default=0.0, help="Share that computes a deal in 0.3 to 2 s.")
+@click.option("--region-loss-s", type=float, help="Kill region 0 at this time of the trace.")
 def main(traces: tuple[Path, ...], **options: Any) -> None:
     """Replay each two-option trace of TRACES, and print one JSON line for each."""
     with ProcessPoolExecutor(max_tasks_per_child=1) as pool:

@@ -83,6 +83,14 @@ def test_server_with_a_slow_disk_gets_no_role(election, fsync_s):
     assert slow_server not in {receiver for _, receiver, _ in submissions}
 
 
+@pytest.mark.parametrize(("lagging_servers", "expected"), [((1,), {1}), ((1, 5, 9), set())])
+@pytest.mark.parametrize("server_count", [12])
+def test_overloaded_region_keeps_its_roles(election, monkeypatch, lagging_servers, expected):
+    monkeypatch.setattr("ruvera.ledger.replica.Replica.lagging_servers", lagging_servers)
+    election.world.run_for(1)
+    assert election.world.hosts[0].program.context.liveness.slow_servers == expected
+
+
 @pytest.mark.parametrize("server_count", [12])
 def test_unreachable_server_is_chosen_as_neither_coordinator_nor_holder(election):
     context = election.world.hosts[1].program.context

@@ -1,6 +1,6 @@
 """One server's view of which peers work, for all of its roles."""
 
-from math import inf
+from math import ceil, inf
 
 from ruvera.ledger.replica import Replica
 from ruvera.node.timing import DEVICE_TIMEOUT_S, FAILURE_DETECTION_S, PEER_TIMEOUT_S
@@ -13,7 +13,7 @@ PING_INTERVAL_S = PEER_TIMEOUT_S / (MAX_UNANSWERED_PING_COUNT + 1)
 # A slow disk shows only while entries are written, so a lagging server stays without a role.
 LAG_PENALTY_S = 3 * DEVICE_TIMEOUT_S
 # If more servers lag, the load is the cause, and sparing them would overload the others.
-MAX_LAGGING_SHARE = 1 / 3
+MAX_LAGGING_SHARE = 0.02
 # The time allowed for reading the queued messages after a pause or a partition.
 BACKLOG_DURATION_S = PEER_TIMEOUT_S / 2
 
@@ -101,7 +101,7 @@ class LivenessMonitor:
 
     def _update_slow_servers(self) -> None:
         now_s, replica = self._runtime.get_monotonic_s(), self._replica
-        max_count = MAX_LAGGING_SHARE * len({*replica.live_servers, *self._lag_times_s})
+        max_count = ceil(MAX_LAGGING_SHARE * len(replica.live_servers))
         if len(replica.lagging_servers) <= max_count:
             self._lag_times_s |= dict.fromkeys(replica.lagging_servers, now_s)
         self._lag_times_s = {

@@ -8,7 +8,7 @@ from ruvera.errors import VerificationError
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.round import Round, Stage
 from ruvera.node.evidence.replication import EvidenceReplication
-from ruvera.node.timing import DEVICE_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector
 from ruvera.protocol.frames import ClusterReply, Complaint, Confirm, Report
 from ruvera.serialization import encode
@@ -71,7 +71,9 @@ class Confirming(Stage):
         if len(confirmed) >= self._quorum:
             self._certify_set()
         elif possible_count < self._quorum:
-            self._dissolve_cluster(self._list_reported_positions())
+            # The remaining reports may name further dealers, each of whom would cost a dissolve.
+            if possible_count == len(confirmed) or self.get_age_s() >= PEER_TIMEOUT_S:
+                self._dissolve_cluster(self._list_reported_positions())
         elif self.get_age_s() >= DEVICE_TIMEOUT_S:
             self.round.absent_voters = self._deals.list_voters_except({*confirmed, *self._reports})
             self._dissolve_cluster(self._list_reported_positions())

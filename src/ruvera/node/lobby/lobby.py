@@ -25,9 +25,9 @@ from ruvera.node.lobby.seating import (
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.runtime import call_periodically
 
-# A report may be false, so the grace's first reserves are seated with the voters who have a single
+# A report may be false, so the reserve is seated in the grace with the voters who have a single
 # report. The limit bounds the dissolves that real dealers of invalid shares can cause.
-MAX_RESERVES_WITH_REPORTED = 2
+MAX_GRACE_DISSOLVE_COUNT = 2
 
 
 class Lobby:
@@ -48,7 +48,7 @@ class Lobby:
         self._ballot_count = 0
         self._next_watch_s = 0.0
         self._root = context.runtime.server_index
-        self._reported_reserve_count = 0
+        self._grace_dissolve_count = 0
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.machine.subscribe(self._handle_entry)
 
@@ -97,6 +97,8 @@ class Lobby:
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterAborted) and entry.dissolve_proof and verdict.is_dissolved:
             self._reserve.record_dissolve(len(entry.dissolve_proof.keys.signing_keys))
+            if entry.reported_voters and self._context.state.grace_started_index is not None:
+                self._grace_dissolve_count += 1
         if self._seated and isinstance(entry, ClusterOpened):
             for voter_index in entry.voter_indexes:
                 self._seated.pop(voter_index, None)
@@ -186,13 +188,12 @@ class Lobby:
             self._trigger_count += self.voter_count
 
     def _seat_everyone(self, now_s: float, min_size: int, is_last: bool) -> None:
-        is_grace, voter_count = self._clock.period is Period.GRACE, self.voter_count
-        max_report_count = int(self._reported_reserve_count < MAX_RESERVES_WITH_REPORTED)
+        is_grace = self._clock.period is Period.GRACE
+        max_report_count = int(self._grace_dissolve_count < MAX_GRACE_DISSOLVE_COUNT)
         policy = SeatingPolicy(
             min_size, seats_everyone=True, max_reported_count=MAX_CLUSTER_SIZE if is_grace else 1
         )
         self._start_clusters(self._list_candidates(now_s, max_report_count), policy, is_last)
-        self._reported_reserve_count += is_grace and self.voter_count < voter_count
 
     def _list_candidates(self, now_s: float, max_report_count: int) -> list[WaitingVoter]:
         """Return the voters whose backoff has passed, or in the grace those with few reports."""

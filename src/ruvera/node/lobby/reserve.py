@@ -52,7 +52,6 @@ class Reserve:
 
     def record_return(self, joined_s: float) -> None:
         """Record a voter who may be among the first to return from a failed cluster."""
-        self._last_arrival_s = max(self._last_arrival_s, joined_s)
         self._last_return_s = max(self._last_return_s, joined_s)
 
     def record_dissolve(self, member_count: int) -> None:
@@ -104,6 +103,7 @@ class Reserve:
     def find_wait_reason(self, voters: Collection[WaitingVoter], now_s: float) -> WaitReason | None:
         """Return why the root keeps its reserve of the reliable `voters`, or None to seat all."""
         wait_s = estimate_longest_wait_s(voters, now_s)
+        return_age_s = now_s - self._last_return_s if len(voters) < self._dissolved_size else inf
         if self.is_closing(wait_s):
             remaining_s = self._clock.get_remaining_grace_s()
             after_close_s = -self._clock.get_time_until_close_s()
@@ -120,6 +120,7 @@ class Reserve:
             quiet_s = min(now_s - self._last_arrival_s, after_close_s)
             # The rest of the grace leaves time to repeat a cluster that dissolves.
             is_quiet = quiet_s >= min(timing.QUIET_PERIOD_S, remaining_s / 4)
+            is_quiet &= return_age_s >= min(timing.ARRIVAL_SPREAD_S, remaining_s / 4)
             if is_quiet and remaining_s <= timing.ROSTER_TIMEOUT_S:
                 return None
         else:
@@ -128,8 +129,7 @@ class Reserve:
                 return None
             if median(ages_s) >= timing.QUIET_PERIOD_S:
                 return None
-            return_s = self._last_return_s if len(voters) < self._dissolved_size else -inf
-            is_quiet = now_s - max(self._last_cast_s, return_s) >= timing.ARRIVAL_SPREAD_S
+            is_quiet = min(now_s - self._last_cast_s, return_age_s) >= timing.ARRIVAL_SPREAD_S
         if now_s - self._last_pending_s < timing.PEER_TIMEOUT_S:
             return WaitReason.OPEN_CLUSTER
         return None if is_quiet else WaitReason.RECENT_ARRIVAL
