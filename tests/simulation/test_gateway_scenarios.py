@@ -31,6 +31,10 @@ def record_frames(election, frame_type):
     return records
 
 
+def disable_balancing(election):
+    election.world.message_filters.append(lambda *items: not isinstance(items[2], QueueWaitRequest))
+
+
 def select_follower(election):
     """Return a host that neither leads nor shares its region."""
     return election.world.hosts[2 if election.find_leader() == 3 else 3]
@@ -148,11 +152,20 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
         election.add_devices(count, spread_s=32, region=region)
     election.schedule_close(delay_s=32)
     wait_for_receipts(election, election.devices)
+    assert len(election.sockets) < 2 * len(election.devices)
     drain_s = len(election.devices) / 2.5
     assert max(admission_times_s.values()) - start_s < drain_s / 0.9
     for rank, device in enumerate(sorted(election.devices, key=lambda item: item.row.arrival_s)):
         turn_error_s = admission_times_s[device.row.voter_index] - start_s - rank / 2.5
         assert turn_error_s < 0.2 * drain_s
+
+
+def test_throttled_gateway_hands_its_queue_to_idle_peers_within_two_seconds(election, monkeypatch):
+    host = select_follower(election)
+    monkeypatch.setattr(host.program.gateway._limit, "admits_voter", lambda _: False)
+    election.add_devices(200, spread_s=4, region=host.region, rtt_ms=70)
+    election.world.run_for(6)
+    assert host.program.gateway.queued_count == 0
 
 
 def test_full_gateway_evicts_open_pages_then_the_latest_casts_and_no_seated_member(
@@ -197,6 +210,7 @@ def test_one_voter_cannot_fill_the_queue(election, monkeypatch):
 @pytest.mark.parametrize("voters_per_s", [0, 1000], ids=["queue", "lobby"])
 def test_silent_device_loses_its_position(election, monkeypatch, voters_per_s):
     limit_capacity(election, monkeypatch, voters_per_s)
+    disable_balancing(election)
     election.schedule_close()
     silent, present = (RawDevice(election, 1, election.create_hello(index)) for index in (0, 1))
     silent.answers_heartbeats = False
@@ -265,8 +279,10 @@ def test_congested_gateway_queues_voters_until_it_recovers(election):
     devices = election.add_devices(300, spread_s=4, region=host.region, rtt_ms=200)
     election.world.run_for(4)
     nodes = election.world.list_programs()
-    assert [node for node in nodes if node.gateway.queued_count] == [host.program]
-    assert retries == []
+    assert [node for node in nodes if node.gateway.is_overloaded] == [host.program]
+    assert {(server, frame.server_index is None) for server, frame in retries} == {
+        (host.index, False)
+    }
     host.program.gateway.event_loop_lag_s = host.extra_fsync_s = 0
     election.schedule_close(delay_s=15)
     wait_for_receipts(election, devices)
@@ -392,9 +408,9 @@ def test_peer_cannot_take_over_a_member_of_a_cluster_that_is_not_opened_yet(elec
 def test_unrequested_queue_reports_move_no_voter(election, monkeypatch):
     world = election.world
     limit_capacity(election, monkeypatch, voters_per_s=10)
-    world.message_filters.append(lambda *arguments: not isinstance(arguments[2], QueueWaitRequest))
+    disable_balancing(election)
     hellos = [replace(election.create_hello(index), earlier_wait_ms=20_000) for index in range(9)]
     devices = [RawDevice(election, 1, hello) for hello in hellos]
-    world.hosts[2].runtime.send(1, QueueWaitReply(0))
+    world.hosts[2].runtime.send(1, QueueWaitReply(0, 16))
     world.run_for(5)
     assert not any(device.is_redirected for device in devices)

@@ -4,6 +4,7 @@ from bisect import bisect_left, insort
 from collections import deque
 from collections.abc import Iterator
 from itertools import count
+from math import inf
 
 from ruvera.node.gateway.cast import Cast
 
@@ -60,7 +61,11 @@ class AdmissionQueue:
         """Return how long the first cast has waited, or 0 for an empty queue."""
         return now_s - self._casts[0].started_s if self._casts else 0.0
 
-    def estimate_drain_s(self, now_s: float) -> float:
-        """Return the time to serve every queued cast at the recent rate, or 0 if it is unknown."""
+    def estimate_rate(self, now_s: float) -> float:
+        """Return the casts a second that were recently served, or infinity if that is unknown."""
         times_s = self._pop_times_s
-        return len(self._casts) * (now_s - times_s[0]) / len(times_s) if times_s else 0.0
+        return len(times_s) / (now_s - times_s[0]) if times_s and now_s > times_s[0] else inf
+
+    def estimate_drain_s(self, now_s: float) -> float:
+        """Return the time to serve every queued cast at that rate."""
+        return len(self._casts) / self.estimate_rate(now_s)

@@ -241,8 +241,6 @@ class Gateway:
             self._admit_cast(cast)
         elif cast.is_expired(now_s):
             self._evict_session(cast.session, MAX_RETRY_DELAY_S)
-        elif (peer := self._balancer.select_peer(now_s - cast.started_s)) is not None:
-            cast.session.redirect(server_index=peer)
         else:
             self._admit_cast(cast)
 
@@ -302,7 +300,7 @@ class Gateway:
         if self._context.replica.is_live:
             self._idle.send_updates()
         if self._availability.is_available():
-            self._balancer.sample_peer()
+            self._balancer.query_peer()
             self._schedule_admissions()
         else:
             self._redirect_sessions(now_s)

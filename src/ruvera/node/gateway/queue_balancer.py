@@ -1,33 +1,38 @@
-"""Keeps the queues of all gateways about equally long in time, although regions differ in load."""
+"""Moves queued casts to gateways that are further ahead, since gateways differ in load."""
 
 from collections.abc import Callable
+from itertools import islice
+from math import ceil
+from typing import Annotated
+
+from msgspec import Meta
 
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.admission_queue import AdmissionQueue
-from ruvera.protocol.frames import MAX_BACKOFF_S
+from ruvera.node.gateway.cast import Cast
+from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.serialization import Index, Record
 
-SAMPLE_COUNT = 8
-# A move costs a handshake and at most this backoff, so a smaller difference does not justify it.
-MIN_DIFFERENCE_S = MAX_BACKOFF_S
+MAX_MOVES_PER_REPLY = 16
+# A move costs a handshake and three round trips, so the peer must be ahead by this time. In a long
+# queue it must also be ahead by a share of the wait, or voters would keep moving back and forth.
+MIN_LEAD_S = PEER_TIMEOUT_S / 2
+MIN_LEAD_SHARE = 0.15
 
 
 class QueueWaitRequest(Record, frozen=True, tag="queue_wait_request"):
-    """Asks for a QueueWaitReply."""
+    """Asks for a QueueWaitReply. A gateway that takes no voters does not answer."""
 
 
 class QueueWaitReply(Record, frozen=True, tag="queue_wait_reply"):
-    """How long the first cast in the sender's queue has waited."""
+    """How long the first cast in the sender's queue has waited, and how many casts it takes."""
 
     wait_ms: Index
+    cast_count: Annotated[int, Meta(ge=1, le=MAX_MOVES_PER_REPLY)]
 
 
 class QueueBalancer:
-    """Samples random peers while this gateway has a queue, and sends voters on if they are ahead.
-
-    A voter who moves is first in the next queue. At most every second one moves, and a peer that
-    lies changes one sample.
-    """
+    """Queries random peers while this gateway has a queue. A cast that moves is first there."""
 
     def __init__(
         self, context: NodeContext, queue: AdmissionQueue, accepts_voters: Callable[[], bool]
@@ -36,39 +41,39 @@ class QueueBalancer:
         self._queue = queue
         self._accepts_voters = accepts_voters
         self._queried_peers: set[int] = set()
-        self._peer_waits_s: dict[int, float] = {}
         context.runtime.subscribe(QueueWaitRequest, self._handle_request)
         context.runtime.subscribe(QueueWaitReply, self._handle_reply)
 
-    def sample_peer(self) -> None:
-        """Query one peer if the queue is long. Call it on every tick."""
+    def query_peer(self) -> None:
+        """Query one peer if a move could pay off. Call it on every tick."""
         runtime, live_servers = self._context.runtime, self._context.replica.live_servers
-        if self._queue.get_wait_s(runtime.get_monotonic_s()) < MIN_DIFFERENCE_S / 2:
-            self._peer_waits_s.clear()
-        elif peers := [server for server in live_servers if server != runtime.server_index]:
+        if self._queue.get_wait_s(runtime.get_monotonic_s()) < MIN_LEAD_S:
+            return
+        if peers := [server for server in live_servers if server != runtime.server_index]:
             peer = runtime.rng.choice(peers)
             self._queried_peers.add(peer)
             runtime.send(peer, QueueWaitRequest())
 
-    def select_peer(self, wait_s: float) -> int | None:
-        """Return the gateway to which a cast that has waited `wait_s` should move, if any."""
-        waits_s, rng = self._peer_waits_s, self._context.runtime.rng
-        peers = [peer for peer in waits_s if waits_s[peer] + MIN_DIFFERENCE_S < wait_s]
-        # This share lets the gateways that are ahead serve as many voters as the others.
-        if peers and rng.random() < len(peers) / (len(peers) + len(waits_s)):
-            return rng.choice(peers)
-        return None
-
     def _handle_request(self, sender: int, _request: QueueWaitRequest) -> None:
         if self._accepts_voters():
-            runtime = self._context.runtime
-            wait_s = self._queue.get_wait_s(runtime.get_monotonic_s())
-            runtime.send(sender, QueueWaitReply(int(wait_s * 1000)))
+            runtime, now_s = self._context.runtime, self._context.runtime.get_monotonic_s()
+            cast_count = min(MIN_LEAD_S * self._queue.estimate_rate(now_s), MAX_MOVES_PER_REPLY)
+            wait_ms = int(self._queue.get_wait_s(now_s) * 1000)
+            runtime.send(sender, QueueWaitReply(wait_ms, ceil(cast_count)))
 
     def _handle_reply(self, sender: int, reply: QueueWaitReply) -> None:
-        if sender in self._queried_peers:
-            self._queried_peers.remove(sender)
-            self._peer_waits_s.pop(sender, None)
-            self._peer_waits_s[sender] = reply.wait_ms / 1000
-            if len(self._peer_waits_s) > SAMPLE_COUNT:
-                del self._peer_waits_s[next(iter(self._peer_waits_s))]
+        if sender not in self._queried_peers:
+            return
+        self._queried_peers.remove(sender)
+        now_s, peer_wait_s = self._context.runtime.get_monotonic_s(), reply.wait_ms / 1000
+        first_casts = islice(self._queue, 2 * reply.cast_count)
+        # The two gateways share the casts that precede the peer's first.
+        for cast in [cast for cast in first_casts if _may_move(cast, peer_wait_s, now_s)][::2]:
+            cast.session.redirect(server_index=sender)
+
+
+def _may_move(cast: Cast, peer_wait_s: float, now_s: float) -> bool:
+    """Return whether the peer is far enough ahead, and `cast` has not just moved here."""
+    wait_s = now_s - cast.started_s
+    lead_s = wait_s - peer_wait_s - MIN_LEAD_S
+    return min(lead_s, now_s - cast.arrived_s) > MIN_LEAD_SHARE * wait_s
