@@ -5,7 +5,6 @@ from math import inf
 
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.cast import Cast
-from ruvera.node.liveness import LAG_PENALTY_S
 from ruvera.node.timing import FAILURE_DETECTION_S
 from ruvera.protocol.frames import MAX_BACKOFF_S, MAX_RECONNECT_DELAY_S
 
@@ -17,12 +16,11 @@ MAX_HOLD_FRACTION = 0.25
 
 
 class Availability:
-    """A gateway is available unless its ledger is down, or its own disk or network is slow."""
+    """A gateway is available while the leader lists it as live, which a slow disk prevents."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
-        self._last_congestion_s = -inf
         self._arrival_times_s = deque([-inf] * BUSY_ARRIVAL_COUNT, BUSY_ARRIVAL_COUNT)
 
     def get_outage_s(self) -> float:
@@ -34,18 +32,7 @@ class Availability:
 
     def is_available(self) -> bool:
         """Return whether to admit and keep devices."""
-        context, runtime = self._context, self._context.runtime
-        # A server that lags with an idle event loop has a slow disk or network.
-        is_degraded = (
-            runtime.server_index in context.liveness.slow_servers
-            and runtime.get_monotonic_s() - self._last_congestion_s > 2 * LAG_PENALTY_S
-        )
-        is_live = self.get_outage_s() < OUTAGE_TOLERANCE_S and context.replica.is_ready
-        return is_live and not is_degraded
-
-    def record_congestion(self) -> None:
-        """Record that the event loop is busy. Sending voters away would then waste capacity."""
-        self._last_congestion_s = self._context.runtime.get_monotonic_s()
+        return self.get_outage_s() < OUTAGE_TOLERANCE_S and self._context.replica.is_ready
 
     def should_hold_arrival(self, cast: Cast) -> bool:
         """Record that `cast` arrived while unavailable, and return whether to queue it."""
@@ -57,7 +44,7 @@ class Availability:
     def is_hold_over(self, cast: Cast, now_s: float) -> bool:
         """Return whether an unavailable gateway must now send the queued `cast` elsewhere."""
         held_s = now_s - max(cast.arrived_s, self._last_live_s)
-        return self._context.replica.is_live or held_s >= _compute_hold_s(cast, now_s)
+        return held_s >= _compute_hold_s(cast, now_s)
 
 
 def _compute_hold_s(cast: Cast, now_s: float) -> float:

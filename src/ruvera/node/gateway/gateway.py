@@ -17,7 +17,7 @@ from ruvera.node.gateway.admission_queue import AdmissionQueue
 from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from ruvera.node.gateway.availability import Availability
 from ruvera.node.gateway.cast import Cast
-from ruvera.node.gateway.concurrency_limit import ConcurrencyLimit
+from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S, DissolveOutbox
 from ruvera.node.gateway.idle_sessions import IdleSessions
 from ruvera.node.gateway.queue_balancer import QueueBalancer
@@ -46,6 +46,9 @@ MAX_CASTS_PER_VOTER = 3
 MAX_ADMISSIONS_PER_ITERATION = 8
 MAX_RETRY_DELAY_S = ROUND_TIMEOUT_S
 CONGESTED_LAG_S = 0.08
+# Lag in the ledger often comes from a relay or the leader, and fewer voters than this would leave
+# the other servers idle.
+MIN_LIMIT_FOR_LEDGER_LAG = 2 * MIN_LIMIT
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
 
@@ -328,13 +331,11 @@ class Gateway:
 
     def _adjust_limit(self) -> None:
         voter_count, lag_s = len(self._admitted), self.event_loop_lag_s
-        if lag_s > CONGESTED_LAG_S:
-            self._availability.record_congestion()
         if self._is_shedding_leader():
             self._limit.record_sample(voter_count, lag_s > LEADER_CONGESTED_LAG_S, min_limit=1)
         else:
             # The ledger's view also covers queues in the network, on the disk and at the leader.
-            is_lagging = (
+            is_lagging = voter_count > MIN_LIMIT_FOR_LEDGER_LAG and (
                 self._context.replica.is_lagging or self._admitted.has_lagging_coordinators()
             )
             self._limit.record_sample(voter_count, is_lagging or lag_s > CONGESTED_LAG_S)
