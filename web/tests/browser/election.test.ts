@@ -56,6 +56,7 @@ test("browsers vote alone and with Python devices, survive a killed server, and 
   expect(mixedCluster).toContain(mixedVoter.index);
   expect(mixedCluster).toHaveLength(CLUSTER_SIZE + 1);
 
+  await statusPage.waitForTimeout(Math.max(1000 * election.closesAtS - Date.now(), 0));
   await statusPage.getByText("The motion did not pass").waitFor();
   expect(await statusPage.locator(".counts li").allTextContents()).toEqual([
     "No23 (56.1%)",
