@@ -79,6 +79,14 @@ def test_successor_needs_the_quorum_unless_a_certificate_is_out(
     assert election.list_exposed_voters() == []
 
 
+def test_successor_dissolves_at_once_if_no_set_was_confirmed(election):
+    election.add_devices(20, region=1, rtt_ms=150)
+    _, coordinator = wait_for_cluster(election)
+    election.crash_server(coordinator)
+    election.wait_until(lambda: list_entries(election, ClusterReassigned), 5, "successor")
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 0.8, "dissolve")
+
+
 def test_no_certificate_leaves_before_the_draft_is_durable(election):
     certificates = record_frames(election, frames.Certificate)
     confirmations = record_frames(election, frames.Confirm)

@@ -71,15 +71,24 @@ def test_two_hundred_voters_a_minute_have_receipts_within_ten_seconds(election):
 
 def test_slow_devices_of_all_regions_share_one_roster(election):
     for region in range(4):
-        election.add_devices(1, region=region, rtt_ms=1500, reading_s=6 + region)
-    election.add_devices(300, spread_s=12, reading_s=5, rtt_ms=70)
+        election.add_devices(1, region=region, rtt_ms=1500, reading_s=8 + region / 2)
+    election.add_devices(900, spread_s=9, reading_s=5, rtt_ms=70)
     wait_for_receipts(election, election.devices, timeout_s=30)
     rosters = [entry.voter_indexes for entry in list_entries(election, ClusterOpened)]
     assert sum(min(roster) < 4 for roster in rosters) == 1
 
 
-def test_end_of_steady_traffic_strands_nobody(election):
-    wait_for_receipts(election, add_steady_traffic(election, 305, interval_s=0.125))
+def test_mean_traffic_has_receipts_within_two_seconds(election):
+    add_steady_traffic(election, 160, interval_s=0.3)
+    devices = add_steady_traffic(election, 140, interval_s=60 / 1400)[40:100]
+    assert compute_max_latency_s(devices) < 2
+
+
+@pytest.mark.parametrize("voter_count", [503, 513])
+def test_end_of_heavy_traffic_strands_nobody(election, voter_count):
+    add_steady_traffic(election, 160, interval_s=0.3)
+    election.add_devices(voter_count, spread_s=2, rtt_ms=70)
+    wait_for_receipts(election, election.devices)
 
 
 def test_slow_lobbies_hand_their_voters_to_one_root(election):

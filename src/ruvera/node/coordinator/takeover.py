@@ -8,6 +8,7 @@ from ruvera.election.limits import (
     MIN_ACCOMPLICE_COUNT,
     compute_confirmation_quorum,
     compute_dissolve_quorum,
+    compute_threshold,
 )
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
@@ -88,7 +89,8 @@ class Polling(Stage):
             replication.send_draft()
             self.round.enter_stage(Certifying(self.round, replication, confirmations))
             return
-        if idle_s >= (DRAFT_WAIT_S if self._is_searching else POLL_IDLE_S) and self._can_dissolve():
+        is_idle = idle_s >= (DRAFT_WAIT_S if self._is_searching else POLL_IDLE_S)
+        if self._can_dissolve() and (is_idle or self._is_certificate_impossible()):
             self.round.enter_stage(Dissolving(self.round))
         elif idle_s >= POLL_IDLE_S and self.get_age_s() >= self._next_broadcast_age_s:
             # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
@@ -112,6 +114,13 @@ class Polling(Stage):
             and idle_s >= POLL_IDLE_S
             and not self._can_dissolve()
         )
+
+    def _is_certificate_impossible(self) -> bool:
+        """Return whether too many members have answered without a confirmation."""
+        answers = self._answers.values()
+        member_count = median_low(answer.member_count for answer in answers)
+        possible_count = member_count - sum(answer.confirmation is None for answer in answers)
+        return possible_count < compute_threshold(self.round.context.manifest, member_count)
 
     def _can_dissolve(self) -> bool:
         answers = self._answers.values()

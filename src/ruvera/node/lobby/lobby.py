@@ -176,7 +176,8 @@ class Lobby:
         ):
             self._wait_reason = reason
             candidates = self._list_candidates(now_s, max_report_count=0)
-            candidates = batch_slow_voters(candidates, now_s)
+            if self._placement.traffic.is_heavy():
+                candidates = batch_slow_voters(candidates, now_s)
             self._start_clusters(candidates, SeatingPolicy(size, reserve_count), is_last=False)
         else:
             self._wait_reason = WaitReason.TOO_FEW_UNEXPOSED

@@ -95,8 +95,7 @@ class Placement:
         if self.is_local:
             # A refresh goes to the root, which must not get a ticket that is still here.
             return TICKET_REFRESH_INTERVAL_S - HANDOVER_DELAY_S
-        can_fill = self.traffic.get_voter_rate() * HANDOVER_DELAY_S >= 2 * USUAL_ROSTER_SIZE
-        return HANDOVER_DELAY_S if can_fill else 0.0
+        return HANDOVER_DELAY_S if self.traffic.is_heavy() else 0.0
 
     def get_roster_size(self) -> int:
         """Return the size of a roster while voters keep arriving."""

@@ -87,7 +87,9 @@ class Reserve:
 
     def compute_count(self, voters: Collection[WaitingVoter], is_root: bool, wait_s: float) -> int:
         """Return how many unexposed voters stay behind when a lobby forms a roster."""
-        count = MIN_SET_SIZE * is_root if self._traffic.is_steady() else USUAL_ROSTER_SIZE
+        count = USUAL_ROSTER_SIZE
+        if self._traffic.is_steady():
+            count = MIN_SET_SIZE if is_root and self._traffic.is_heavy() else 0
         if not self.is_closing(wait_s):
             self._closing_count = 0
             return count

@@ -6,7 +6,7 @@ from math import inf
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.seating import USUAL_ROSTER_SIZE
-from ruvera.node.timing import PEER_TIMEOUT_S, SMALL_ROSTER_WAIT_S
+from ruvera.node.timing import HANDOVER_DELAY_S, PEER_TIMEOUT_S, SMALL_ROSTER_WAIT_S
 from ruvera.runtime import Runtime
 
 RATE_WINDOW_S = 4 * PEER_TIMEOUT_S
@@ -52,6 +52,10 @@ class TrafficMeter:
     def get_regional_cluster_rate(self) -> float:
         """Return the clusters a second that this server's region opens."""
         return self._regional_clusters.get_rate()
+
+    def is_heavy(self) -> bool:
+        """Return whether the busier regions fill rosters by themselves within HANDOVER_DELAY_S."""
+        return self.get_voter_rate() * HANDOVER_DELAY_S >= 2 * USUAL_ROSTER_SIZE
 
     def is_steady(self) -> bool:
         """Return whether further voters can be expected, as they cannot at the end of a burst."""
