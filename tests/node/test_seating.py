@@ -91,7 +91,7 @@ def test_slow_device_overtakes_by_at_most_one_second(arrived_s, is_selected):
 def test_exposed_voters_are_seated_first_and_with_two_spares():
     exposed = create_voters(30, exposure_count=1)
     [roster] = list_rosters(create_voters(20) + exposed)
-    assert (len(roster), roster[:4]) == (22, exposed[:4])
+    assert (len(roster), roster[:4]) == (24, exposed[:4])
 
 
 def test_no_roster_uses_up_the_companions_of_a_voter_in_a_third_sum():

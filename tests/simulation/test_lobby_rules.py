@@ -148,6 +148,14 @@ def test_false_reports_of_every_voter_only_delay_them(election, monkeypatch, clo
     wait_for_receipts(election, election.add_devices(20), timeout_s=150)
 
 
+@pytest.mark.parametrize(("grace_s", "expected"), [(30, [20]), (60, [21])])
+def test_reported_voter_joins_the_reserve_only_if_a_retry_fits(election, monkeypatch, expected):
+    monkeypatch.setattr(ElectionState, "get_report_count", lambda _, voter: int(voter == 20))
+    election.schedule_close(delay_s=5)
+    wait_for_receipts(election, election.add_devices(21)[:20])
+    assert list_roster_sizes(election) == expected
+
+
 def test_voters_of_a_lost_roster_are_seated_with_the_reserve(election):
     starts = record_messages(election, StartCluster, should_drop=lambda _: len(starts) == 1)
     election.add_devices(15, rtt_ms=70)

@@ -190,7 +190,8 @@ class Lobby:
 
     def _seat_everyone(self, now_s: float, min_size: int, is_last: bool) -> None:
         is_grace = self._clock.period is Period.GRACE
-        max_report_count = int(self._grace_dissolve_count < MAX_GRACE_DISSOLVE_COUNT)
+        can_retry = not is_grace or self._clock.get_remaining_grace_s() >= timing.ROOT_TURN_S
+        max_report_count = int(can_retry and self._grace_dissolve_count < MAX_GRACE_DISSOLVE_COUNT)
         policy = SeatingPolicy(
             min_size, seats_everyone=True, max_reported_count=MAX_CLUSTER_SIZE if is_grace else 1
         )

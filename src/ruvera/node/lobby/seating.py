@@ -139,6 +139,8 @@ def _select_reliable_members(
         count = max(
             _count_required_unexposed(members) + spare_count, policy.min_size - len(members)
         )
+        if not policy.reserve_count and 0 < available_count - count < MIN_SET_SIZE:
+            count = min(available_count, MAX_CLUSTER_SIZE - len(members))
     is_complete = count <= available_count and count + len(members) >= policy.min_size
     return members + unexposed[:count] if is_complete else []
 
