@@ -11,6 +11,7 @@ from ruvera.election.entries import (
     encode_entry,
 )
 from ruvera.ledger.rules.clusters import MAX_OPEN_CLUSTER_COUNT
+from ruvera.ledger.suspensions import SUBTOTALS_PER_DISCOUNT
 from tests.support.elections import create_test_election
 from tests.support.ledgers import add_signature, open_ledger
 
@@ -23,8 +24,10 @@ def create_ledger(server_count=5):
     return ledger
 
 
-def append_opening(ledger, coordinator, voters=(), signer=None, cluster_id=None):
-    entry = ClusterOpened(cluster_id or ledger.rng.randbytes(32), coordinator, tuple(voters), ())
+def append_opening(ledger, coordinator, voters=(), signer=None, cluster_id=None, lobby=None):
+    entry = ClusterOpened(
+        cluster_id or ledger.rng.randbytes(32), coordinator, tuple(voters), (), lobby
+    )
     return ledger.append_signed_entry(entry, coordinator if signer is None else signer)
 
 
@@ -70,13 +73,33 @@ def test_leader_admits_an_opening_only_with_the_signature_of_its_coordinator(sig
     assert ledger.machine.is_admissible(encode_entry(entry)) == (signer == 1)
 
 
-def test_at_most_f_servers_are_suspended_and_each_failure_excuses_one_of_theirs():
-    ledger = create_ledger(9)
-    append_opening(ledger, 0)
-    for coordinator, expected in [(0, {0}), (1, {0, 1}), (3, {0}), (4, {0, 4}), (5, set())]:
-        append_opening(ledger, coordinator)
-        abort_open_clusters(ledger)
-        assert ledger.state.suspended_servers == expected
+@pytest.mark.parametrize("server_count", [5, 9, 17])
+def test_f_servers_that_cause_every_failure_are_all_suspended(server_count):
+    ledger = create_ledger(server_count)
+    state, rng, fault_limit = ledger.state, ledger.rng, ledger.manifest.fault_limit
+    while malicious_servers := sorted(set(range(fault_limit)) - state.suspended_servers):
+        honest_servers = sorted(set(range(fault_limit, server_count)) - state.suspended_servers)
+        pair = [rng.choice(malicious_servers), rng.choice(honest_servers)]
+        coordinator, lobby = rng.sample(pair, 2)
+        cluster_id, proof = ledger.create_dissolve_proof(10, 10)
+        append_opening(ledger, coordinator, cluster_id=cluster_id, lobby=lobby)
+        assert ledger.append_entry(ClusterAborted(cluster_id, proof, (), ())).is_dissolved
+        assert len(state.suspended_servers) <= 2 * fault_limit
+        assert state.abort_count <= 4 * fault_limit * (2 * fault_limit + 1)
+
+
+def test_lobby_is_a_server():
+    assert append_opening(create_ledger(), 1, lobby=5).rejection == Rejection.VERIFICATION_FAILED
+
+
+def test_suspension_ends_after_many_subtotals():
+    ledger = open_ledger(create_test_election(5, 10 * SUBTOTALS_PER_DISCOUNT))
+    append_opening(ledger, 3, lobby=4)
+    abort_open_clusters(ledger)
+    for index in range(SUBTOTALS_PER_DISCOUNT):
+        assert ledger.state.suspended_servers == {3, 4}
+        ledger.count_ballots(range(10 * index, 10 * index + 10))
+    assert not ledger.state.suspended_servers
 
 
 def test_adopted_cluster_counts_against_no_server():

@@ -79,13 +79,15 @@ class ElectionOpened(Record, frozen=True, tag="election_opened"):
 class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
     """Reserves the free voters among `voter_indexes`. The verdict lists the others.
 
-    Only the leader verifies the coordinator's `signature` at once. The others do so after an abort.
+    `lobby` formed the roster; None means the coordinator. Only the leader always verifies the
+    coordinator's `signature`. The other servers do so if the cluster is slow or aborted.
     """
 
     cluster_id: Bytes32
     coordinator: Index
     voter_indexes: VoterIndexes
     holders: tuple[Index, ...]
+    lobby: Index | None = None
     signature: bytes = b""
 
 

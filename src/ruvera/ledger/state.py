@@ -39,7 +39,12 @@ from ruvera.election.limits import compute_closing_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.ledger.outages import Outage, OutageLog, compute_grace_end_s
-from ruvera.ledger.suspensions import DISSOLVE_SCORE, STALL_SCORE, FailureScores
+from ruvera.ledger.suspensions import (
+    DISSOLVE_SCORE,
+    STALL_SCORE,
+    SUBTOTALS_PER_DISCOUNT,
+    FailureScores,
+)
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 
 MAX_INCIDENT_COUNT = 255
@@ -164,7 +169,7 @@ class ElectionState:
 
     @property
     def suspended_servers(self) -> frozenset[int]:
-        """The servers, at most f, that may not open clusters."""
+        """The servers, at most 2f, that may be neither a lobby nor a coordinator."""
         return self._failure_scores.suspended_servers
 
     @property
@@ -343,6 +348,8 @@ class ElectionState:
         reserved_voters = self._end_cluster(subtotal.cluster_id)
         _increment_counts(self._absence_counts, reserved_voters.difference(subtotal.voter_indexes))
         self.subtotal_indexes.append(self.size)
+        if len(self.subtotal_indexes) % SUBTOTALS_PER_DISCOUNT == 0:
+            self._failure_scores = self._failure_scores.apply_discount(1)
         self.ballot_count += len(subtotal.voter_indexes)
         self.turnout.add_ballots(entry.wall_time_s, len(subtotal.voter_indexes))
         self.encrypted_total.add_subtotal(subtotal.ciphertexts)
@@ -351,11 +358,13 @@ class ElectionState:
         cluster, server = self.open_clusters[entry.cluster_id], None
         voters = self._end_cluster(entry.cluster_id)
         if cluster.opening is not None:
-            server = cluster.opening.coordinator
+            server, lobby = cluster.opening.coordinator, cluster.opening.lobby
             if not is_signed_by_coordinator(self.manifest, cluster.opening):
-                server, voters = cluster.opening_leader, set()
+                server, lobby, voters = cluster.opening_leader, None, set()
             score = DISSOLVE_SCORE if verdict.is_dissolved else STALL_SCORE
             self._failure_scores = self._failure_scores.add_failure(server, score)
+            if lobby is not None and lobby != server:
+                self._failure_scores = self._failure_scores.add_failure(lobby, score)
             self.abort_count += 1
         for kind, counts, affected_voters in (
             ("exposure", self._exposure_counts, set() if verdict.is_dissolved else voters),

@@ -25,6 +25,7 @@ def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> 
     if state.grace_ended_index is not None:
         return Verdict(Rejection.WRONG_PHASE)
     verify_indexes([entry.coordinator], state.manifest.server_count)
+    verify_indexes([entry.lobby or 0], state.manifest.server_count)
     verify_indexes(entry.holders, state.manifest.server_count)
     verify_indexes(entry.voter_indexes, state.amendments.index_count)
     if entry.coordinator in state.suspended_servers:
