@@ -9,11 +9,9 @@ import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
-from functools import cache, partial
+from functools import partial
 from typing import NamedTuple
-from unittest.mock import patch
 
-from ruvera.crypto import signing
 from tests.simulation import random_attacks, random_election
 from tests.simulation.election import SimulatedElection
 from tests.simulation.planted_bugs import PLANTED_BUGS
@@ -40,8 +38,6 @@ def run_seed(seed: int, planted_bug: str | None = None, is_traced: bool = False)
     scenario = random_attacks if seed % HONEST_SEED_INTERVAL else random_election
     with (
         ALL_BUGS[planted_bug]() if planted_bug else nullcontext(),
-        # All simulated parties share this process, so it verifies each distinct signature once.
-        patch.object(signing, "crypto_sign_open", cache(signing.crypto_sign_open)),
         scenario.create_election(seed) as election,
     ):
         if is_traced:
