@@ -281,20 +281,24 @@ def test_pool_evicts_a_closed_then_an_idle_then_the_latest_busy_transport():
     assert [item.abort.called for item in (download, first, second)] == [False, False, True]
 
 
+def create_fake_runtime():
+    return Mock(server_index=0, get_monotonic_s=time.monotonic)
+
+
 def create_fake_socket(descriptor):
     return SimpleNamespace(fileno=lambda: descriptor, getsockopt=lambda *options: bytes(options[2]))
 
 
 def test_admission_reserves_descriptors_for_peers_and_files():
     gateway = SimpleNamespace(should_prioritize_replay=False)
-    control = admission.AdmissionControl(SimpleNamespace(call_later=lambda *_: None), gateway, 100)
+    control = admission.AdmissionControl(create_fake_runtime(), gateway, 100)
     assert not control.should_admit(create_fake_socket(75))
     assert all(control.should_admit(create_fake_socket(74)) for _ in range(1000))
 
 
 def test_admission_limits_handshakes_during_the_replay():
     gateway = SimpleNamespace(should_prioritize_replay=True)
-    control = admission.AdmissionControl(SimpleNamespace(call_later=lambda *_: None), gateway, 100)
+    control = admission.AdmissionControl(create_fake_runtime(), gateway, 100)
     tcp_socket = create_fake_socket(10)
     admitted_count = sum(control.should_admit(tcp_socket) for _ in range(1000))
     assert admitted_count == admission.REPLAY_HANDSHAKES_PER_S
@@ -308,3 +312,24 @@ async def test_upgrade_header_that_is_not_utf_8_logs_no_error(deployment, sessio
     await wait_for_disconnect(reader, writer)
     assert not sessions
     assert not [record for record in caplog.records if record.exc_info]
+
+
+def count_received_packets(writer):
+    """Return the field tcpi_data_segs_in of Linux's struct tcp_info."""
+    data = writer.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 156)
+    return int.from_bytes(data[152:], sys.byteorder)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_CORK and TCP_INFO")
+async def test_first_and_last_frames_take_no_extra_packet(deployment, sessions, monkeypatch):
+    monkeypatch.setattr(RecordingSession, "handle_frame", lambda self, _: self.connection.send(b""))
+    monkeypatch.setattr(device_socket, "CLOSE_DELAY_S", 60.0)
+    reader, writer = await deployment.open_stream()
+    handshake_count = count_received_packets(writer)
+    writer.write(UPGRADE_REQUEST + encode_frame(2, b"open"))
+    await reader.readuntil(b"\r\n\r\n\x82\x00")
+    sessions[0].connection.send(b"receipt")
+    sessions[0].connection.close()
+    await reader.readuntil(b"receipt")
+    assert count_received_packets(writer) == handshake_count + 2
+    writer.transport.abort()

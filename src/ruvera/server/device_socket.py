@@ -29,6 +29,8 @@ MAX_FRAMES_PER_MESSAGE = 128
 # Closing at once would answer a slow device's late frame with a reset, which can discard the
 # receipt that it has not read yet.
 CLOSE_TIMEOUT_S = 10.0
+# A device disconnects by itself after the last frame, which saves the close frame's two packets.
+CLOSE_DELAY_S = 1.0
 _READ_BUFFER_BYTES = 8 * 2**10
 
 
@@ -75,13 +77,11 @@ class DeviceConnection(WSListener):
         elif not transport.is_closing():
             self._websocket.send(WSMsgType.BINARY, frame)
 
-    def close(self, code: WSCloseCode = WSCloseCode.OK) -> None:
-        """Start the closing handshake, and ignore later messages."""
-        transport = self._websocket.underlying_transport
-        if self._close_timer is None and not transport.is_closing():
+    def close(self) -> None:
+        """Ignore later messages, and start the closing handshake after CLOSE_DELAY_S."""
+        if self._close_timer is None:
             loop = asyncio.get_running_loop()
-            self._close_timer = loop.call_later(CLOSE_TIMEOUT_S, transport.abort)
-            self._websocket.send_close(code)
+            self._close_timer = loop.call_later(CLOSE_DELAY_S, self._send_close, WSCloseCode.OK)
 
     def on_ws_connected(self, transport: WSTransport) -> None:
         self._websocket = transport
@@ -99,7 +99,7 @@ class DeviceConnection(WSListener):
         if self._frame_count > MAX_FRAMES_PER_MESSAGE:
             transport.underlying_transport.abort()
         elif frame.msg_type == WSMsgType.CLOSE:
-            self.close()
+            self._send_close(WSCloseCode.OK)
             transport.disconnect()
         elif frame.msg_type == WSMsgType.PING:
             transport.send_pong(frame.get_payload_as_bytes())
@@ -120,5 +120,14 @@ class DeviceConnection(WSListener):
             self._fragments = message
 
     def _refuse_message(self, code: WSCloseCode) -> None:
-        self.close(code)
+        self._send_close(code)
         call_or_abort(self._session.handle_disconnect)
+
+    def _send_close(self, code: WSCloseCode) -> None:
+        transport = self._websocket.underlying_transport
+        if self._websocket.is_close_frame_sent or transport.is_closing():
+            return
+        if self._close_timer is not None:
+            self._close_timer.cancel()
+        self._close_timer = asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_S, transport.abort)
+        self._websocket.send_close(code)

@@ -19,6 +19,7 @@ from ruvera.server.admission import AdmissionControl
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.device_socket import create_device_protocol
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
+from ruvera.tcp_options import coalesce_writes
 
 IDLE_TIMEOUT_S = 30.0
 UNACKNOWLEDGED_TIMEOUT_MS = 60_000
@@ -71,7 +72,8 @@ class RequestRouter(asyncio.Protocol):
             device_protocol = create_device_protocol(self._gateway)
             self._attach_protocol(device_protocol)
             try:
-                _feed_buffered_protocol(device_protocol, self._request)
+                with coalesce_writes(self._transport.get_extra_info("socket")):
+                    _feed_buffered_protocol(device_protocol, self._request)
             except UnicodeEncodeError:
                 # picows cannot encode its error response if it quotes a header that is not UTF-8.
                 self._transport.abort()
