@@ -103,12 +103,7 @@ def compute_tick_delay_s(runtime: Runtime, interval_s: float) -> float:
 
 def call_periodically(runtime: Runtime, interval_s: float, callback: Callable[[], None]) -> None:
     """Run `callback` every `interval_s` for the life of the server."""
-
-    def run_callback() -> None:
-        runtime.call_later(interval_s, run_callback)
-        callback()
-
-    runtime.call_later(interval_s, run_callback)
+    ConditionalTimer(runtime, interval_s, callback, lambda: True).start()
 
 
 class ConditionalTimer:
