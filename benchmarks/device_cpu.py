@@ -19,7 +19,7 @@ ROLL_SIZE = 4096
 
 
 def measure_steps(server_count: int) -> None:
-    """Print one line for each cluster. The first also builds the window table of the base."""
+    """Print one line for each cluster. The first also builds the window tables."""
     durations_ns: Counter[str] = Counter()
 
     class TimedDevice(Device):

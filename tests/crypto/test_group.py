@@ -2,6 +2,7 @@
 
 import pickle
 from hashlib import sha256
+from random import Random
 from unittest.mock import Mock
 
 import pytest
@@ -10,6 +11,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from hypothesis import given
 from hypothesis import strategies as st
 
+from ruvera.crypto import group
 from ruvera.crypto.group import (
     BASE,
     IDENTITY,
@@ -118,3 +120,13 @@ def test_hash_fields_uses_the_specified_encoding():
 def test_hash_fields_distinguishes_field_boundaries():
     inputs = [("a", b"bc"), ("ab", b"c"), ("a", b"b", b"c"), ("a", b"bc", b""), ("abc",)]
     assert len({hash_fields(*fields) for fields in inputs}) == len(inputs)
+
+
+def test_window_table_grows_by_one_row_after_a_ballot_and_changes_no_result():
+    generator, rng, row_counts = multiply_base(20270108), Random(1), []
+    scalars = [rng.getrandbits(300) for _ in range(group.MAX_USES_WITHOUT_TABLE + 32)]
+    edge_scalars = [0, 1, 255, 256, 2**248, ORDER - 1, ORDER, -1]
+    for scalar in [*edge_scalars, *scalars, *edge_scalars]:
+        assert combine_generators([(generator, scalar)]) == generator * scalar
+        row_counts.append(len(group._get_window_table(generator).rows))
+    assert row_counts == [0] * group.MAX_USES_WITHOUT_TABLE + list(range(1, 33)) + [32] * 16

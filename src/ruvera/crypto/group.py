@@ -22,6 +22,8 @@ from ruvera.errors import InvariantError, VerificationError
 ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
 POINT_SIZE = 65
 SCALAR_SIZE = 32
+# Above the commitments of one ballot with 8 options in a roster of 50.
+MAX_USES_WITHOUT_TABLE = 256
 
 _CONTEXT = GLOBAL_CONTEXT.ctx
 _IDENTITY_ENCODING = bytes(POINT_SIZE)
@@ -153,23 +155,46 @@ def multiply_base(scalar: int) -> Point:
     return Point(handle) if lib.secp256k1_ec_pubkey_create(_CONTEXT, handle, secret) else IDENTITY
 
 
-@lru_cache(maxsize=8)
-def _build_window_table(generator: Point) -> list[Any]:
-    """Return C arrays such that `rows[i] + digit` points to `generator * digit * 256**i`.
+class _WindowTable:
+    """C arrays such that `rows[i] + digit` points to `generator * digit * 256**i`.
 
-    A list of handles would cost three cache misses for each look-up instead of one.
+    A table costs as much as 1,000 multiplications, so a device that casts one ballot builds none.
+    Later uses add one row each, so that no single call stalls a server's event loop.
     """
-    if generator == IDENTITY:
-        raise VerificationError("the identity cannot be a generator or an election key")
-    rows = []
-    for _ in range(SCALAR_SIZE):
-        row, multiple = ffi.new("secp256k1_pubkey[256]"), generator
+
+    def __init__(self, generator: Point) -> None:
+        if generator == IDENTITY:
+            raise VerificationError("the identity cannot be a generator or an election key")
+        # A list of handles would cost three cache misses for each look-up instead of one.
+        self.rows: list[Any] = []
+        self._generator = generator
+        self._use_count = 0
+
+    def list_summands(self, scalar: int) -> Iterable[_Handle]:
+        """Return the handles of points whose sum is `generator * scalar`."""
+        if len(self.rows) == SCALAR_SIZE:
+            digits = (scalar % ORDER).to_bytes(SCALAR_SIZE, "little")
+            # A zero digit stands for the identity, which has no table entry.
+            return compress(map(add, self.rows, digits), digits)
+        self._use_count += 1
+        if self._use_count > MAX_USES_WITHOUT_TABLE:
+            self._add_row()
+        handle = self._generator.multiply_secret(scalar)._handle
+        return () if handle is None else (handle,)
+
+    def _add_row(self) -> None:
+        rows = self.rows
+        row = ffi.new("secp256k1_pubkey[256]")
+        multiple = step = self._generator * 256 ** len(rows)
         for digit in range(1, 256):
             row[digit] = multiple._handle[0]
-            multiple += generator
-        rows.append(row)
-        generator = multiple
-    return rows
+            multiple += step
+        # Another thread may have added this row in the meantime.
+        if self.rows is rows and len(rows) < SCALAR_SIZE:
+            self.rows = [*rows, row]
+
+
+_get_window_table = lru_cache(maxsize=8)(_WindowTable)
 
 
 def combine_generators(terms: Iterable[tuple[Point, int]], addend: Point | None = None) -> Point:
@@ -179,9 +204,7 @@ def combine_generators(terms: Iterable[tuple[Point, int]], addend: Point | None 
     """
     handles = [] if addend is None or addend._handle is None else [addend._handle]
     for generator, scalar in terms:
-        digits = (scalar % ORDER).to_bytes(SCALAR_SIZE, "little")
-        # A zero digit stands for the identity, which has no table entry.
-        handles.extend(compress(map(add, _build_window_table(generator), digits), digits))
+        handles.extend(_get_window_table(generator).list_summands(scalar))
     return _sum_handles(handles)
 
 
