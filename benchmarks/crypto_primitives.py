@@ -5,6 +5,7 @@ import timeit
 from random import SystemRandom
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from nacl.bindings import crypto_sign_open
 
 from ruvera.crypto import channel, elgamal, group, merkle, proofs, sharing, signing
 
@@ -24,6 +25,9 @@ def main() -> None:
     signing_key, exchange_key = signing.SigningKey(digest), channel.ExchangeKey(digest)
     openssl_key = X25519PrivateKey.from_private_bytes(digest)
     signature = signing_key.sign(digest)
+    verifying_key = signing.VerifyingKey(signing_key.public_key)
+    for _ in range(2 * group.MAX_USES_WITHOUT_TABLE):  # Build the window tables.
+        proofs.verify_sealed(key, digest, sealed, sealed_proof)
     tree = merkle.MerkleTree([digest] * 2**21)
     path, root = tree.prove_inclusion(5, tree.size), tree.get_root(tree.size)
     operations = {
@@ -39,6 +43,10 @@ def main() -> None:
         "Ed25519 sign": lambda: signing_key.sign(digest),
         "Ed25519 verify": lambda: signing.verify_signature(
             signing_key.public_key, digest, signature
+        ),
+        "Ed25519 verify, decoded key": lambda: verifying_key.verify(digest, signature),
+        "Ed25519 verify, libsodium": lambda: crypto_sign_open(
+            signature + digest, signing_key.public_key
         ),
         "X25519, OpenSSL": lambda: openssl_key.exchange(
             X25519PublicKey.from_public_bytes(exchange_key.public_key)

@@ -40,20 +40,41 @@ class SigningKey:
         return crypto_sign(message, self._secret_key)[:SIGNATURE_SIZE]
 
 
+class VerifyingKey:
+    """A decoded `public_key`. Decoding takes a tenth of the time of a verification."""
+
+    __slots__ = ("_key",)
+
+    def __init__(self, public_key: bytes) -> None:
+        _check_encoding("public key", public_key, PUBLIC_KEY_SIZE)
+        try:
+            self._key = Ed25519PublicKey.from_base64(_encode_base64(public_key))
+        except KeyException as error:
+            raise VerificationError("signature is invalid: the public key is no point") from error
+
+    def verify(self, message: bytes, signature: bytes) -> None:
+        """Raise VerificationError unless `signature` is this key's signature of `message`."""
+        _check_encoding("signature", signature, SIGNATURE_SIZE)
+        try:
+            self._key.verify_signature(
+                message, Ed25519Signature.from_base64(_encode_base64(signature))
+            )
+        except SignatureException as error:
+            raise VerificationError("signature is invalid") from error
+
+
 def verify_signature(public_key: bytes, message: bytes, signature: bytes) -> None:
     """Raise VerificationError unless `signature` is the signature of `message` by `public_key`."""
-    if len(public_key) != PUBLIC_KEY_SIZE or len(signature) != SIGNATURE_SIZE:
+    VerifyingKey(public_key).verify(message, signature)
+
+
+def _check_encoding(name: str, data: bytes, expected_size: int) -> None:
+    if len(data) != expected_size:
+        raise VerificationError(f"{name} has {len(data)} bytes, expected {expected_size}")
+    if data[:PUBLIC_KEY_SIZE] in _FORBIDDEN_POINTS:
         raise VerificationError(
-            f"public key and signature have {len(public_key)} and {len(signature)} bytes, "
-            f"expected {PUBLIC_KEY_SIZE} and {SIGNATURE_SIZE}"
+            f"signature is invalid: the point of the {name} is non-canonical or has small order"
         )
-    if public_key in _FORBIDDEN_POINTS or signature[:PUBLIC_KEY_SIZE] in _FORBIDDEN_POINTS:
-        raise VerificationError("signature is invalid: a point is non-canonical or has small order")
-    try:
-        key = Ed25519PublicKey.from_base64(_encode_base64(public_key))
-        key.verify_signature(message, Ed25519Signature.from_base64(_encode_base64(signature)))
-    except (KeyException, SignatureException) as error:
-        raise VerificationError("signature is invalid") from error
 
 
 def _encode_base64(data: bytes) -> str:
