@@ -2,15 +2,17 @@
 
 import struct
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.merkle import hash_leaf
-from ruvera.crypto.signing import verify_signature
-from ruvera.election.manifest import Manifest
+from ruvera.crypto.signing import VerifyingKey
+from ruvera.election.manifest import MAX_SERVER_COUNT, Manifest
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Index, Record, Signature
 
 _PACKED_SIGNATURE = struct.Struct(">H64s")
+_decode_server_key = lru_cache(maxsize=MAX_SERVER_COUNT)(VerifyingKey)
 
 
 class ServerSignature(Record, frozen=True):
@@ -63,7 +65,7 @@ def verify_server_signature(
     """Require that the server at `server_index` signed `digest`."""
     if not 0 <= server_index < manifest.server_count:
         raise VerificationError(f"server {server_index} is not in the manifest")
-    verify_signature(manifest.servers[server_index].signing_key, digest, signature)
+    _decode_server_key(manifest.servers[server_index].signing_key).verify(digest, signature)
 
 
 def verify_server_signatures(
