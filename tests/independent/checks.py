@@ -12,6 +12,7 @@ from tests.independent.public_record import PublicRecord
 MIN_SET_SIZE = 10
 MAX_SUMS_PER_CAST = 2
 CAST_DEADLINE_S = 300
+MAX_UNCOUNTED_SHARE = 0.1
 # Covers a leader election and the commit of the entry that marks a time.
 COMMIT_SLACK_S = 10
 
@@ -23,6 +24,20 @@ def list_bodies(history, path):
 
 def list_sent_clusters(cast, tag):
     return {frame.cluster_id for frame in cast.frames if frame.is_sent and frame.tag == tag}
+
+
+def count_released_sums(cast):
+    """Count the clusters in which `cast` released, unless its frames show a set without it."""
+    latest_positions, own_positions, clusters = {}, {}, set()
+    for frame in cast.frames:
+        latest_positions[frame.tag] = set(frame.positions)
+        if frame.tag == "deal":
+            own_positions.setdefault(frame.cluster_id, latest_positions.get("roster", set()))
+        elif frame.tag == "release":
+            certified_positions = latest_positions.get("certificate", set())
+            if own_positions.get(frame.cluster_id, set()) <= certified_positions:
+                clusters.add(frame.cluster_id)
+    return len(clusters)
 
 
 def map_ballots_to_casts(history, record):
@@ -68,10 +83,9 @@ def check_durability(history, record):
 def check_exposure(history, record):
     """P2: a device sends no join before the cast, and bounds the sums that it releases."""
     for cast in history.casts:
-        released_clusters = list_sent_clusters(cast, "release")
-        if len(released_clusters) > MAX_SUMS_PER_CAST:
-            yield f"one cast of voter {cast.voter_index} released {len(released_clusters)} sums"
-        if released_clusters & list_sent_clusters(cast, "dissolve"):
+        if (sum_count := count_released_sums(cast)) > MAX_SUMS_PER_CAST:
+            yield f"one cast of voter {cast.voter_index} entered {sum_count} sums"
+        if list_sent_clusters(cast, "release") & list_sent_clusters(cast, "dissolve"):
             yield f"voter {cast.voter_index} both released and dissolved a cluster"
         tags = {frame.tag for frame in cast.frames if frame.is_sent and frame.time_s < cast.cast_s}
         if tags - {"open", "present"}:
@@ -172,12 +186,14 @@ def list_uncounted_voters(history, record):
 def check_timely_voters(history, record):
     """Whoever began in time is counted, unless exposed or among the last nine.
 
-    Malicious servers may delay voters for as long as they deviate, so they void this promise.
+    Malicious servers may delay voters past the grace, but must not stop the election.
     """
     clusters = {
         entry.fields[0]: entry.fields[2] for entry in record.list_accepted("cluster_opened")
     }
     voters = list_uncounted_voters(history, record)
+    if len(voters) > MAX_UNCOUNTED_SHARE * (len(voters) + len(record.ballots)):
+        yield f"{len(voters)} timely voters are uncounted, and {len(record.ballots)} are counted"
     for entry in record.list_accepted("cluster_aborted"):
         if not entry.is_dissolved:
             voters -= set(clusters.get(entry.fields[0], ()))

@@ -6,13 +6,14 @@ from msgspec import Struct
 
 
 class Frame(Struct):
-    """A frame that a device sent or received."""
+    """A device's frame. `positions` is a certificate's set, or the voter's own in a roster."""
 
     time_s: float
     server_name: str
     is_sent: bool
     tag: str
-    cluster_id: bytes | None
+    cluster_id: bytes | None = None
+    positions: list[int] = []
 
 
 class Cast(Struct):

@@ -71,8 +71,9 @@ def generate_corruptions(history):
     yield "agreement", "checkpoint", add_response("/v1/checkpoint", size=1)
     yield "catch_up", "reported 0", add_response("/v1/status", ballot_count=0)
     yield "catch_up", "denied", add_response(f"/v1/receipts/{cast.voter_index}", status=404)
-    refused = [replace(cast, voter_index=index, receipt=None) for index in range(10)]
-    yield "timely_voters", "not counted", replace(history, casts=history.casts + refused)
+    refused = [replace(cast, voter_index=index, receipt=None) for index in range(50)]
+    yield "timely_voters", "not counted", replace(history, casts=history.casts + refused[:10])
+    yield "timely_voters", "uncounted", replace(history, casts=history.casts + refused)
     yield "deadline", "late", add_cast(began_s=end_s)
     yield "deadline", "opened after", append_row(encode_row("cluster_opened", b"", 0, [], []))
     yield "deadline", "majority", replace_entry("grace_ended", lambda _, items: (0, items))

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 
 from msgspec import msgpack
@@ -11,6 +12,8 @@ from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.transport import open_websocket
 from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import Credential
+from ruvera.errors import VerificationError
+from ruvera.protocol import frames
 from ruvera.protocol.outcome import Outcome
 from tests.independent.history import Cast, Frame
 
@@ -52,15 +55,24 @@ class RecordingConnection:
         self._record_frame(frame, is_sent=False)
         return frame
 
-    def _record_frame(self, frame, is_sent):
-        try:
-            tag, *fields = msgpack.decode(frame)
-        except (ValueError, TypeError):
-            tag, fields = "malformed", []
-        if is_sent and tag == self._vanish_tag:
+    def _record_frame(self, data, is_sent):
+        record = Frame(time.time(), self._server_name, is_sent, "malformed")
+        with suppress(VerificationError):
+            frame = (
+                frames.decode_device_frame(data) if is_sent else frames.decode_server_frame(data)
+            )
+            record.tag = frame.__struct_config__.tag
+            record.cluster_id = getattr(frame, "cluster_id", None)
+            if isinstance(frame, frames.Certificate):
+                record.positions = list(frame.positions)
+            elif isinstance(frame, frames.Roster):
+                record.positions = [
+                    position
+                    for position, member in enumerate(frame.members, 1)
+                    if member.header.voter_index == self._cast.voter_index
+                ]
+        if record.tag == self._vanish_tag:
             raise DeviceVanishedError
-        cluster_id = fields[0] if fields and isinstance(fields[0], bytes) else None
-        record = Frame(time.time(), self._server_name, is_sent, str(tag), cluster_id)
         self._cast.frames.append(record)
 
 
