@@ -7,8 +7,8 @@ from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import hash_ledger_leaf
 from ruvera.election.entries import Rejoined, TermStarted, encode_entry
 from ruvera.errors import VerificationError
-from ruvera.ledger.leader import MAX_UNCOMMITTED_ENTRIES, ROUND_INTERVAL_S
-from ruvera.ledger.messages import Commit, FetchRequest
+from ruvera.ledger.leader import CHECKPOINT_WAIT_S, MAX_UNCOMMITTED_ENTRIES
+from ruvera.ledger.messages import Append, Commit, FetchRequest
 from ruvera.ledger.replica import MAX_PAYLOAD_BYTES
 from tests.support.replicas import start_cluster
 
@@ -84,9 +84,35 @@ def test_rounds_are_pipelined():
     checkpoint_count = len(cluster.checkpoints)
     for _ in range(10):
         cluster.get_replica(cluster.find_leader()).submit(cluster.create_payload())
-        cluster.world.run_for(1.2 * ROUND_INTERVAL_S)
+        cluster.world.run_for(1.2 * CHECKPOINT_WAIT_S)
     cluster.world.run_for(0.6)
     assert len(cluster.checkpoints) == checkpoint_count + 10
+
+
+def test_rounds_announce_the_checkpoints_under_steady_load():
+    cluster = start_cluster(9)
+    commits, fetches = cluster.record_messages(Commit), cluster.record_messages(FetchRequest)
+    size = len(cluster.committed)
+    for _ in range(100):
+        cluster.get_replica(cluster.find_leader()).submit(cluster.create_payload())
+        cluster.world.run_for(0.02)
+    assert commits == fetches == []
+    assert all(replica.committed_size >= size + 88 for replica in cluster.list_replicas())
+
+
+def test_round_leaves_before_the_leader_judges_it():
+    cluster = start_cluster(3)
+    leader, judged_at_return = cluster.hosts[cluster.find_leader()].program, []
+
+    def check_after_callback(_sender, _receiver, message):
+        if isinstance(message, Append) and message.payloads:
+            payload = message.payloads[0]
+            cluster.world.schedule(0, lambda: judged_at_return.append(payload in leader.accepted))
+        return True
+
+    cluster.world.message_filters.append(check_after_callback)
+    cluster.commit_payloads()
+    assert judged_at_return == [False, False]
 
 
 def test_retry_of_an_uncommitted_entry_is_appended_once():

@@ -73,6 +73,8 @@ class Follower:
             context.live_servers = append.live_servers
             context.round_entry_count = len(append.payloads)
             context.lagging_servers = append.lagging_servers
+        if append.checkpoint is not None:
+            self.handle_checkpoint(append.checkpoint)
         self._record_leader_progress(append.size, append.committed_size)
         self._buffer[append.previous_size, append.size] = (sender, append)
         if len(self._buffer) > MAX_BUFFERED_ROUNDS:

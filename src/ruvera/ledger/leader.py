@@ -1,7 +1,7 @@
 """The leader of one term: batches entries into rounds and assembles checkpoints.
 
-The leader keeps no log position for any follower. It broadcasts each round once, without waiting
-for earlier rounds, and a follower that misses one fetches it from a peer.
+The leader keeps no log position for any follower. It broadcasts each round once, and a follower
+that misses one fetches it from a peer.
 """
 
 import logging
@@ -46,6 +46,9 @@ ROUND_INTERVAL_S = 0.05
 # Under heavy load the entries themselves need the leader's CPU, so rounds become less frequent.
 ROUND_INTERVAL_PER_ENTRY_S = 0.0013
 MAX_ROUND_INTERVAL_S = 0.18
+# A round waits this long after the previous one for its checkpoint, and then announces it. That
+# saves every server a message. See journal/ledger-rounds.md.
+CHECKPOINT_WAIT_S = 0.13
 # Followers may acknowledge heartbeats and yet withhold their signatures.
 COMMIT_TIMEOUT_S = 2 * QUORUM_TIMEOUT_S
 MAX_UNCOMMITTED_ENTRIES = MAX_BATCH_ENTRIES
@@ -112,9 +115,10 @@ class Leader:
         self._rejoin_queue: dict[int, bytes] = {}
         self._uncommitted = _UncommittedPayloads(context.manifest.fault_limit)
         self._rounds: dict[int, _Round] = {}
-        self._next_batch_s = self._last_probe_s = self._last_sent_s = -inf
-        self._commit_deadline_s = inf
-        self._is_batch_scheduled = False
+        self._last_batch_s = self._next_batch_s = self._last_probe_s = self._last_sent_s = -inf
+        self._commit_deadline_s = self._batch_timer_s = inf
+        # Whether a round has been sent that this server's own log does not hold yet.
+        self._is_appending = False
         self._is_stopped = False
 
     def start(self) -> None:
@@ -146,7 +150,7 @@ class Leader:
         context.live_servers = self._detector.list_live_servers(now_s)
         context.lagging_servers = self._detector.list_lagging_servers(context.live_servers, now_s)
         self._silent_servers = frozenset(self._detector.list_silent_servers(now_s))
-        is_idle = not self._is_batch_scheduled
+        is_idle = self._batch_timer_s == inf and not self._is_appending
         is_due = is_idle and now_s - context.last_append_s >= HEARTBEAT_INTERVAL_S
         if is_due or context.live_servers != previous_live_servers:
             self._send_round(())
@@ -218,20 +222,30 @@ class Leader:
         context = self._context
         deadline_s = context.clock.get_time_s() + COMMIT_TIMEOUT_S
         self._commit_deadline_s = deadline_s if self._rounds else inf
-        commit = sign_leader_message(context.manifest, context.signing_key, Commit(checkpoint))
-        self._send_to_followers(commit)
+        if self._has_batch() and context.clock.get_time_s() >= self._next_batch_s:
+            self._send_batch(checkpoint)
+        else:
+            commit = sign_leader_message(context.manifest, context.signing_key, Commit(checkpoint))
+            self._send_to_followers(commit)
+            self._schedule_batch()
         context.commit(checkpoint, is_verified=True)
 
-    def _schedule_batch(self) -> None:
-        if not self._is_batch_scheduled:
-            self._is_batch_scheduled = True
-            delay_s = max(self._next_batch_s - self._context.clock.get_time_s(), 0.0)
-            self._context.runtime.call_later(delay_s, self._send_batch)
+    def _has_batch(self) -> bool:
+        return bool(self._queue or self._rejoin_queue) and not self._is_appending
 
-    def _send_batch(self) -> None:
-        self._is_batch_scheduled = False
-        if self._is_stopped:
-            return
+    def _schedule_batch(self) -> None:
+        wait_s = CHECKPOINT_WAIT_S if self._rounds else 0.0
+        now_s = self._context.clock.get_time_s()
+        due_s = max(now_s, self._next_batch_s, self._last_batch_s + wait_s)
+        if self._has_batch() and due_s < self._batch_timer_s:
+            self._batch_timer_s = due_s
+            self._context.runtime.call_later(due_s - now_s, lambda: self._handle_batch_timer(due_s))
+
+    def _handle_batch_timer(self, due_s: float) -> None:
+        if due_s == self._batch_timer_s and not self._is_stopped:
+            self._send_batch(None)
+
+    def _send_batch(self, checkpoint: Checkpoint | None) -> None:
         payloads = list(self._rejoin_queue.values())
         self._rejoin_queue.clear()
         byte_count = 0
@@ -239,14 +253,22 @@ class Leader:
             payloads.append(self._queue.popleft())
             byte_count += len(payloads[-1])
         interval_s = ROUND_INTERVAL_S + ROUND_INTERVAL_PER_ENTRY_S * len(payloads)
-        now_s = self._context.clock.get_time_s()
-        self._next_batch_s = now_s + min(interval_s, MAX_ROUND_INTERVAL_S)
-        self._send_round(tuple(payloads))
-        if self._queue:
+        self._last_batch_s = self._context.clock.get_time_s()
+        self._next_batch_s = self._last_batch_s + min(interval_s, MAX_ROUND_INTERVAL_S)
+        self._batch_timer_s, self._is_appending = inf, True
+        append = self._build_append(tuple(payloads), checkpoint=checkpoint)
+        self._send_to_followers(append)
+        # Messages leave only when this callback returns. Deferring the local append lets the
+        # followers judge and fsync in parallel with the leader.
+        self._context.runtime.call_later(0.0, lambda: self._finish_batch(append))
+
+    def _finish_batch(self, append: Append) -> None:
+        if not self._is_stopped:
+            self._is_appending = False
+            self._append_locally(append)
             self._schedule_batch()
 
     def _send_round(self, payloads: tuple[bytes, ...]) -> None:
-        # Sent first, so that the followers judge and fsync in parallel with the leader.
         append = self._build_append(payloads)
         self._send_to_followers(append)
         self._append_locally(append)
@@ -255,7 +277,10 @@ class Leader:
         self._fan_out.send_message(message, self._detector.relay_ranks_s, self._silent_servers)
 
     def _build_append(
-        self, payloads: tuple[bytes, ...], authority: Authority | None = None
+        self,
+        payloads: tuple[bytes, ...],
+        authority: Authority | None = None,
+        checkpoint: Checkpoint | None = None,
     ) -> Append:
         context, log = self._context, self._context.log
         # Followers recognize a replay by its send time, so no two rounds may share one.
@@ -270,6 +295,7 @@ class Leader:
             live_servers=context.live_servers,
             lagging_servers=context.lagging_servers,
             authority=authority,
+            checkpoint=checkpoint,
         )
         return sign_leader_message(context.manifest, context.signing_key, append)
 

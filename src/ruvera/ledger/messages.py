@@ -119,7 +119,10 @@ class RejoinRequest(Record, frozen=True, tag="ledger.rejoin"):
 
 
 class Append(Record, frozen=True, tag="ledger.append"):
-    """One round of replication, signed by the leader. Without payloads, a heartbeat."""
+    """One round of replication, signed by the leader. Without payloads, a heartbeat.
+
+    `checkpoint` replaces the Commit of an earlier round.
+    """
 
     term: Index
     sent_at_s: float
@@ -130,6 +133,7 @@ class Append(Record, frozen=True, tag="ledger.append"):
     live_servers: tuple[Index, ...]
     lagging_servers: tuple[Index, ...]
     authority: Authority | None = None
+    checkpoint: Checkpoint | None = None
     signature: bytes = b""
 
     @property
