@@ -161,7 +161,7 @@ def test_voters_of_a_lost_roster_are_seated_with_the_reserve(election):
     election.add_devices(15, rtt_ms=70)
     election.world.run_for(10)
     election.add_devices(5, rtt_ms=70)
-    election.world.run_for(1.9)
+    election.world.run_for(0.8)
     election.add_devices(20, rtt_ms=70)
     wait_for_receipts(election, election.devices, timeout_s=10)
 
