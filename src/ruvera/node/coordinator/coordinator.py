@@ -62,6 +62,8 @@ class Coordinator:
 
     def _handle_start(self, sender: int, message: StartCluster) -> None:
         context = self._context
+        if sender in context.state.suspended_servers:
+            return
         is_stale = context.liveness.detect_backlog()
         if is_stale or not context.replica.is_live or len(self.rounds) >= MAX_ROUND_COUNT:
             return
@@ -77,7 +79,7 @@ class Coordinator:
         if is_known or not self._is_responsible(cluster_id):
             return
         cluster_round = self._create_round(cluster_id, message.tickets)
-        cluster_round.enter_stage(Dealing(cluster_round, message, deals))
+        cluster_round.enter_stage(Dealing(cluster_round, sender, message, deals))
 
     def _handle_reply(self, sender: int, message: ForwardReply) -> None:
         reply = decode_device_frame(message.frame)

@@ -44,7 +44,9 @@ class Dealing(Stage):
 
     is_roster = True
 
-    def __init__(self, cluster_round: Round, message: StartCluster, deals: DealCollector) -> None:
+    def __init__(
+        self, cluster_round: Round, lobby: int, message: StartCluster, deals: DealCollector
+    ) -> None:
         super().__init__(cluster_round)
         context = cluster_round.context
         own_index = context.runtime.server_index
@@ -61,7 +63,7 @@ class Dealing(Stage):
             *cluster_round.placement.select_holders(other_count, [own_index]),
         )
         entry = ClusterOpened(
-            cluster_round.cluster_id, own_index, tuple(deals.positions), self._holders
+            cluster_round.cluster_id, own_index, tuple(deals.positions), self._holders, lobby
         )
         self._opening = encode_entry(sign_entry(context, entry))
         self._submitter = RetryingSubmitter(context)
