@@ -9,7 +9,7 @@ from random import Random
 import pytest
 
 from ruvera.client.failover import UnreachableError, iterate_servers, run_hedged
-from ruvera.client.gateway_link import FRAME_SLACK_S
+from ruvera.client.gateway_link import FRAME_SLACK_S, PROGRESS_TIMEOUT_S
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.errors import RuveraError
@@ -125,6 +125,34 @@ def test_server_order_alternates_regions_and_covers_every_server(ledger, region)
     assert all(first.region != second.region for first, second in pairwise(servers))
 
 
+@pytest.mark.parametrize(
+    ("reason", "next_frame_ms", "interval_s", "expected_s"),
+    [
+        (frames.WaitReason.LOBBY, 1250, 0.01, 45),
+        (frames.WaitReason.IDLE, 60_000, 0.5, 45),
+        (frames.WaitReason.QUEUED, 1250, 0.5, 200),
+    ],
+)
+def test_client_leaves_a_gateway_that_only_sends_heartbeats(
+    network, reason, next_frame_ms, interval_s, expected_s
+):
+    heartbeats = [frames.Waiting(next_frame_ms, False, reason)] * int(300 / interval_s)
+    connections = [MockConnection(heartbeats, interval_s), MockConnection([network.counted])]
+    assert network.cast_ballot(lambda _: connections.pop(0)).receipt
+    assert network.compute_intervals_s() == [pytest.approx(expected_s + 2 * interval_s, abs=0.1)]
+
+
+def test_client_follows_only_every_second_referral(network):
+    accomplice = network.ledger.manifest.servers[7]
+
+    def create_connection(server):
+        is_malicious = server == accomplice or not network.connections
+        return MockConnection([frames.RetryAfter(0, 7) if is_malicious else network.counted])
+
+    assert network.cast_ballot(create_connection).receipt
+    assert len(network.connections) == 3
+
+
 def test_progress_names_no_server_that_refused_the_device(network):
     replies, reports = [frames.RetryAfter(0), network.counted], []
     client = network.create_client(
@@ -216,7 +244,10 @@ def test_cancellation_releases_every_connection(network, timeout_s):
 def test_outage_ends_with_vote_again_at_the_deadline(network, create_connection):
     assert network.cast_ballot(create_connection).outcome is Outcome.VOTE_AGAIN
     assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
-    assert max(network.compute_intervals_s(), default=0) < frames.MAX_BACKOFF_S + 0.01
+    if network.connections[0].sent:
+        assert max(network.compute_intervals_s()) == pytest.approx(PROGRESS_TIMEOUT_S, abs=2)
+    else:
+        assert max(network.compute_intervals_s()) < frames.MAX_BACKOFF_S + 0.01
 
 
 def test_outage_is_polled_with_bounded_jittered_backoff(network):

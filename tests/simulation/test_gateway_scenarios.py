@@ -229,6 +229,15 @@ def test_devices_that_vanished_three_seconds_ago_get_no_seat_near_close(election
     assert min(item.header.voter_index for _, roster in rosters for item in roster.members) == 15
 
 
+def test_waiting_voters_stay_in_the_lobby_while_they_change_their_gateway(election):
+    devices = election.add_devices(9, rtt_ms=70)
+    election.world.run_for(44)
+    for _ in range(600):
+        election.world.run_for(0.005)
+        assert max(node.lobby.voter_count for node in election.world.list_programs()) == 9
+    assert len(election.sockets) == 2 * len(devices)
+
+
 @pytest.mark.parametrize("is_queued", [False, True])
 def test_cast_that_is_about_to_time_out_gets_no_seat(election, monkeypatch, is_queued):
     limit_capacity(election, monkeypatch, voters_per_s=0 if is_queued else 1000)

@@ -4,18 +4,24 @@ import asyncio
 import logging
 from collections.abc import Iterator
 from itertools import chain
+from math import inf
 from random import Random
 from typing import Any, NamedTuple
 
 from ruvera.client.failover import Backoff, cancel_tasks, run_hedged
 from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connection, Connector
 from ruvera.election.manifest import ServerInfo
+from ruvera.protocol.frames import WaitReason
 
 logger = logging.getLogger(__name__)
 
 CONNECT_TIMEOUT_S = 20.0
 FRAME_SLACK_S = 0.25
 MAX_FRAME_SLACK_S = 12.0
+# Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
+PROGRESS_TIMEOUT_S = 45.0
+# Under overload, each change costs a handshake.
+QUEUED_PROGRESS_TIMEOUT_S = 200.0
 
 
 class Gateway(NamedTuple):
@@ -36,7 +42,9 @@ class GatewayLink:
     def __init__(self, servers: Iterator[ServerInfo], connector: Connector, rng: Random) -> None:
         self.gateway: Gateway | None = None
         self.backoff = Backoff(rng)
-        self.next_server: ServerInfo | None = None  # tried once, before the others
+        self._preferred_servers: list[ServerInfo] = []
+        self._was_referred = self._was_queued = False
+        self._progress_s = self._progress_deadline_s = inf
         self._servers = servers
         self._connector = connector
         self._loop = asyncio.get_running_loop()
@@ -46,15 +54,29 @@ class GatewayLink:
         self._receive_task: asyncio.Task[bytes] | None = None
         self._interrupt: asyncio.Future[None] = self._loop.create_future()
 
-    def expect_frame(self, delay_s: float) -> None:
+    def record_progress(self, is_idle: bool = False) -> None:
+        """Restart the timeout for the next step on this gateway, or stop it if `is_idle`."""
+        self._progress_s, self._was_queued = inf if is_idle else self._loop.time(), False
+
+    def prefer_server(self, server: ServerInfo | None) -> None:
+        """Try `server` next, unless the gateway that names it was itself named by another."""
+        self._preferred_servers = [server] if server and not self._was_referred else []
+
+    def expect_frame(self, delay_s: float, reason: WaitReason | None = None) -> None:
         """Fail over unless the gateway sends a frame within `delay_s` of the device's last."""
         if self.gateway is not None:
             slack_s = self._frame_slack_s + 2 * self.gateway.round_trip_s
-            self._connect_at_s = self._loop.time() + delay_s + slack_s
+            self._was_queued |= reason is WaitReason.QUEUED
+            timeout_s = QUEUED_PROGRESS_TIMEOUT_S if self._was_queued else PROGRESS_TIMEOUT_S
+            self._progress_deadline_s = self._progress_s + timeout_s
+            self._connect_at_s = min(
+                self._loop.time() + delay_s + slack_s, self._progress_deadline_s
+            )
 
     def interrupt(self) -> None:
         """Make `receive` return, and forget the delays that earlier failures caused."""
         self.backoff.reset()
+        self.record_progress()
         self._frame_slack_s = FRAME_SLACK_S
         if self.gateway is None:
             self._connect_at_s = self._loop.time()
@@ -72,6 +94,7 @@ class GatewayLink:
         """Return the next frame, or None after `interrupt` or a change of `gateway`."""
         while True:
             await self._wait_for_event()
+            is_stalled = self._loop.time() >= self._progress_deadline_s
             if self._receive_task is not None and self._receive_task.done():
                 task, self._receive_task = self._receive_task, None
                 try:
@@ -79,8 +102,11 @@ class GatewayLink:
                 except OSError as error:
                     await self.disconnect(f"the connection was lost: {error}")
                     return None
-                await self._cancel_connect()
-                return frame
+                if not is_stalled:
+                    await self._cancel_connect()
+                    return frame
+                if not self._start_connect().done():
+                    return frame
             if self._connect_task is not None and self._connect_task.done():
                 await self._close_gateway("no frame arrived in time")
                 self.gateway, self._connect_task = self._connect_task.result(), None
@@ -88,14 +114,10 @@ class GatewayLink:
             if self._interrupt.done():
                 self._interrupt = self._loop.create_future()
                 return None
-            if self.gateway is not None:
+            if self.gateway is not None and self._connect_at_s < self._progress_deadline_s:
                 # With low bandwidth, a fixed slack would interrupt the same frame forever.
                 self._frame_slack_s = min(2 * self._frame_slack_s, MAX_FRAME_SLACK_S)
-            servers = chain([self.next_server] if self.next_server else [], self._servers)
-            self.next_server = None
-            self._connect_task = asyncio.create_task(
-                run_hedged(servers, self._connect, _close_unused, self.backoff.record_connect_error)
-            )
+            self._start_connect()
 
     async def disconnect(self, reason: str, retry_after_s: float = 0.0) -> None:
         """Leave the gateway, and connect to the next after the backoff or `retry_after_s`."""
@@ -106,6 +128,15 @@ class GatewayLink:
         """Release every connection and task."""
         await self._cancel_connect()
         await self._close_gateway("the client is done")
+
+    def _start_connect(self) -> asyncio.Task[Gateway]:
+        if self._connect_task is None:
+            servers = chain(self._preferred_servers, self._servers)
+            self._was_referred, self._preferred_servers = bool(self._preferred_servers), []
+            self._connect_task = asyncio.create_task(
+                run_hedged(servers, self._connect, _close_unused, self.backoff.record_connect_error)
+            )
+        return self._connect_task
 
     async def _wait_for_event(self) -> None:
         if self.gateway is not None and self._receive_task is None:
@@ -128,6 +159,7 @@ class GatewayLink:
             self._connect_task = None
 
     async def _close_gateway(self, reason: str) -> None:
+        self._progress_s = self._progress_deadline_s = inf
         if self._receive_task is not None:
             await cancel_tasks([self._receive_task], None)
             self._receive_task = None

@@ -166,6 +166,7 @@ class VoterClient:
         device.gateway_name = gateway.server.name
         response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
         has_sent_hello, has_answered = device.can_build_hello, False
+        link.record_progress()
         link.expect_frame(DEFAULT_NEXT_FRAME_S)
         await link.send(
             device.build_hello(response_time_ms) if has_sent_hello else device.build_open()
@@ -175,6 +176,7 @@ class VoterClient:
                 return True
             if has_answered and not has_sent_hello and device.can_build_hello:
                 has_sent_hello = True
+                link.record_progress()
                 link.expect_frame(0.0)
                 await link.send(device.build_hello(response_time_ms))
             elif (frame := await link.receive()) is not None:
@@ -197,13 +199,16 @@ class VoterClient:
             self._result = step.result if was_casting else None
             return True
         if step.retry_after_s is not None:
-            link.next_server = step.next_server
+            link.prefer_server(step.next_server)
             await link.disconnect("it cannot serve the device", step.retry_after_s)
             return False
         if self.device.stage is not previous_stage:
             link.backoff.reset()
+            link.record_progress()
+        if self.device.status is not None and not self.device.is_casting:
+            link.record_progress(is_idle=True)
         self._report_progress(server, step.wait_reason is WaitReason.QUEUED)
-        link.expect_frame(step.next_frame_s)
+        link.expect_frame(step.next_frame_s, step.wait_reason)
         for reply in step.frames:
             await link.send(reply)
         return False

@@ -10,6 +10,10 @@ const CONNECT_TIMEOUT_MS = 20_000;
 const CONNECT_HEDGE_DELAY_MS = 2000;
 const FRAME_SLACK_MS = 250;
 const MAX_FRAME_SLACK_MS = 12_000;
+// Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
+const PROGRESS_TIMEOUT_MS = 45_000;
+// Under overload, each change costs a handshake.
+const QUEUED_PROGRESS_TIMEOUT_MS = 200_000;
 
 /**
  * When a frame is overdue, the link connects to the next server, and changes to it only if the
@@ -24,6 +28,9 @@ export class GatewayLink {
   #connectTimer: ReturnType<typeof setTimeout> | undefined;
   #frameSlackMs = FRAME_SLACK_MS;
   #preferredServers: Server[] = [];
+  #wasReferred = false;
+  #wasQueued = false;
+  #progressMs = Infinity;
   #isInterrupted = false;
   #notifyReceiver?: () => void;
 
@@ -35,14 +42,23 @@ export class GatewayLink {
     void this.#connect();
   }
 
+  /** Restarts the timeout for the next step on this gateway, or stops it if `isIdle`. */
+  recordProgress(isIdle = false): void {
+    this.#progressMs = isIdle ? Infinity : performance.now();
+    this.#wasQueued = false;
+  }
+
   /** Fails over unless the gateway sends a frame within `delayMs` of the device's last. */
-  expectFrame(delayMs: number): void {
-    this.#scheduleConnect(delayMs + this.#frameSlackMs + 2 * (this.connection?.roundTripMs ?? 0));
+  expectFrame(delayMs: number, isQueued = false): void {
+    this.#wasQueued ||= isQueued;
+    const slackMs = this.#frameSlackMs + 2 * (this.connection?.roundTripMs ?? 0);
+    this.#scheduleConnect(Math.min(delayMs + slackMs, this.#getTimeUntilStallMs()));
   }
 
   /** Makes `receive` return, and forgets the delays that earlier failures caused. */
   interrupt(): void {
     this.backoff.reset();
+    this.recordProgress();
     this.#frameSlackMs = FRAME_SLACK_MS;
     this.#isInterrupted = true;
     if (!this.connection) this.#scheduleConnect(0);
@@ -58,12 +74,15 @@ export class GatewayLink {
     }
     this.#isInterrupted = false;
     if (this.isClosed) return null;
-    const frame = connection?.frames.shift();
+    const isStalled = this.#getTimeUntilStallMs() === 0;
+    const frame = isStalled && this.#nextConnection ? undefined : connection?.frames.shift();
     if (frame) {
-      this.#cancelConnect();
+      if (isStalled) this.#connectToNextServer();
+      else this.#cancelConnect();
     } else if (this.#nextConnection) {
       [this.connection, this.#nextConnection] = [this.#nextConnection, connection];
       this.#cancelConnect();
+      this.recordProgress();
     } else if (connection && !connection.isOpen) {
       this.disconnect();
     }
@@ -72,7 +91,8 @@ export class GatewayLink {
 
   /** Leaves the gateway, and connects to the next after the backoff or `retryAfterMs`. */
   disconnect(retryAfterMs = 0, nextServer?: Server): void {
-    this.#preferredServers = nextServer ? [nextServer] : [];
+    // Otherwise malicious gateways could keep referring the device to each other.
+    this.#preferredServers = nextServer && !this.#wasReferred ? [nextServer] : [];
     this.connection?.close();
     this.connection = null;
     this.#scheduleConnect(this.backoff.recordFailure(retryAfterMs));
@@ -90,11 +110,22 @@ export class GatewayLink {
     this.#connectTimer = setTimeout(() => {
       if (this.#connecting || this.isClosed) return;
       // With low bandwidth, a fixed slack would interrupt the same frame forever.
-      if (this.connection)
+      if (this.connection && this.#getTimeUntilStallMs() > FRAME_SLACK_MS)
         this.#frameSlackMs = Math.min(2 * this.#frameSlackMs, MAX_FRAME_SLACK_MS);
-      this.rotation.skipServer();
-      void this.#connect();
+      this.#connectToNextServer();
     }, delayMs);
+  }
+
+  #getTimeUntilStallMs(): number {
+    const timeoutMs = this.#wasQueued ? QUEUED_PROGRESS_TIMEOUT_MS : PROGRESS_TIMEOUT_MS;
+    return Math.max(0, this.#progressMs + timeoutMs - performance.now());
+  }
+
+  #connectToNextServer(): void {
+    if (this.#connecting) return;
+    this.#wasReferred = this.#preferredServers.length > 0;
+    this.rotation.skipServer();
+    void this.#connect();
   }
 
   async #connect(): Promise<void> {

@@ -228,8 +228,10 @@ export class VoterClient {
       link.disconnect(step.retryAfterMs, step.nextServer);
     } else {
       if (device.stage !== stage) link.backoff.reset();
+      const isIdle = device.status !== null && !device.isActive;
+      if (device.stage !== stage || isIdle) link.recordProgress(isIdle);
       if (step.frame) link.connection?.send(encodeDeviceFrame(step.frame));
-      link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS);
+      link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS, step.waitReason === "queued");
       if (step.waitReason === "queued" && !device.isActive) this.#onQueued?.();
       this.#reportProgress(true, step.waitReason);
     }

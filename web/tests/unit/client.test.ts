@@ -1,6 +1,8 @@
 import "fake-indexeddb/auto";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
+import { Connection } from "../../src/client/connection.ts";
 import { Backoff, ServerRotation, UnreachableError } from "../../src/client/failover.ts";
+import { GatewayLink } from "../../src/client/gateway-link.ts";
 import { StateStore, SupersededError } from "../../src/client/state-store.ts";
 import { sleep } from "../../src/client/timers.ts";
 import type { Server } from "../../src/election/manifest.ts";
@@ -9,7 +11,7 @@ import { election, manifest } from "../support/vectors.ts";
 const { signal } = new AbortController();
 
 beforeEach(() => {
-  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout"] });
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "performance"] });
 });
 afterEach(() => vi.useRealTimers());
 
@@ -50,6 +52,50 @@ test("Backoff retries at once, then waits a bounded time, and honours retry-afte
   expect(Math.min(...delaysMs.slice(3))).toBeGreaterThanOrEqual(250);
   expect(Math.max(...delaysMs)).toBeLessThanOrEqual(5000);
   expect(backoff.recordFailure(25_000)).toBeGreaterThanOrEqual(25_000);
+});
+
+describe("GatewayLink", () => {
+  afterEach(() => vi.restoreAllMocks());
+
+  async function createLink() {
+    const open = vi.spyOn(Connection, "open").mockImplementation((server) => {
+      const connection = { server, frames: [], isOpen: true, roundTripMs: 70, close: vi.fn() };
+      return Promise.resolve(connection as unknown as Connection);
+    });
+    const link = new GatewayLink(new ServerRotation(manifest.servers), () => null);
+    await link.receive();
+    return { link, open };
+  }
+
+  test.each([
+    [false, 45],
+    [true, 200],
+  ])("leaves a gateway that only sends heartbeats (queued: %s)", async (isQueued, timeoutS) => {
+    const { link } = await createLink();
+    const { connection } = link;
+    let elapsedS = 0;
+    for (; link.connection === connection && elapsedS < 285; elapsedS++) {
+      link.expectFrame(1250, isQueued);
+      await vi.advanceTimersByTimeAsync(1000);
+      connection?.frames.push(new Uint8Array(1));
+      await link.receive();
+    }
+    expect(elapsedS).toBe(timeoutS);
+    link.close();
+  });
+
+  test("follows only every second referral", async () => {
+    const { link, open } = await createLink();
+    const referredServer = { name: "referred" } as Server;
+    for (let index = 0; index < 3; index++) {
+      link.disconnect(0, referredServer);
+      await vi.advanceTimersByTimeAsync(1);
+      await link.receive();
+    }
+    const referrals = open.mock.calls.map(([server]) => server === referredServer);
+    expect(referrals).toEqual([false, true, false, true]);
+    link.close();
+  });
 });
 
 test("StateStore refuses a write from a superseded tab", async () => {

@@ -19,7 +19,7 @@ from ruvera.node.gateway.member_relay import MemberRelay
 from ruvera.node.gateway.ticket_sender import TicketSender
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.timing import PEER_TIMEOUT_S
+from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import extract_certificate
 from ruvera.serialization import Decoder, encode
@@ -81,8 +81,14 @@ class AdmittedCasts:
     def discard_cast(self, cast: Cast) -> None:
         """Remove `cast` if it is admitted."""
         attempt = self._attempts.pop(cast.join_id, None)
-        if attempt is not None and attempt.relay.cluster_id is None:
+        if attempt is None or attempt.relay.cluster_id is not None:
+            return
+        runtime = self._context.runtime
+        if runtime.get_monotonic_s() - cast.arrived_s < DEVICE_TIMEOUT_S:
             attempt.tickets.withdraw()
+        else:
+            # A device changes its gateway after a long wait, and must not miss the last roster.
+            runtime.call_later(PEER_TIMEOUT_S, attempt.tickets.withdraw)
 
     def forward_reply(self, cast: Cast, cluster_id: bytes, frame: bytes) -> None:
         """Pass the device's `frame` to the coordinator, if `cast` has a seat in `cluster_id`."""
