@@ -46,3 +46,11 @@ next disk. A failure now blocks readiness only if a live candidate did not answe
   of the verification count caught it.
 - Of 14 mutations of the new guards here and in the server process, three survived at first. Two
   got tests, and the third was a duplicate check, which was deleted.
+
+## The first retry
+
+Nearly every cluster has a holder in each region, so a region's loss delays it by the first retry.
+That now comes after 0.4 s instead of 1 s. In virtual time with 12 servers and three seeds, p90 of the
+casts in the 3 s after the loss fell from 2.28, 2.07 and 2.03 s to 1.71, 1.60 and 1.61 s; p99 went from
+2.76, 4.16 and 2.49 s to 2.27, 4.11 and 2.32 s. Those runs always used 0.4 s. The product keeps 1 s in a
+surge or while servers lag, because we did not measure the CPU cost of early retries under load.

@@ -19,6 +19,8 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest
 
+# Twice the usual reply time. Under heavy load, an early retry would only add verification work.
+MIN_RETRY_DELAY_S = 0.4 * PEER_TIMEOUT_S
 MAX_RETRY_DELAY_S = 4 * PEER_TIMEOUT_S
 
 
@@ -51,7 +53,8 @@ class EvidenceReplication:
         self._complete_holders: set[int] = set()
         self._attesters: set[int] = set()
         self._attestations: dict[int, bytes] = {}
-        self._retry_delay_s = PEER_TIMEOUT_S
+        is_loaded = placement.is_surging() or context.replica.lagging_servers
+        self._retry_delay_s = PEER_TIMEOUT_S if is_loaded else MIN_RETRY_DELAY_S
         self._last_send_s = context.runtime.get_monotonic_s()
 
     @cached_property
