@@ -133,3 +133,12 @@ def test_invented_clusters_raise_the_counts_only_within_their_servers_budget(
     for get_count in (state.get_exposure_count, state.get_absence_count, state.get_report_count):
         assert sum(map(get_count, range(280))) == expected_count
         assert sum(map(get_count, range(280, 300))) == 20
+
+
+def test_subtotals_raise_absence_counts_only_within_that_budget():
+    ledger = create_ledger()
+    for first_voter in range(0, 50, 10):
+        voters = range(first_voter, first_voter + 10)
+        cluster_id = ledger.open_cluster([*voters, *range(290, 300)])
+        assert ledger.append_entry(ledger.create_subtotal_entry(cluster_id, voters)).is_accepted
+    assert ledger.state.get_absence_count(299) == 2

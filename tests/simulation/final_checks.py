@@ -96,7 +96,9 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
     check_grace(election)
     for entry in election.ledger.subtotals:
         check_evidence(election, entry)
-    election.privacy.check_disks(disk for host in world.hosts for disk in host.list_disks())
+    # A malicious server can put the encrypted shares that it relays into an entry of its own.
+    if not election.malicious_servers:
+        election.privacy.check_disks(disk for host in world.hosts for disk in host.list_disks())
 
 
 def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> None:

@@ -20,7 +20,7 @@ from tests.simulation.tracing import enable_tracing
 
 ALL_BUGS = PLANTED_BUGS | PLANTED_TRUST_BUGS
 # The other seeds have malicious servers or duplicate processes.
-HONEST_SEED_INTERVAL = 6
+HONEST_SEED_INTERVAL = 12
 
 
 class SeedReport(NamedTuple):

@@ -7,7 +7,7 @@ from collections.abc import Collection
 from ruvera.election import entries
 from ruvera.election.entries import Entry, Verdict
 from ruvera.election.manifest import Manifest
-from ruvera.ledger.messages import AcknowledgementBatch, VoteReply
+from ruvera.ledger.messages import AcknowledgementBatch, Append, VoteReply
 from ruvera.node.node import TallyNode
 from ruvera.serialization import Record
 from tests.simulation.device_socket import DeviceSocket, Frame
@@ -150,6 +150,8 @@ class TrustMonitor(LedgerMonitor):
         if host.get_wall_time_s() >= self._manifest.closes_at_s:
             self._servers_past_close.add(sender)
         match message:
+            case Append() if message.previous_size < host.program.context.machine.size:
+                return True  # A leader relays its own earlier round if a peer replays the request.
             case VoteReply() if message.vote is not None:
                 self._voters_by_term[message.status.term].add(sender)
             case AcknowledgementBatch(term, (item,)) if item.server == sender and item.signature:

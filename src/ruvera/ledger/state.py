@@ -345,8 +345,10 @@ class ElectionState:
             self._receipt_indexes[voter] = self.size
         if subtotal.cluster_id in self._grace_clusters:
             self.grace_ballot_count += len(subtotal.voter_indexes)
-        reserved_voters = self._end_cluster(subtotal.cluster_id)
-        _increment_counts(self._absence_counts, reserved_voters.difference(subtotal.voter_indexes))
+        opening = self.open_clusters[subtotal.cluster_id].opening
+        voters = self._end_cluster(subtotal.cluster_id).difference(subtotal.voter_indexes)
+        if self._use_incident_budget(opening, "absence", len(voters)):
+            _increment_counts(self._absence_counts, voters)
         self.subtotal_indexes.append(self.size)
         if len(self.subtotal_indexes) % SUBTOTALS_PER_DISCOUNT == 0:
             self._failure_scores = self._failure_scores.apply_discount(1)
@@ -355,7 +357,7 @@ class ElectionState:
         self.encrypted_total.add_subtotal(subtotal.ciphertexts)
 
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
-        cluster, server = self.open_clusters[entry.cluster_id], None
+        cluster = self.open_clusters[entry.cluster_id]
         voters = self._end_cluster(entry.cluster_id)
         if cluster.opening is not None:
             server, lobby = cluster.opening.coordinator, cluster.opening.lobby
@@ -371,13 +373,17 @@ class ElectionState:
             ("absence", self._absence_counts, voters.intersection(entry.absent_voters)),
             ("report", self._report_counts, voters.intersection(entry.reported_voters)),
         ):
-            if server is None or self._use_incident_budget(server, kind, len(affected_voters)):
+            if self._use_incident_budget(cluster.opening, kind, len(affected_voters)):
                 _increment_counts(counts, affected_voters)
 
-    def _use_incident_budget(self, server: int, kind: str, voter_count: int) -> bool:
-        """Charge `voter_count` to `server`, and return whether any of its budget was left."""
-        manifest, used_count = self.manifest, self._incident_totals[server, kind]
-        self._incident_totals[server, kind] += voter_count
+    def _use_incident_budget(
+        self, opening: ClusterOpened | None, kind: str, voter_count: int
+    ) -> bool:
+        """Charge `voter_count` to the first coordinator, and return whether it had budget left."""
+        if opening is None:
+            return True
+        manifest, used_count = self.manifest, self._incident_totals[opening.coordinator, kind]
+        self._incident_totals[opening.coordinator, kind] += voter_count
         return used_count * manifest.fault_limit * VOTERS_PER_BUDGETED_INCIDENT < manifest.roll_size
 
     def _end_cluster(self, cluster_id: bytes) -> set[int]:
