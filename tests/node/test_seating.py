@@ -88,6 +88,12 @@ def test_slow_device_overtakes_by_at_most_one_second(arrived_s, is_selected):
     assert (slow_voter in roster) == is_selected
 
 
+def test_voter_who_returns_after_a_long_wait_is_not_put_in_the_reserve():
+    [returned_voter] = create_voters(1, earlier_wait_ms=262_000, arrived_s=5)
+    [roster] = list_rosters([*create_voters(31), returned_voter], reserve_count=12)
+    assert returned_voter in roster
+
+
 def test_exposed_voters_are_seated_first_and_with_two_spares():
     exposed = create_voters(30, exposure_count=1)
     [roster] = list_rosters(create_voters(20) + exposed)

@@ -71,7 +71,7 @@ def test_two_hundred_voters_a_minute_have_receipts_within_ten_seconds(election):
 
 def test_slow_devices_of_all_regions_share_one_roster(election):
     for region in range(4):
-        election.add_devices(1, region=region, rtt_ms=1500, reading_s=8 + region / 2)
+        election.add_devices(1, region=region, rtt_ms=1600, reading_s=8 + region / 2)
     election.add_devices(900, spread_s=9, reading_s=5, rtt_ms=70)
     wait_for_receipts(election, election.devices, timeout_s=30)
     rosters = [entry.voter_indexes for entry in list_entries(election, ClusterOpened)]

@@ -22,6 +22,8 @@ SMALL_ROSTER_SIZE = MIN_SET_SIZE + SPARE_COUNT
 MAX_ABSENCE_COUNT = 2
 # This many voters cannot force a small roster by overstating their waits.
 IGNORED_CLAIM_COUNT = 3
+# Well under 0.1% of ordinary devices are slower. See journal/rosters-by-speed.md.
+SLOW_RESPONSE_TIME_S = 1.5
 
 
 @dataclass(slots=True, eq=False)
@@ -45,7 +47,7 @@ class WaitingVoter:
     @property
     def is_slow(self) -> bool:
         """Whether the device states a response time that would delay its clustermates."""
-        return self.ticket.response_time_ms >= 1000 * PEER_TIMEOUT_S
+        return self.ticket.response_time_ms >= 1000 * SLOW_RESPONSE_TIME_S
 
     @property
     def is_reliable(self) -> bool:
@@ -96,8 +98,8 @@ def select_rosters(
     for voter in voters:
         group = exposed if voter.exposure_count else unexposed
         (group if voter.is_reliable else unreliable).append(voter)
-    # The reserve then consists of fast devices, which can best afford to wait.
-    unexposed.sort(key=lambda voter: voter.joined_s - _compute_priority_s(voter.ticket))
+    # The reserve then consists of recent casts on fast devices, which can best afford to wait.
+    unexposed.sort(key=lambda voter: voter.claimed_cast_s - _compute_priority_s(voter.ticket))
     while roster := _select_reliable_members(unexposed, exposed, policy):
         _add_unreliable_members(manifest, roster, unreliable, policy)
         yield roster
