@@ -19,7 +19,7 @@ LEADER = 2
 
 
 def create_ledger(server_count=5):
-    ledger = open_ledger(create_test_election(server_count, 300))
+    ledger = open_ledger(create_test_election(server_count, 1000))
     ledger.append_entry(TermStarted(LEADER, LEADER))
     return ledger
 
@@ -120,7 +120,7 @@ def test_coordinator_has_a_bounded_number_of_open_clusters():
     assert append_opening(ledger, 0).is_accepted
 
 
-@pytest.mark.parametrize(("server_count", "expected_count"), [(4, 280), (5, 20), (9, 10)])
+@pytest.mark.parametrize(("server_count", "expected_count"), [(4, 280), (5, 40), (9, 20)])
 def test_invented_clusters_raise_the_counts_only_within_their_servers_budget(
     server_count, expected_count
 ):
@@ -141,4 +141,4 @@ def test_subtotals_raise_absence_counts_only_within_that_budget():
         voters = range(first_voter, first_voter + 10)
         cluster_id = ledger.open_cluster([*voters, *range(290, 300)])
         assert ledger.append_entry(ledger.create_subtotal_entry(cluster_id, voters)).is_accepted
-    assert ledger.state.get_absence_count(299) == 2
+    assert ledger.state.get_absence_count(299) == 4

@@ -255,3 +255,12 @@ def test_no_data_directory_holds_a_key_share(ceremony):
     for server in ceremony.world.list_programs():
         assert server.key_generation.get_key_share().to_bytes(32) not in stored
         assert server.context.identity.exchange_key.to_bytes(32) not in stored
+
+
+def test_close_succeeds_in_a_ring_of_one_way_cuts():
+    ceremony = Ceremony(5)
+    ceremony.wait_for_phase(Phase.OPEN)
+    ceremony.count_ballots(range(10), 4)
+    for index in range(5):
+        ceremony.world.block_links([index], [(index + 1) % 5])
+    ceremony.world.run_until(lambda: (6, 4) in ceremony.get_distinct_counts(), timeout_s=90)

@@ -379,12 +379,13 @@ class ElectionState:
     def _use_incident_budget(
         self, opening: ClusterOpened | None, kind: str, voter_count: int
     ) -> bool:
-        """Charge `voter_count` to the first coordinator, and return whether it had budget left."""
+        """Charge `voter_count` to the coordinator. Return whether it fits or is the first."""
         if opening is None:
             return True
-        manifest, used_count = self.manifest, self._incident_totals[opening.coordinator, kind]
-        self._incident_totals[opening.coordinator, kind] += voter_count
-        return used_count * manifest.fault_limit * VOTERS_PER_BUDGETED_INCIDENT < manifest.roll_size
+        manifest, key = self.manifest, (opening.coordinator, kind)
+        total = self._incident_totals[key] = self._incident_totals[key] + voter_count
+        min_roll_size = total * manifest.fault_limit * VOTERS_PER_BUDGETED_INCIDENT
+        return total == voter_count or min_roll_size <= manifest.roll_size
 
     def _end_cluster(self, cluster_id: bytes) -> set[int]:
         """Remove an open cluster and its reservations, and return the voters that it reserved."""

@@ -77,7 +77,7 @@ class StatementExchange:
         context.runtime.subscribe(StatementRequest, self._handle_request)
 
     def add_source(self, list_proposals: Callable[[], Iterable[Proposal]]) -> None:
-        """Call `list_proposals` on every tick while the ledger is live."""
+        """Call `list_proposals` on every tick while this server follows a leader."""
         self._sources.append(list_proposals)
 
     def start(self) -> None:
@@ -87,7 +87,8 @@ class StatementExchange:
     def send_statements(self) -> None:
         """Update the proposals, and send the statements, requests and entries that are due."""
         runtime, replica = self._context.runtime, self._context.replica
-        if not replica.is_live or replica.leader_index is None:
+        # A server that the leader cannot hear is not live, but a closing quorum may need it.
+        if not replica.is_ready or replica.leader_index is None:
             return
         now_s = runtime.get_monotonic_s()
         self._update_collections(now_s)
@@ -127,6 +128,8 @@ class StatementExchange:
         if is_request_due:
             servers = range(self._context.manifest.server_count)
             self._context.runtime.broadcast(servers, StatementRequest())
+            # Behind a one-way cut, a peer's own request would never arrive here.
+            self._context.runtime.broadcast(servers, self._build_batch())
 
     def _build_batch(self) -> StatementBatch:
         return StatementBatch(
