@@ -117,3 +117,31 @@ def test_completed_report_applies_after_the_lines_have_moved(run_command):
     run_command("roll import members.csv --election e --codes codes.csv --decisions report.csv")
     codes = Path("codes.csv").read_text()
     assert "2002,Bo" in codes and "2001,Ann" not in codes
+
+
+@pytest.mark.parametrize(
+    ("row", "kind"),
+    [
+        ("Total,10,", "non-member"),
+        (HEADER, "non-member"),
+        (",Total: 10,", "no-id"),
+        ("Printed on 1 May", "no-id"),
+        ("1001,Person 1001,p1001@example.org", "duplicate"),
+    ],
+)
+def test_row_without_its_own_id_can_only_be_skipped(run_command, row, kind):
+    write_members(row)
+    for selector in ("12", kind):
+        error = run_command(f"{CHECK_COMMAND} --keep {selector}", 1).stderr
+        assert f"line 12: [{kind}]" in error and "(cannot be kept)" in error
+        assert run_command(f"{CHECK_COMMAND} --skip {selector}").stdout.startswith("10 members")
+
+
+@pytest.mark.parametrize("member_ids", [("7", "7", "7"), ("7", "07", "07"), ("7", "07", "7")])
+@pytest.mark.parametrize("first_status", [0, 1])
+def test_member_in_three_rows_keeps_one_vote(run_command, member_ids, first_status):
+    write_members(
+        f"{{}},Ann,,{first_status}\n{{}},Ann,,1\n{{}},Ann,,1".format(*member_ids), "active", "1"
+    )
+    result = run_command(f"{CHECK_COMMAND} --skip active=0 --skip duplicate")
+    assert result.stdout.startswith("11 members")

@@ -19,11 +19,15 @@ _REPORT_COLUMNS = ("decision", "line", "member_id", "name", "email", "doubt", "r
 
 
 class Doubt(NamedTuple):
-    """One reason to doubt a row. `original_index` is the earlier row that it may duplicate."""
+    """One reason to doubt a row. `original_index` is the earlier row that it may duplicate.
+
+    A row with a doubt that `is_certain` can be corrected or skipped, but not kept.
+    """
 
     kind: str
     description: str
     original_index: int | None = None
+    is_certain: bool = False
 
 
 class DoubtfulRow(NamedTuple):
@@ -34,9 +38,15 @@ class DoubtfulRow(NamedTuple):
     row_key: str
     doubts: Sequence[Doubt]
 
+    @property
+    def can_be_kept(self) -> bool:
+        """Whether the officer may give this row a vote."""
+        return not any(doubt.is_certain for doubt in self.doubts)
+
     def describe_doubts(self) -> str:
         """Return all doubts with their kinds."""
-        return "; ".join(f"[{doubt.kind}] {doubt.description}" for doubt in self.doubts)
+        text = "; ".join(f"[{doubt.kind}] {doubt.description}" for doubt in self.doubts)
+        return text if self.can_be_kept else f"{text} (cannot be kept)"
 
 
 class UndecidedRowsError(InputError):
@@ -52,7 +62,7 @@ class UndecidedRowsError(InputError):
         lines += [
             f"Doubtful rows: {len(rows)} ({', '.join(totals)})",
             "Correct the file, or pass --keep or --skip with line numbers or a kind, such as "
-            f"--skip {rows[0].line_number} or --keep {rows[0].doubts[0].kind!r}. A kept row gets "
+            f"--skip {rows[0].line_number} or --skip {rows[0].doubts[0].kind!r}. A kept row gets "
             "one vote. `ruvera roll check --report FILE` lists all rows for a spreadsheet.",
         ]
         super().__init__("\n".join(lines))
@@ -105,13 +115,13 @@ class Decisions:
         """Return whether to keep `row`, or None. A decision on the row overrides one on a kind."""
         is_kept = self._find_decision(row.line_number, row.row_key)
         if is_kept is not None:
-            return is_kept
+            return None if is_kept and not row.can_be_kept else is_kept
         results = {
             self._find_decision(doubt.kind, doubt.kind.partition("=")[0]) for doubt in row.doubts
         }
         if False in results:
             return False
-        return None if None in results else True
+        return None if None in results or not row.can_be_kept else True
 
     def _find_decision(self, key: int | str, fallback_key: str) -> bool | None:
         return self._is_kept.get(key, self._is_kept.get(fallback_key))

@@ -10,7 +10,7 @@ from hashlib import sha256
 from pathlib import Path
 
 from ruvera.admin.doubts import MAX_LISTED_ROWS, Decisions, Doubt, UndecidedRowsError
-from ruvera.admin.member import is_email_address, validate_member
+from ruvera.admin.member import Member, is_email_address, validate_member
 from ruvera.admin.member_columns import MemberColumns
 from ruvera.admin.member_table import MemberTable
 from ruvera.csv_input import read_bounded_lines
@@ -159,13 +159,10 @@ class _RowParser:
                 f"around a value that contains {delimiter!r}"
             )
         member, other_cells = self._columns.split_row(cells)
+        if doubt := self._find_invalid_id(member, len(cells)):
+            self.table.add_row(line_number, member, other_cells, [doubt])
+            return
         validate_member(member, "".join(other_cells))
-        is_free_text = len(cells) == 1 < column_count and re.search(r"[ ,;|]", member.member_id)
-        if is_free_text or _NON_MEMBER_ID_PATTERN.match(member.member_id):
-            raise InputError(
-                f"{member.member_id!r} is not a member_id; remove a header, total or comment row, "
-                f"and separate cells with {delimiter!r}"
-            )
         doubts = list(self._columns.find_eligibility_doubts(other_cells))
         if last_line_number > line_number and self._has_merged_rows(cells):
             description = f"quotation marks merge lines {line_number} to {last_line_number}"
@@ -178,6 +175,19 @@ class _RowParser:
         if _ROUNDED_ID_PATTERN.fullmatch(member.member_id):
             notes["IDs that a spreadsheet rounded to scientific notation"].append(line_number)
         self.table.add_row(line_number, member, other_cells, doubts)
+
+    def _find_invalid_id(self, member: Member, cell_count: int) -> Doubt | None:
+        """The kind "no-id" is separate from "non-member", because its row may be a member's."""
+        member_id, header = member.member_id, self._header
+        description = f"{member_id!r} is not a member_id"
+        if not member_id:
+            return Doubt("no-id", "member_id is empty", is_certain=True)
+        if _NON_MEMBER_ID_PATTERN.match(member_id):
+            return Doubt("non-member", description, is_certain=True)
+        if cell_count == 1 < len(header.columns) and re.search(r"[ ,;|]", member_id):
+            description += f"; separate cells with {header.delimiter!r}"
+            return Doubt("no-id", description, is_certain=True)
+        return None
 
     def _has_merged_rows(self, cells: list[str]) -> bool:
         """Distinguish rows between two stray quotation marks from a postal address in lines."""

@@ -41,18 +41,19 @@ class MemberTable:
     def add_row(
         self, line_number: int, member: Member, other_cells: list[str], doubts: list[Doubt]
     ) -> None:
-        """Add a row with the `doubts` of its own cells. Raise InputError for a duplicate ID."""
+        """Add a row with the `doubts` of its own cells."""
         index = len(self.encoded_members)
         if index == MAX_ROLL_SIZE:
             raise InputError(f"a roll holds at most {MAX_ROLL_SIZE} members")
         self.encoded_members.append(encode(member))
         self.encoded_other_cells.append("\n".join(["", *other_cells]).encode())
         self.line_numbers.append(line_number)
-        self._record_features(index, member)
-        id_doubt = self._compare_id(index, member)
-        person_doubt = self._compare_person(index, member, other_cells)
-        if duplicate_doubt := id_doubt or person_doubt:
-            doubts.append(duplicate_doubt)
+        if not any(doubt.is_certain for doubt in doubts):
+            self._record_features(index, member)
+            id_doubt = self._compare_id(index, member)
+            person_doubt = self._compare_person(index, member, other_cells)
+            if duplicate_doubt := id_doubt or person_doubt:
+                doubts.append(duplicate_doubt)
         if doubts:
             self._doubts[index] = doubts
 
@@ -115,10 +116,11 @@ class MemberTable:
         self._indexes_by_id.setdefault(self._fold_id(first_id), first_index)
         equal_index = self._indexes_by_id.setdefault(member_id, index)
         if equal_index != index:
-            raise InputError(
+            description = (
                 f"member_id {member.member_id!r} is a duplicate of line "
                 f"{self.line_numbers[equal_index]}"
             )
+            return Doubt("duplicate", description, first_index, is_certain=True)
         description = (
             f"member_id {member.member_id!r} resembles {first_id!r} on line "
             f"{self.line_numbers[first_index]}"
