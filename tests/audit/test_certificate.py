@@ -8,7 +8,7 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from ruvera.audit.certificate import CertifiedOutage, CertifiedRecovery
-from ruvera.audit.publication import write_certificate
+from ruvera.audit.certificate_files import write_certificate
 from ruvera.audit.verify import verify_record
 from ruvera.cli.main import main
 from ruvera.election.amendments import Amended
@@ -110,3 +110,11 @@ def test_page_states_the_incidents_and_keeps_text_as_text(record_path):
     assert "00:01:00 UTC to 1970-01-01 00:02:30 UTC (0:01:30)" in page
     assert "ledger entry 7, with the consent of north-1, east-1" in page
     assert certificate.ledger_root in page and certificate.roll_root in page
+
+
+def test_percentages_exclude_the_blank_ballots_that_the_rule_excludes(record_path):
+    certificate = verify_record(record_path).certificate
+    rules = replace(certificate.rules, blank_option=2)
+    write_certificate(replace(certificate, rules=rules), record_path)
+    page = (record_path / "certificate.html").read_text()
+    assert "<td>12</td><td>52.17%</td>" in page and "(blank)</th><td>11</td><td></td>" in page

@@ -1,32 +1,21 @@
-"""Writes the certificate, and the files with which the pages work after the servers stop."""
+"""Writes the static files with which the pages work after the servers stop."""
 
 from collections.abc import Iterator
-from html import escape
-from importlib.resources import files
 from itertools import groupby
 from pathlib import Path
-from string import Template
 
 import msgspec
 
-from ruvera.audit.certificate import ResultCertificate, describe_conduct, describe_fingerprints
+from ruvera.audit.certificate_files import write_certificate
 from ruvera.audit.verify import VerifiedRecord
-from ruvera.election.files import encode_json_document
 from ruvera.election.record import LEDGER_FILE
 from ruvera.election.record_lines import LedgerLine, restore_ledger_entry
 from ruvera.server.views import build_turnout
 
-CERTIFICATE_PAGE_FILE = "certificate.html"
 FINAL_DIRECTORY = "final"
 # A look-up downloads about 150 KB, and 2,000,000 members need about 11,000 files.
 VOTERS_PER_FILE = 256
 ENTRIES_PER_FILE = 64
-
-
-def write_certificate(certificate: ResultCertificate, directory: Path) -> None:
-    """Write the printable page and the JSON document to `directory`."""
-    (directory / CERTIFICATE_PAGE_FILE).write_text(_render_page(certificate), encoding="utf-8")
-    (directory / "certificate.json").write_bytes(encode_json_document(certificate))
 
 
 def write_final_data(record: VerifiedRecord, directory: Path) -> None:
@@ -71,36 +60,3 @@ def _prove_entry(record: VerifiedRecord, line: LedgerLine) -> dict[str, bytes]:
     payload, verdict = restore_ledger_entry(line)
     proof = record.tree.prove_inclusion(line.index, record.tree.size)
     return {"payload": payload, "verdict": verdict, "proof": proof}
-
-
-def _render_page(certificate: ResultCertificate) -> str:
-    result = certificate.result
-    outcome = escape(result.outcome.summary)
-    count_rows = []
-    for index, (option, count) in enumerate(zip(result.options, result.counts, strict=True)):
-        # Without isolation, a right-to-left option reorders the numbers that follow it.
-        label = f"<bdi>{escape(option)}</bdi>"
-        outcome = outcome.replace(escape(f'"{option}"'), f"<q>{label}</q>")
-        if index == certificate.rules.blank_option:
-            label += " (blank)"
-        count_rows.append(
-            f'<tr><th scope="row">{label}</th><td>{count:,}</td>'
-            f"<td>{count / max(result.ballot_count, 1):.2%}</td></tr>"
-        )
-    template = (files("ruvera.audit") / CERTIFICATE_PAGE_FILE).read_text(encoding="utf-8")
-    return Template(template).substitute(
-        question=escape(result.question),
-        outcome=outcome,
-        counts="\n".join(count_rows),
-        conduct=_render_rows(describe_conduct(certificate)),
-        fingerprints=_render_rows(describe_fingerprints(certificate)),
-        server_count=certificate.server_count,
-        manifest_digest=result.manifest_digest,
-    )
-
-
-def _render_rows(lines_by_label: dict[str, list[str]]) -> str:
-    return "\n".join(
-        f'<tr><th scope="row">{escape(label)}</th><td>{"<br>".join(map(escape, lines))}</td></tr>'
-        for label, lines in lines_by_label.items()
-    )

@@ -80,6 +80,7 @@ def print_report(report: VerificationReport, *, is_expected: bool) -> None:
 
 
 def create_progress_printer() -> ProgressCallback:
+    """Return a callback that prints the progress of a verification on stderr."""
     next_print_s = time.monotonic() + _PROGRESS_INTERVAL_S
 
     def print_progress(verified_ballot_count: int, ballot_count: int) -> None:

@@ -5,7 +5,8 @@ from pathlib import Path
 
 import click
 
-from ruvera.audit import publication
+from ruvera.audit.certificate_files import CERTIFICATE_PAGE_FILE, write_certificate
+from ruvera.audit.publication import FINAL_DIRECTORY, write_final_data
 from ruvera.audit.verify import open_verified_record
 from ruvera.cli.audit import create_progress_printer, fingerprint_option, print_report
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_PATH
@@ -48,15 +49,15 @@ def certify_result(
             if fingerprint not in (None, site_fingerprint):
                 raise InputError(f"{site_directory} has the fingerprint {site_fingerprint.hex()}")
             fingerprint = site_fingerprint
-            final_path = site_directory / publication.FINAL_DIRECTORY
+            final_path = site_directory / FINAL_DIRECTORY
             final_directory = stack.enter_context(stage_directory(final_path))
         record = stack.enter_context(
             open_verified_record(record_path, create_progress_printer(), fingerprint)
         )
-        publication.write_certificate(record.report.certificate, certificate_directory)
+        write_certificate(record.report.certificate, certificate_directory)
         if site_directory is not None:
-            publication.write_final_data(record, final_directory)
+            write_final_data(record, final_directory)
     print_report(record.report, is_expected=fingerprint is not None)
-    click.echo(f"\nCertificate: {output_directory / publication.CERTIFICATE_PAGE_FILE}")
+    click.echo(f"\nCertificate: {output_directory / CERTIFICATE_PAGE_FILE}")
     if site_directory is not None:
         click.echo(f"Upload {final_path} to the page's host before the servers are stopped.")

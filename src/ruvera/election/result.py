@@ -118,17 +118,28 @@ def describe_majority(manifest: Manifest) -> str:
     return description
 
 
+def compute_vote_fractions(rules: Rules, counts: Sequence[int]) -> dict[int, float]:
+    """Return each option's fraction of the votes that the majority rule counts, if there is one."""
+    votes = _select_votes(rules, counts)
+    vote_count = sum(votes.values())
+    return {option: count / vote_count for option, count in votes.items() if vote_count}
+
+
 def _get_majority_name(rules: Rules) -> str:
     is_named = rules.majority is not MajorityRule.FRACTION
     return rules.majority.value if is_named else str(rules.required_fraction)
 
 
-def _compute_deciding_figure(rules: Rules, counts: Sequence[int]) -> DecidingFigure:
-    votes = {
+def _select_votes(rules: Rules, counts: Sequence[int]) -> dict[int, int]:
+    return {
         option: count
         for option, count in enumerate(counts)
         if option != rules.blank_option or rules.majority is MajorityRule.ABSOLUTE
     }
+
+
+def _compute_deciding_figure(rules: Rules, counts: Sequence[int]) -> DecidingFigure:
+    votes = _select_votes(rules, counts)
     vote_count = sum(votes.values())
     if rules.required_fraction is None:
         highest_count = max(votes.values())
