@@ -24,17 +24,22 @@ NEW_MEMBER = Member("N1", "Ann", "")
 class ScriptedApi:
     """Each submission first calls the next of `submission_hooks`, which may raise."""
 
+    required_agreement_count = 1
+
     def __init__(self):
         self.ledger = LedgerBuilder(create_test_election(5, 12))
         self.submission_hooks = []
         self.uncommitted_amendments = []
 
-    async def fetch_json(self, path, body_type, amendment=None):
+    async def fetch_agreed_value(self, path, _body_type, check_body, find_agreed_value):
         state = self.ledger.state
-        if amendment is None:
-            page = state.amendments.entries[int(path.partition("=")[2]) :]
-            proof = self.ledger.prove_entry(state.amendment_indexes[-1]) if page else None
-            return AmendmentPage(page + self.uncommitted_amendments, len(page), proof)
+        amendments = state.amendments.entries[int(path.partition("=")[2]) :]
+        proof = self.ledger.prove_entry(state.amendment_indexes[-1]) if amendments else None
+        page = AmendmentPage(amendments + self.uncommitted_amendments, len(amendments), proof)
+        check_body(page)
+        return find_agreed_value([page])
+
+    async def fetch_json(self, _path, _body_type, amendment):
         if self.submission_hooks:
             self.submission_hooks.pop(0)(amendment)
         if rejection := self.ledger.append_entry(amendment).rejection:

@@ -140,11 +140,11 @@ async def _fetch_final_state(
 ) -> tuple[tuple[int, ...] | None, Checkpoint]:
     if not include_result:
         return None, await client.get_checkpoint()
-    await client.get_result()
+    result = await client.get_result()
     status = await client.get_status()
     # A checkpoint covers the result only if the same server reports it after the result.
     async with ApiClient(manifest, status.server_index) as server_client:
-        result = await server_client.get_result()
+        await server_client.get_result()
         return result.counts, await server_client.get_checkpoint()
 
 

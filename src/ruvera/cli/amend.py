@@ -147,11 +147,19 @@ def add_member(
 
 @amend_group.command("list")
 @manifest_option
-def list_amendments(manifest: Manifest) -> None:
-    """Print the amendments and their effect."""
-    log = fetch_amendment_log(manifest)
+@officer_support.optional_codes_option
+def list_amendments(manifest: Manifest, codes: CodesFile | None) -> None:
+    """Print the amendments and their effect; with --codes, also the members' IDs."""
+    log = fetch_amendment_log(manifest, codes)
+    member_ids = {
+        amendment.sequence: row.member.member_id
+        for row in (codes.iterate_rows() if codes else ())
+        for amendment in log.get_history(row.voter_index)
+    }
     for amendment in log.entries:
-        _print_commit(amendment, describe_amendment(amendment))
+        member_id = member_ids.get(amendment.sequence)
+        suffix = f", member_id {member_id}" if member_id else ""
+        _print_commit(amendment, describe_amendment(amendment) + suffix)
     click.echo(f"Closes: {format_time(log.closes_at_s)}")
     quorum = manifest.rules.compute_quorum(log.member_count)
     click.echo(f"Quorum: {quorum:,} ballots of {log.member_count:,} members")

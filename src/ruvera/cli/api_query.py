@@ -32,7 +32,7 @@ server_option = click.option(
     "server_index",
     metavar="NAME",
     callback=_parse_server_index,
-    help="Ask only the server with this name or index. By default any available server answers.",
+    help="Ask and trust only the server with this name or index.",
 )
 
 

@@ -12,8 +12,8 @@ from ruvera.cli.client_support import get_election_directory, manifest_option
 from ruvera.cli.officer_query import fetch_amendment_log
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
 from ruvera.cli.termination import interrupt_on_termination
-from ruvera.client.amendments import fetch_voted_flags
 from ruvera.client.api import ApiClient, UnreachableError
+from ruvera.client.electorate_queries import fetch_voted_flags
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 

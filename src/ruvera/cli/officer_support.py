@@ -1,6 +1,7 @@
 """Options and output that the officer's commands share."""
 
 from collections.abc import Iterable, Sequence
+from functools import partial
 from pathlib import Path
 
 import click
@@ -13,13 +14,15 @@ from ruvera.errors import InputError
 
 FILE = click.Path(dir_okay=False, path_type=Path)
 
-codes_option = click.option(
+_create_codes_option = partial(
+    click.option,
     "--codes",
-    required=True,
     type=EXISTING_FILE,
-    callback=lambda _context, _parameter, path: CodesFile(path),
+    callback=lambda _context, _parameter, path: path and CodesFile(path),
     help="The private CSV of codes. Its further parts and its amendments are read too.",
 )
+codes_option = _create_codes_option(required=True)
+optional_codes_option = _create_codes_option()
 officer_key_option = click.option(
     "--officer-key",
     "officer_key_path",

@@ -5,7 +5,7 @@ from http import HTTPStatus
 
 import click
 
-from ruvera.cli.api_query import query_api, server_option
+from ruvera.cli.api_query import server_option
 from ruvera.cli.client_support import (
     format_time,
     json_option,
@@ -15,8 +15,9 @@ from ruvera.cli.client_support import (
 )
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.election.manifest import Manifest
-from ruvera.election.result import ElectionResult
+from ruvera.election.result import compute_vote_fractions
 from ruvera.errors import RuveraError, VerificationError
+from ruvera.server.api_types import ResultResponse
 
 
 @click.command()
@@ -38,36 +39,35 @@ def show_result(
         return
     print_line(result.question)
     label_width = max(map(len, result.options))
-    for option, count in zip(result.options, result.counts, strict=True):
-        fraction = count / max(result.ballot_count, 1)
-        print_line(f"  {option:{label_width}} {count:10,} {fraction:7.1%}")
+    fractions = compute_vote_fractions(manifest.rules, result.counts)
+    for index, option in enumerate(result.options):
+        percentage = f" {fractions[index]:7.1%}" if index in fractions else ""
+        print_line(f"  {option:{label_width}} {result.counts[index]:10,}{percentage}")
     print_line(f"Turnout: {result.ballot_count:,} of {result.member_count:,}")
-    status = query_api(manifest, server_index, ApiClient.get_status)
-    if status.grace_ended_at_s is not None:
+    if result.grace_ended_at_s is not None:
         print_line(
-            f"Grace: ended {format_time(status.grace_ended_at_s)}, and admitted "
-            f"{status.grace_ballot_count} of the ballots"
+            f"Grace: ended {format_time(result.grace_ended_at_s)}, and admitted "
+            f"{result.grace_ballot_count} of the ballots"
         )
     print_line(result.outcome.summary)
 
 
-async def _fetch_result(manifest: Manifest, server_index: int | None) -> ElectionResult:
+async def _fetch_result(manifest: Manifest, server_index: int | None) -> ResultResponse:
     async with ApiClient(manifest, server_index) as api:
         try:
-            return await api.get_result()
+            return await api.get_result_response()
         except ApiError as error:
             if error.status != HTTPStatus.CONFLICT:
                 raise
-            closes_at_s = (await api.get_status()).closes_at_s
             raise RuveraError(
-                "there is no result yet: it is decrypted after voting closes at "
-                f"{format_time(closes_at_s)} and the grace ends; `ruvera status` shows any blocker"
+                "there is no result yet: it is decrypted after voting closes and the grace ends; "
+                "`ruvera status` shows the closing time and any blocker"
             ) from error
 
 
-async def _compare_results(manifest: Manifest) -> ElectionResult:
+async def _compare_results(manifest: Manifest) -> ResultResponse:
     """Return the result of every server that has one, and list the other servers on stderr."""
-    names_by_result: dict[ElectionResult, list[str]] = {}
+    names_by_result: dict[ResultResponse, list[str]] = {}
 
     async def record_result(server_index: int) -> None:
         name = manifest.servers[server_index].name

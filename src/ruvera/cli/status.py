@@ -63,7 +63,11 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
     if status.ballot_count is not None:
         member_count = status.electorate_size or manifest.roll_size
         fraction = status.ballot_count / member_count
-        print_line(f"Turnout:  {status.ballot_count:,} of {member_count:,} ({fraction:.1%})")
+        quorum = manifest.rules.compute_quorum(member_count)
+        suffix = f"; a decision needs {quorum:,}" if quorum else ""
+        print_line(
+            f"Turnout:  {status.ballot_count:,} of {member_count:,} ({fraction:.1%}){suffix}"
+        )
     if counts := [f"{count} {kind}" for kind, count in status.amendment_counts.items() if count]:
         print_line(f"Amended:  {', '.join(counts)}")
     if status.recovery_count:

@@ -1,7 +1,10 @@
 """A typed client of the public HTTP API."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass, field
+from functools import partial
 from http import HTTPStatus
 from io import BytesIO
 from random import SystemRandom
@@ -40,13 +43,14 @@ from ruvera.server.api_types import (
 __all__ = ["ApiClient", "ApiError", "UnreachableError"]
 
 T = TypeVar("T")
+V = TypeVar("V")
 
 DEFAULT_TIMEOUT_S = 30.0
 MAX_RESPONSE_BYTES = 64 * 1024 * 1024
 
 
 class ApiError(RuveraError):
-    """A server's final refusal. `status` is the HTTP status and `code` the API's error code."""
+    """A final refusal. `status` is the HTTP status and `code` the API's error code."""
 
     def __init__(self, status: int, code: str, message: str) -> None:
         super().__init__(message)
@@ -54,11 +58,21 @@ class ApiError(RuveraError):
         self.code = code
 
 
+@dataclass(frozen=True, slots=True)
+class _Responders:
+    """The servers that have answered one query, and the number of refusals by error code."""
+
+    names: set[str] = field(default_factory=set)
+    refusal_counts: Counter[str] = field(default_factory=Counter)
+
+
 class ApiClient:
     """An async context manager that queries server `server_index`, or else any available server.
 
-    A server that is not ready, or whose response fails verification, counts as unavailable.
-    Each method raises UnreachableError if no server is available within `timeout_s`.
+    A server that is not ready, or whose response fails verification, counts as unavailable. A
+    refusal or a result has no proof, so `required_agreement_count` servers must give it: one more
+    than may be malicious, or only server `server_index`. Each method raises UnreachableError if
+    too few servers are available, or if a response takes more than `timeout_s`.
     """
 
     def __init__(
@@ -75,6 +89,7 @@ class ApiClient:
             raise InputError(
                 f"server_index is {server_index}, expected 0 to {manifest.server_count - 1}"
             )
+        self.required_agreement_count = min(manifest.fault_limit + 1, len(self._servers))
         self._manifest = manifest
         self._timeout_s = timeout_s
 
@@ -137,7 +152,7 @@ class ApiClient:
         return public_key == credential.derive_signing_key().public_key
 
     async def get_receipt(self, voter_index: int) -> Receipt | None:
-        """Return the verified receipt of `voter_index`, or None if the server has none."""
+        """Return the verified receipt of `voter_index`, or None if the servers have none."""
 
         def parse_receipt(data: bytes) -> Receipt:
             receipt = _decode_json(data, Receipt)
@@ -155,15 +170,24 @@ class ApiClient:
 
     async def get_result(self) -> ElectionResult:
         """Return the result. Raises ApiError before decryption. Only the record proves counts."""
+        response = await self.get_result_response()
+        return build_result(self._manifest, response.counts, response.member_count)
 
-        def parse_result(data: bytes) -> ElectionResult:
-            result = _decode_json(data, ResultResponse)
+    async def get_result_response(self) -> ResultResponse:
+        """Return the result of `get_result`, with the end of the grace and its ballot count."""
+
+        def check_result(result: ResultResponse) -> None:
             expected = build_result(self._manifest, result.counts, result.member_count)
             if result != msgspec.structs.replace(result, **msgspec.structs.asdict(expected)):
                 raise VerificationError("its result does not follow from the manifest and counts")
-            return expected
 
-        return await self._fetch_value("/v1/result", parse_result)
+        def find_agreed_result(results: list[ResultResponse]) -> ResultResponse | None:
+            is_agreed = results.count(results[-1]) >= self.required_agreement_count
+            return results[-1] if is_agreed else None
+
+        return await self.fetch_agreed_value(
+            "/v1/result", ResultResponse, check_result, find_agreed_result
+        )
 
     async def get_evidence(self, cluster_id: bytes) -> bytes:
         """Return the evidence of a subtotal, for `ruvera.protocol.evidence.verify_evidence`."""
@@ -211,7 +235,7 @@ class ApiClient:
         An `offset` resumes an interrupted download of the roll, from any server.
         """
         response = await self._run_request(
-            lambda server: self._open_response(server, path, offset), _close_response
+            lambda server: self._open_response(server, path, offset), _Responders(), _close_response
         )
         async with response:
             try:
@@ -230,36 +254,86 @@ class ApiClient:
         body = None if request_body is None else msgspec.json.encode(request_body)
         return await self._fetch_value(path, lambda data: _decode_json(data, body_type), body)
 
+    async def fetch_agreed_value(
+        self,
+        path: str,
+        body_type: type[T],
+        check_body: Callable[[T], None],
+        find_agreed_value: Callable[[list[T]], V | None],
+    ) -> V:
+        """Query one more server until `find_agreed_value` returns a value for the bodies so far.
+
+        `check_body` raises VerificationError to exclude a body.
+        """
+
+        def parse_body(data: bytes) -> T:
+            body = _decode_json(data, body_type)
+            check_body(body)
+            return body
+
+        request = partial(self._request_value, path, parse_body, None)
+        bodies: list[T] = []
+        responders = _Responders()
+        while True:
+            bodies.append(await self._run_request(request, responders))
+            if (value := find_agreed_value(bodies)) is not None:
+                return value
+
     async def _fetch_value(
         self, path: str, parse: Callable[[bytes], T], request_body: bytes | None = None
     ) -> T:
-        async def request_value(server: ServerInfo) -> T:
-            response = await self._open_response(server, path, request_body=request_body)
-            return parse(await _read_body(response))
+        request = partial(self._request_value, path, parse, request_body)
+        return await self._run_request(request, _Responders())
 
-        return await self._run_request(request_value)
+    async def _request_value(
+        self, path: str, parse: Callable[[bytes], T], request_body: bytes | None, server: ServerInfo
+    ) -> T:
+        response = await self._open_response(server, path, request_body=request_body)
+        return parse(await _read_body(response))
 
     async def _run_request(
         self,
         request: Callable[[ServerInfo], Awaitable[T]],
+        responders: _Responders,
         discard: Callable[[T], Awaitable[None]] | None = None,
     ) -> T:
-        async def query_server(server: ServerInfo) -> T:
+        """Return the response of a server that is not among `responders`, and add it to them."""
+
+        async def query_server(server: ServerInfo) -> tuple[ServerInfo, T]:
             try:
-                value = await request(server)
+                return server, await request(server)
+            except ApiError as error:
+                responders.names.add(server.name)
+                responders.refusal_counts[error.code] += 1
+                if responders.refusal_counts[error.code] >= self.required_agreement_count:
+                    raise
+                raise ConnectionError(f"server {server.name}: {error}") from error
             except aiohttp.ClientConnectorError as error:
                 raise ConnectionError(_describe_connect_error(server, error)) from error
             except (aiohttp.ClientError, VerificationError, ConnectionError) as error:
                 raise ConnectionError(f"server {server.name}: {error}") from error
-            # Asking the same server first reuses its connection and keeps pages consistent.
-            self._servers.sort(key=lambda other: other is not server)
-            return value
 
+        async def discard_response(response: tuple[ServerInfo, T]) -> None:
+            if discard is not None:
+                await discard(response[1])
+
+        servers = [server for server in self._servers if server.name not in responders.names]
         try:
             async with asyncio.timeout(self._timeout_s):
-                return await run_hedged(tuple(self._servers), query_server, discard)
+                server, value = await run_hedged(servers, query_server, discard_response)
         except TimeoutError:
             raise UnreachableError(f"no server answered within {self._timeout_s:g} s") from None
+        except UnreachableError as error:
+            if not responders.names:
+                raise
+            raise UnreachableError(
+                f"{self.required_agreement_count} servers must agree, but the only valid responses "
+                f"are from {', '.join(sorted(responders.names))}"
+            ) from error
+        responders.names.add(server.name)
+        # Asking the same server first reuses its connection and keeps pages consistent.
+        self._servers.sort(key=lambda other: other is not server)
+        return value
 
     async def _open_response(
         self, server: ServerInfo, path: str, offset: int = 0, request_body: bytes | None = None

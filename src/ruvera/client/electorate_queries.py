@@ -1,0 +1,81 @@
+"""Reads the amendments and who has voted, such that no malicious server changes the answer.
+
+Both change during voting, so honest servers' pages may differ. Each item needs its own agreement.
+"""
+
+from functools import partial
+
+from ruvera.client.api import ApiClient
+from ruvera.election.amendments import Amended, AmendmentLog, verify_amendment
+from ruvera.election.receipt import verify_proven_entry
+from ruvera.errors import VerificationError
+from ruvera.server.officer_api_types import VOTERS_PER_PAGE, AmendmentPage, VotedPage
+
+
+async def fetch_amendments(api: ApiClient, log: AmendmentLog) -> None:
+    """Append the committed amendments that `log` lacks."""
+    while amendments := await api.fetch_agreed_value(
+        f"/v1/amendments?start={len(log.entries)}",
+        AmendmentPage,
+        partial(_verify_amendment_page, log),
+        partial(_find_agreed_amendments, api.required_agreement_count),
+    ):
+        for amendment in amendments:
+            log.append(amendment)
+
+
+async def fetch_voted_flags(api: ApiClient, index_count: int) -> bytes:
+    """Return one byte for each of `index_count` voters: 1 if it is counted, and otherwise 0."""
+    flags = bytearray()
+    for start in range(0, index_count, VOTERS_PER_PAGE):
+        flags += await api.fetch_agreed_value(
+            f"/v1/voted?start={start}",
+            VotedPage,
+            partial(_check_voted_page, min(VOTERS_PER_PAGE, index_count - start)),
+            partial(_find_agreed_flags, api.required_agreement_count),
+        )
+    return bytes(flags[:index_count])
+
+
+def _verify_amendment_page(log: AmendmentLog, page: AmendmentPage) -> None:
+    if not page.amendments:
+        return
+    for sequence, amendment in enumerate(page.amendments, log.next_sequence):
+        verify_amendment(log.manifest, amendment)
+        if amendment.sequence != sequence:
+            raise VerificationError(f"got amendment {amendment.sequence}, expected {sequence}")
+    proven_entry = page.last_entry and verify_proven_entry(log.manifest, page.last_entry)
+    if proven_entry != page.amendments[-1]:
+        raise VerificationError(f"the commit of amendment {sequence} is not proved")
+
+
+def _find_agreed_amendments(
+    required_count: int, pages: list[AmendmentPage]
+) -> list[Amended] | None:
+    """Return a list with which `required_count` pages begin, and which as many do not exceed.
+
+    The proof does not suffice: a server can omit the latest amendments, or replace an earlier one
+    with another that the officer signed and the ledger rejected.
+    """
+    lists = [page.amendments for page in pages]
+    for candidate in lists:
+        prefix_count = sum(items[: len(candidate)] == candidate for items in lists)
+        end_count = sum(len(items) <= len(candidate) for items in lists)
+        if min(prefix_count, end_count) >= required_count:
+            return candidate
+    return None
+
+
+def _check_voted_page(min_voter_count: int, page: VotedPage) -> None:
+    if not min_voter_count <= len(page.flags) <= VOTERS_PER_PAGE or max(page.flags) > 1:
+        raise VerificationError(
+            f"got {len(page.flags)} flags, expected {min_voter_count} with the value 0 or 1"
+        )
+
+
+def _find_agreed_flags(required_count: int, pages: list[VotedPage]) -> bytes | None:
+    """Return the flags if `required_count` pages agree on each of them."""
+    voted_counts = list(map(sum, zip(*(page.flags for page in pages), strict=False)))
+    if any(max(count, len(pages) - count) < required_count for count in set(voted_counts)):
+        return None
+    return bytes(count >= required_count for count in voted_counts)

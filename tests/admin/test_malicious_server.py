@@ -1,0 +1,131 @@
+"""The officer's queries against five scripted HTTPS servers. Server 0 is asked first, and lies."""
+
+import asyncio
+import socket
+from functools import partial
+
+import msgspec
+import pytest
+from aiohttp import web
+from msgspec.structs import asdict, replace
+
+from ruvera.client.api import ApiClient, UnreachableError
+from ruvera.client.electorate_queries import fetch_amendments, fetch_voted_flags
+from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.result import build_result
+from ruvera.server.api_types import ErrorResponse, ResultResponse
+from ruvera.server.officer_api_types import AmendmentPage, VotedPage
+from tests.support.amendments import append_amendment
+from tests.support.clusters import create_open_ledger, create_receipt
+from tests.support.elections import HOST, OFFICER_KEY
+from tests.support.https import start_https_server
+
+NOT_READY = ErrorResponse("not_ready", "")
+NO_RECEIPT = ErrorResponse("no_receipt", "")
+NO_RESULT = ErrorResponse("not_available", "")
+ERROR_STATUSES = {"not_ready": 503, "no_receipt": 404, "not_available": 409}
+
+
+@pytest.fixture
+def bodies():
+    """The response bodies by path and then server index. Any other request gets NOT_READY."""
+    return {}
+
+
+@pytest.fixture
+async def ledger(tmp_path, bodies, monkeypatch):
+    async def handle_request(server_index, request):
+        body = dict(enumerate(bodies.get(request.path_qs, ()))).get(server_index, NOT_READY)
+        status = ERROR_STATUSES[body.error] if isinstance(body, ErrorResponse) else 200
+        return web.Response(status=status, body=msgspec.json.encode(body))
+
+    monkeypatch.setattr("ruvera.client.api.SystemRandom.sample", lambda _, items, _k: list(items))
+    listeners = [socket.create_server((HOST, 0)) for _ in range(5)]
+    ledger = create_open_ledger(5, ports=[(item.getsockname()[1], 0) for item in listeners])
+    ledger.election.write(tmp_path / "election")
+    servers = [
+        await start_https_server(
+            listeners[index], identity, tmp_path, partial(handle_request, index)
+        )
+        for index, identity in enumerate(ledger.election.identities)
+    ]
+    yield ledger
+    for server in servers:
+        await server.cleanup()
+
+
+def build_result_response(ledger, counts):
+    result = build_result(ledger.manifest, counts)
+    return ResultResponse(**asdict(result), grace_ended_at_s=60, grace_ballot_count=3)
+
+
+async def test_result_needs_agreement_and_no_status(ledger, bodies, run_command):
+    result = build_result_response(ledger, [4, 6])
+    false_counts = build_result_response(ledger, [6, 4])
+    for false_body in (false_counts, replace(result, grace_ballot_count=9), NO_RESULT):
+        bodies["/v1/result"] = [false_body, NOT_READY, result, result]
+        output = (await asyncio.to_thread(run_command, "result --election election")).stdout
+        assert result.outcome.summary in output and "admitted 3" in output and "60.0%" in output
+    bodies["/v1/result"] = [false_counts, result]
+    error = (await asyncio.to_thread(run_command, "result --election election", 1)).stderr
+    assert "2 servers must agree" in error
+    await asyncio.to_thread(run_command, "result --election election --server 1")
+
+
+@pytest.mark.parametrize(
+    ("first_counts", "exit_code", "message"),
+    [([4, 6], 0, "5 of 5 servers"), ([5, 5], 1, "[5, 5] on server-0")],
+)
+async def test_result_compares_all_servers(
+    ledger, bodies, run_command, first_counts, exit_code, message
+):
+    all_counts = [first_counts] + [[4, 6]] * 4
+    bodies["/v1/result"] = [build_result_response(ledger, counts) for counts in all_counts]
+    result = await asyncio.to_thread(
+        run_command, "result --election election --all-servers", exit_code
+    )
+    assert message in result.stderr and ("60.0%" in result.stdout) == (exit_code == 0)
+
+
+async def test_one_server_cannot_deny_a_receipt(ledger, bodies):
+    ledger.count_ballots(range(10))
+    receipt = create_receipt(ledger, 3)
+    bodies["/v1/receipts/3"] = [NO_RECEIPT, receipt]
+    bodies["/v1/receipts/4"] = [NO_RECEIPT]
+    bodies["/v1/receipts/20"] = [NO_RECEIPT, NOT_READY, NO_RECEIPT]
+    async with ApiClient(ledger.manifest) as api:
+        assert await api.get_receipt(3) == receipt
+        assert await api.get_receipt(20) is None
+        with pytest.raises(UnreachableError, match="2 servers must agree"):
+            await api.get_receipt(4)
+
+
+@pytest.mark.parametrize("false_flags", [b"\1\1\1", b"\0\0\1", b"\0\2\1", b"\1"])
+async def test_each_voted_flag_is_an_honest_servers(ledger, bodies, false_flags):
+    # Voter 2 is counted between the requests to servers 1 and 2.
+    all_flags = [false_flags, b"\1\0\0", b"\1\0\1", b"\1\0\1\0", b"\1\0\1"]
+    bodies["/v1/voted?start=0"] = list(map(VotedPage, all_flags))
+    async with ApiClient(ledger.manifest) as api:
+        assert await fetch_voted_flags(api, 3) == b"\1\0\1"
+
+
+async def test_one_server_cannot_forge_omit_or_replace_an_amendment(ledger, bodies):
+    def build_page(*amendments):
+        index = ledger.state.amendment_indexes[len(amendments) - 1]
+        return AmendmentPage(list(amendments), len(amendments), ledger.prove_entry(index))
+
+    for voter_index in (1, 2):
+        append_amendment(ledger, "revoke", voter_index=voter_index)
+    first, second = ledger.state.amendments.entries
+    uncommitted = sign_amendment(ledger.manifest, OFFICER_KEY, 1, AmendmentKind.REMOVE)
+    forgery = replace(first, voter_index=9)
+    bodies["/v1/amendments?start=1"] = [build_page()]
+    bodies["/v1/amendments?start=2"] = [build_page()] * 5
+    for false_list in ([], [first], [forgery, second], [uncommitted, second], [uncommitted]):
+        bodies["/v1/amendments?start=0"] = [build_page(*false_list)] + [
+            build_page(first, second)
+        ] * 2
+        log = AmendmentLog(ledger.manifest)
+        async with ApiClient(ledger.manifest) as api:
+            await fetch_amendments(api, log)
+        assert log.entries == [first, second]
