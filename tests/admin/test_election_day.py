@@ -1,9 +1,15 @@
-"""The officer's guide from start to end, on server processes and with the real client."""
+"""The officer's guide from start to end, on server processes and with the real client.
+
+Each closing time is an hour or more away, and the tests advance the servers' clocks to it.
+"""
 
 import asyncio
 import csv
 import json
 import shutil
+import signal
+import subprocess
+import sys
 import time
 from contextlib import ExitStack
 from datetime import UTC, datetime
@@ -15,13 +21,17 @@ from ruvera.cli.api_query import query_api
 from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import parse_code
+from ruvera.election.manifest import load_manifest
 from ruvera.protocol.outcome import Outcome
 from ruvera.simulator.processes import reserve_port
-from tests.compatibility.servers import format_server_options, start_servers
-from tests.end_to_end.commands import wait_until
+from tests.admin import shifted_clock
+from tests.compatibility.servers import format_server_options, is_server_ready
+from tests.end_to_end.commands import start_ruvera, wait_for_output, wait_until
 
 HOST = "127.0.0.1"
-MEMBER_COUNT = 100
+MEMBER_COUNT = 30
+HOUR_S = 3600
+TIMEOUT_S = 180
 OPTIONS = "--election election --codes codes.csv"
 
 
@@ -46,9 +56,21 @@ def cast_ballots(manifest, votes):
     return set(asyncio.run(cast_all()))
 
 
+def wait_for_all_servers(manifest, condition):
+    def has_condition(server_index):
+        return condition(query_api(manifest, server_index, lambda api: api.get_status()))
+
+    wait_until(lambda: all(map(has_condition, range(manifest.server_count))), TIMEOUT_S)
+
+
 @pytest.fixture
-def manifest(run_command):
-    """Run five servers. The election is in its grace, unless it is extended."""
+def processes():
+    return []
+
+
+@pytest.fixture
+def manifest(run_command, processes):
+    """Run the five server `processes` of an open election."""
     rows = (f"M{index},Person {index},p{index}@example.org\n" for index in range(MEMBER_COUNT))
     Path("members.csv").write_text("member_id,name,email\n" + "".join(rows))
     run_command(f"roll import members.csv {OPTIONS} --page-url https://vote.example.org/")
@@ -64,26 +86,50 @@ def manifest(run_command):
         Path("inventory.toml").write_text(inventory)
         Path("election.toml").write_text(
             'question = "Merge?"\noptions = ["Yes", "No"]\nmotion_option = "Yes"\n'
-            f"opens_at = {format_time_from_now(-60)}\ncloses_at = {format_time_from_now(3)}\n"
-            'majority = "4/5"\nquorum_percent = 80\ngrace_s = 30\n'
+            f"opens_at = {format_time_from_now(-60)}\ncloses_at = {format_time_from_now(HOUR_S)}\n"
+            f'majority = "4/5"\nquorum_percent = 80\ngrace_s = {HOUR_S}\n'
         )
         run_command(
             "manifest create election.toml --inventory inventory.toml --public-keys public "
             "--election election"
         )
+        shifted_clock.set_clock(time.time())
         for name in names:
             run_command(f"init {format_server_options(name)}")
-        yield stack.enter_context(start_servers(Path.cwd()))
+            arguments = f"server {format_server_options(name)} --listen {HOST}".split()
+            command = [sys.executable, shifted_clock.__file__, *arguments]
+            processes.append(stack.enter_context(subprocess.Popen(command)))
+            stack.callback(processes[-1].kill)
+        manifest = load_manifest(Path("election"))
+        wait_until(lambda: all(map(is_server_ready, manifest.servers)), TIMEOUT_S)
+        wait_for_all_servers(manifest, lambda status: status.period == "open")
+        yield manifest
+
+
+def test_extension_waits_for_the_end_of_an_outage_and_reopens_voting(manifest, processes):
+    shifted_clock.set_clock(manifest.closes_at_s)
+    wait_for_all_servers(manifest, lambda status: status.period == "grace")
+    for process in processes[:3]:
+        process.send_signal(signal.SIGSTOP)
+    arguments = f"amend extend {format_time_from_now(2 * HOUR_S)} --election election --yes"
+    with start_ruvera(Path.cwd(), arguments) as command:
+        assert command.stdout.readline().startswith("Still trying")
+        for process in processes[:3]:
+            process.send_signal(signal.SIGCONT)
+        assert "Amendment 1: voting closes at" in wait_for_output(command)
+    wait_for_all_servers(manifest, lambda status: status.period == "open")
+    votes = [(code, 0) for code in read_column("codes.csv", "code").values()]
+    assert cast_ballots(manifest, votes[:20]) == {Outcome.RECEIPT}
 
 
 def test_amended_election_is_counted_verified_and_certified(run_command, manifest):
-    def get_status():
-        return query_api(manifest, None, lambda api: api.get_status())
+    def extend_voting(offset_s, expected_exit_code=0):
+        arguments = f"amend extend {format_time_from_now(offset_s)} --election election"
+        return run_command(arguments, expected_exit_code, stdin="y\n")
 
     old_codes = read_column("codes.csv", "code")
-    wait_until(lambda: get_status().period == "grace")
-    run_command(f"amend extend {format_time_from_now(10)} --election election", stdin="y\n")
-    result = run_command(f"amend extend {format_time_from_now(5)} --election election --yes", 1)
+    extend_voting(3 * HOUR_S)
+    result = extend_voting(2 * HOUR_S, 1)
     assert "can never be brought forward" in result.stderr
     run_command(f"amend revoke M0 M1 {OPTIONS}")
     run_command(f"amend reissue M1 M2 {OPTIONS}")
@@ -91,16 +137,23 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     run_command(f"amend add N1 --name 'Åsa Ny' --email asa@example.org {OPTIONS}")
     assert "already a member" in run_command(f"amend add N1 {OPTIONS}", 1).stderr
     assert "resembles the member 'M9'" in run_command(f"amend add m-009 {OPTIONS}", 1).stderr
+    assert ", member_id N1.\n" in run_command(f"amend list {OPTIONS}").stdout
     new_codes = read_column("codes-amendments.csv", "link")
     assert new_codes["M2"] in run_command("roll lookup M2 --codes codes.csv").stdout
 
+    wait_for_all_servers(manifest, lambda status: status.amendment_counts.get("add"))
     withdrawn_votes = [(old_codes[f"M{index}"], 0) for index in range(4)]
     assert cast_ballots(manifest, withdrawn_votes) == {Outcome.REJECTED}
-    run_command(f"amend extend {format_time_from_now(15)} --election election --yes")
-    votes = [(old_codes[f"M{index}"], 0) for index in range(10, 83)]
+    extend_voting(4 * HOUR_S)
+    # These 20 voters form one cluster, however slowly they arrive.
+    votes = [(old_codes[f"M{index}"], 0) for index in range(10, 27)]
     votes += [(link, 1) for link in new_codes.values()]
     assert cast_ballots(manifest, votes) == {Outcome.RECEIPT}
 
+    wait_for_all_servers(manifest, lambda status: status.ballot_count == 20)
+    assert (
+        "20 of 25 (80.0%); a decision needs 20" in run_command("status --election election").stdout
+    )
     for kind in ("revoke", "reissue", "remove"):
         error = run_command(f"amend {kind} M2 {OPTIONS}", 1).stderr
         assert "already counted, and it stands" in error
@@ -113,23 +166,24 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     ]
     assert "no (code: revoked)" in run_command(f"helpdesk lookup p0@example.org {OPTIONS}").stdout
     run_command(f"helpdesk non-voters --output reminder.csv {OPTIONS}")
-    assert set(read_column("reminder.csv", "email")) == {f"M{i}" for i in (9, *range(83, 100))}
+    assert set(read_column("reminder.csv", "email")) == {f"M{i}" for i in (9, *range(27, 30))}
     assert old_codes["M9"] not in Path("reminder.csv").read_text()
     for link in new_codes.values():
         run_command(f"receipt --election election --code {link}")
 
-    wait_until(lambda: get_status().phase == "decrypted", timeout_s=120)
+    shifted_clock.set_clock(time.time() + 7 * HOUR_S)
+    wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
     run_command("export --election election --output record")
     output = run_command("verify record").stdout
     for text in (
-        'The motion passed: "Yes" has 73 of 76 votes (4/5 majority required).',
-        "Electorate: 95 members (100 before amendments)",
-        "Quorum: 76 ballots",
+        'The motion passed: "Yes" has 17 of 20 votes (4/5 majority required).',
+        "Electorate: 25 members (30 before amendments)",
+        "Quorum: 20 ballots",
         "extended: 2; code revoked: 2; code reissued: 2; member added: 1; member removed: 6",
         "Grace: ended",
     ):
         assert text in output
-    assert "Turnout: 76 of 95" in run_command("result --election election").stdout
+    assert "Turnout: 20 of 25" in run_command("result --election election").stdout
     run_command("certificate record --output certificate")
     certificate = json.loads(Path("certificate/certificate.json").read_text())
     assert certificate["member_list_digest"] in run_command("roll check members.csv").stdout
