@@ -1,7 +1,8 @@
-/** The state of the election, all from one server or all from the site's final files. */
+/** The state of the election, from the site's final files or, but for the result, one server. */
 
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { type Conduct, Result, Status, Turnout } from "../client/api-types.ts";
+import { fetchAgreedResult } from "../client/agreed-result.ts";
+import { type Conduct, type Result, Status, Turnout } from "../client/api-types.ts";
 import { fetchResource } from "../client/api.ts";
 import { ServerRotation } from "../client/failover.ts";
 import { fetchCertificate, fetchFinalFile } from "../client/final-data.ts";
@@ -25,13 +26,12 @@ export interface Snapshot {
 
 export type ElectionState = ReturnType<typeof getElectionState>;
 
-export function getElectionState({ live }: Snapshot) {
-  if (!live) return "final";
+export function getElectionState({ live, result }: Snapshot) {
+  if (!live || result) return "final";
   const { phase, period, has_quorum } = live.status;
-  if (phase === "decrypted") return "final";
   if (phase === null) return "unavailable";
   if (phase === "key_generation") return "preparing";
-  if (phase === "closed" || period === "closed") return "counting";
+  if (phase === "closed" || phase === "decrypted" || period === "closed") return "counting";
   if (period === "before_opening") return "scheduled";
   if (!has_quorum) return "paused";
   return period === "grace" ? "grace" : "open";
@@ -55,16 +55,13 @@ async function fetchServerSnapshot(server: Server, signal: AbortSignal) {
   if (status?.manifest_digest !== bytesToHex(manifest.digest)) {
     throw new VerificationError(`server ${server.name} runs an election with another manifest`);
   }
-  const [turnout, result] = await Promise.all([
-    status.phase && fetchResource(server, "/v1/turnout", Turnout, signal),
-    status.phase === "decrypted" ? fetchResource(server, "/v1/result", Result, signal) : null,
-  ]);
+  const turnout = status.phase && (await fetchResource(server, "/v1/turnout", Turnout, signal));
   return {
     live: { server, status },
     conduct: status,
     recoveryCount: status.recovery_count ?? 0,
     turnout,
-    result,
+    result: null,
   };
 }
 
@@ -75,7 +72,7 @@ let rotation = new ServerRotation(manifest.servers);
  *
  * If that search is slow, `onProvisional` receives the snapshot of a server without a majority.
  */
-export async function fetchLiveSnapshot(
+async function findServerSnapshot(
   onProvisional?: (snapshot: Snapshot | null) => void,
 ): Promise<Snapshot | null> {
   const minoritySnapshots: Snapshot[] = [];
@@ -100,7 +97,8 @@ export async function fetchLiveSnapshot(
   };
   try {
     const timeout = AbortSignal.timeout(FETCH_TIMEOUT_MS);
-    return await rotation.runHedged(requestSnapshot, AbortSignal.any([search.signal, timeout]));
+    const signal = AbortSignal.any([search.signal, timeout]);
+    return await rotation.runHedged(requestSnapshot, signal);
   } catch {
     // With a fixed order, the request limit could skip the same servers in every fetch.
     rotation = new ServerRotation(manifest.servers);
@@ -108,4 +106,17 @@ export async function fetchLiveSnapshot(
   } finally {
     search.abort();
   }
+}
+
+/** Returns the snapshot of `findServerSnapshot`, with the result once enough servers agree on it. */
+export async function fetchLiveSnapshot(
+  onProvisional?: (snapshot: Snapshot | null) => void,
+): Promise<Snapshot | null> {
+  const snapshot = await findServerSnapshot(onProvisional);
+  if (snapshot?.live?.status.phase !== "decrypted") return snapshot;
+  const timeout = AbortSignal.timeout(FETCH_TIMEOUT_MS);
+  const result = await fetchAgreedResult(manifest, timeout).catch(() => null);
+  // This server may have lied about the phase.
+  if (!result) rotation.skipServer();
+  return { ...snapshot, result };
 }

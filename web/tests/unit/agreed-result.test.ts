@@ -1,0 +1,37 @@
+import { afterEach, expect, test, vi } from "vitest";
+import { fetchAgreedResult } from "../../src/client/agreed-result.ts";
+import { UnreachableError } from "../../src/client/failover.ts";
+import { manifest } from "../support/vectors.ts";
+
+const servers = manifest.servers.map((server) => ({ ...server, url: server.name }));
+
+afterEach(() => vi.unstubAllGlobals());
+
+/** The server that is asked first always reports the count 9. The others report `getCount()`. */
+function fetchWithMaliciousServer(getCount: () => number | null) {
+  let maliciousUrl: string | undefined;
+  vi.stubGlobal("fetch", (url: string) => {
+    maliciousUrl ??= url;
+    const count = url === maliciousUrl ? 9 : getCount();
+    if (count === null)
+      return Response.json({ error: "not_available", message: "" }, { status: 409 });
+    return Response.json({
+      manifest_digest: "",
+      counts: [count, 5],
+      member_count: 20,
+      outcome: { decision: "rejected", winning_option: null },
+      deciding_figure: { options: [0], count, vote_count: count + 5, is_tie: false },
+    });
+  });
+  return fetchAgreedResult({ ...manifest, servers, faultLimit: 1 }, new AbortController().signal);
+}
+
+test("one server can neither change nor invent the result", async () => {
+  expect((await fetchWithMaliciousServer(() => 4))?.counts).toEqual([4, 5]);
+  expect(await fetchWithMaliciousServer(() => null)).toBeNull();
+});
+
+test("there is no result if no two servers agree", async () => {
+  let count = 10;
+  await expect(fetchWithMaliciousServer(() => count++)).rejects.toThrow(UnreachableError);
+});
