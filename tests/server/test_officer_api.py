@@ -1,8 +1,9 @@
 import msgspec
 from msgspec.structs import replace
 
-from ruvera.client.amendments import AmendmentSubmission, fetch_voted_flags
+from ruvera.client.amendments import AmendmentSubmission
 from ruvera.client.api import ApiClient
+from ruvera.client.electorate_queries import fetch_voted_flags
 from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
 from tests.server.support import TIMEOUT_S, VOTER_COUNT
 from tests.support.elections import OFFICER_KEY
@@ -27,7 +28,7 @@ async def test_only_an_acceptable_amendment_reaches_the_ledger(deployment, monke
     assert await post_body(msgspec.json.encode(forgery)) == (403, "invalid_amendment")
     for data in (b"", b"{}", b'["\xff"]', b"[" * 1000, b" " * 2000):
         assert await post_body(data) == (400, "bad_request")
-    for module in ("server.officer_api", "client.amendments"):
+    for module in ("server.officer_api", "client.electorate_queries"):
         monkeypatch.setattr(f"ruvera.{module}.VOTERS_PER_PAGE", 8)
     async with ApiClient(manifest) as api:
         assert await fetch_voted_flags(api, VOTER_COUNT + 1) == bytes(VOTER_COUNT + 1)
