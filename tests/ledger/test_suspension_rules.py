@@ -130,9 +130,11 @@ def test_invented_clusters_raise_the_counts_only_within_their_servers_budget(
         append_opening(ledger, 0, range(first_voter, first_voter + 10))
     append_opening(ledger, 1, range(280, 300))
     abort_open_clusters(ledger)
-    for get_count in (state.get_exposure_count, state.get_absence_count, state.get_report_count):
+    for get_count in (state.get_exposure_count, state.get_absence_count):
         assert sum(map(get_count, range(280))) == expected_count
         assert sum(map(get_count, range(280, 300))) == 20
+    assert sum(map(state.get_report_count, range(280))) == expected_count
+    assert sum(map(state.get_report_count, range(280, 300))) == 4
 
 
 def test_subtotals_raise_absence_counts_only_within_that_budget():

@@ -7,6 +7,8 @@ from unittest.mock import patch
 import pytest
 
 from ruvera.election.entries import Entry, Recovered, Rejoined, TermStarted
+from ruvera.ledger.state import ElectionState
+from ruvera.node.lobby.placement import Placement
 from tests.simulation import random_attacks
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
@@ -172,3 +174,13 @@ def test_leader_that_spoils_clusters_is_deposed(attacks, timeout_s):
         run_steady_traffic(election, 240)
         election.world.run_until(lambda: leaders, timeout_s)
         assert leaders[0] not in (None, FIRST_LEADER)
+
+
+def test_successor_finishes_the_stalled_cluster_of_a_suspended_coordinator():
+    with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
+        election.wait_until_open()
+        with patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER):
+            devices = election.add_devices(24)
+            election.wait_until(lambda: election.get_state().open_clusters, 60, "cluster")
+        with patch.object(ElectionState, "suspended_servers", frozenset({FOLLOWER})):
+            wait_for_receipts(election, devices, timeout_s=20)

@@ -51,6 +51,8 @@ MAX_INCIDENT_COUNT = 255
 # A malicious server can open and abort clusters of voters who never joined. The budgets of f
 # servers cover one in this many voters, so sets can still be balanced. Devices count regardless.
 VOTERS_PER_BUDGETED_INCIDENT = 25
+# An abort names the most reported dealers first. Any others are reported in their next cluster.
+MAX_REPORTS_PER_ABORT = 4
 
 _MUTABLE_TYPES = (
     dict,
@@ -371,7 +373,11 @@ class ElectionState:
         for kind, counts, affected_voters in (
             ("exposure", self._exposure_counts, set() if verdict.is_dissolved else voters),
             ("absence", self._absence_counts, voters.intersection(entry.absent_voters)),
-            ("report", self._report_counts, voters.intersection(entry.reported_voters)),
+            (
+                "report",
+                self._report_counts,
+                voters.intersection(entry.reported_voters[:MAX_REPORTS_PER_ABORT]),
+            ),
         ):
             if self._use_incident_budget(cluster.opening, kind, len(affected_voters)):
                 _increment_counts(counts, affected_voters)
