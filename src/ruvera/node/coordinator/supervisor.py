@@ -89,6 +89,8 @@ class Supervisor:
                 continue
             age_s = now_s - self._first_seen_s[cluster_id]
             is_overdue = age_s >= (cluster.epoch + 1) * COORDINATOR_TIMEOUT_S
+            if cluster.coordinator in self._context.state.suspended_servers:
+                is_overdue = age_s >= timing.DEVICE_TIMEOUT_S
             if age_s >= timeout_s and cluster_id not in self._context.state.abort_requests:
                 self._submit_entry(AbortRequested(cluster_id, self._context.runtime.server_index))
             elif is_overdue or cluster.coordinator not in live_servers:
