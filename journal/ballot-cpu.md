@@ -124,6 +124,21 @@ appears only over a whole short run, in which the last cluster's reserve waits f
 Of a ballot's 43 KB at full size, the two checkpoints take 13 KB and the roster's roll proof about
 10 KB. Signatures and hashes do not compress, so we saved no bytes.
 
+## Built and dropped
+
+The same method, with seed 7 and a later base. Each row differs from the first by one change.
+
+| Build | Server, ms a ballot | Device, ms |
+| --- | --- | --- |
+| Base | 27.1, 27.6, 28.5 | 10.9, 11.1, 11.5 |
+| One SQL statement for a commit, on a plain worker thread | 27.8, 27.2, 27.3 | 11.1, 11.2, 11.4 |
+| aiofastnet's direct OpenSSL engine | 26.8, 26.9, 28.3 | 10.9, 11.1, 11.5 |
+| conda-forge's CPython 3.13 and its libraries | 24.8, 25.6, 26.0 | 10.2, 10.8, 10.8 |
+
+The first two are within the noise, although a microbenchmark gave the commit a gain of 0.17 ms.
+The last is no change of ours: all our other figures come from a CPython 3.11 that was built without
+profile-guided optimization, and this interpreter saves a server 8%.
+
 ## Not built
 
 - **`f + 1` signatures for the election key** would save a device 5.8 ms and 6.3 KB. But five servers
