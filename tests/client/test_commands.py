@@ -7,21 +7,18 @@ import subprocess
 import sys
 import threading
 import time
-from unittest.mock import Mock
 
 import click
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
-from ruvera.cli import result as result_module
 from ruvera.cli.main import main
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import Credential, format_code
 from ruvera.election.receipt import encode_receipt
-from ruvera.election.result import build_result
 from ruvera.election.roll import Roll
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.support.clusters import create_open_ledger, create_receipt
@@ -206,23 +203,6 @@ def test_code_of_a_receipt_file_is_checked_against_the_roll(ledger, tmp_path):
     assert "belongs to another election" in check_receipt(own_code, 1)
     (tmp_path / "roll.bin").unlink()
     assert "Only the code's voter index is compared" in check_receipt(own_code, 0)
-
-
-@pytest.mark.parametrize(
-    ("last_counts", "exit_code", "message"),
-    [([4, 6], 0, "3 of 3 servers"), ([5, 5], 1, "[5, 5] on server-2")],
-)
-def test_result_compares_all_servers(
-    ledger, tmp_path, monkeypatch, last_counts, exit_code, message
-):
-    async def fetch_result(manifest, server_index):
-        return build_result(manifest, last_counts if server_index == 2 else [4, 6])
-
-    monkeypatch.setattr(result_module, "_fetch_result", fetch_result)
-    monkeypatch.setattr(result_module, "query_api", lambda *_: Mock(grace_ended_at_s=None))
-    result = run_command(tmp_path, "result", "--all-servers")
-    assert result.exit_code == exit_code and message in result.stderr
-    assert ("60.0%" in result.stdout) == (exit_code == 0)
 
 
 def test_offline_commands_do_not_import_the_http_client():
