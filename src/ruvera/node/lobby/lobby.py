@@ -211,7 +211,7 @@ class Lobby:
             tickets = tuple(voter.ticket for voter in roster)
             coordinator = self._placement.select_coordinator([item.gateway for item in tickets])
             for ticket in tickets:
-                del self._pool.voters[ticket.voter_index]
+                self._pool.remove_seated_voter(ticket.voter_index)
                 self._seated[ticket.voter_index] = self._runtime.get_monotonic_s(), coordinator
             nonce = self._runtime.rng.randbytes(32)
             self._runtime.send(coordinator, StartCluster(nonce, tickets, is_last))

@@ -7,7 +7,7 @@ from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket, WithdrawTicket
 from ruvera.node.lobby.seating import WaitingVoter
-from ruvera.node.timing import ROUND_TIMEOUT_S, TICKET_LIFETIME_S
+from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICKET_LIFETIME_S
 from ruvera.protocol.frames import JoinHeader
 from ruvera.protocol.join import verify_header
 
@@ -79,6 +79,12 @@ class TicketPool:
             voter.arrived_s = max(voter.first_arrived_s, min(voter.joined_s, voter.arrived_s))
             self._first_arrivals_s[voter_index] = voter.first_arrived_s
 
+    def remove_seated_voter(self, voter_index: int) -> None:
+        """Remove a ticket. A reported voter who returns has a new penalty."""
+        del self.voters[voter_index]
+        if self._context.state.get_report_count(voter_index):
+            self._first_arrivals_s.pop(voter_index, None)
+
     def remove_stale_tickets(self, now_s: float) -> None:
         """Remove the tickets that have expired, or whose voters can no longer be seated."""
         self.voters = {
@@ -91,9 +97,12 @@ class TicketPool:
         """Make each voter reliable after MAX_PENALTY_S, and return whether any became so."""
         has_expired = False
         for voter in self.voters.values():
-            if not voter.is_reliable and now_s - voter.arrived_s >= MAX_PENALTY_S:
+            overdue_s = now_s - voter.first_arrived_s - MAX_PENALTY_S
+            if not voter.is_reliable and overdue_s >= 0:
                 voter.report_count = voter.absence_count = 0
-                voter.arrived_s, has_expired = now_s, True
+                voter.arrived_s = max(voter.arrived_s, now_s - overdue_s)
+                # Each later ticket of the voter has the ledger's counts again.
+                has_expired |= overdue_s < PEER_TIMEOUT_S
         return has_expired
 
     def forget_departed_voters(self) -> None:
