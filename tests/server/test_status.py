@@ -53,3 +53,22 @@ def test_cold_start_states_how_many_servers_it_needs(election):
         [blocker] = status.blocker_details
         assert (blocker.code, blocker.required_server_count) == ("no_majority", 4)
         assert status.live_server_count == 0
+
+
+def test_margin_warning_ends_with_the_result(election):
+    leader = election.world.hosts[election.find_leader()]
+
+    def list_warning_codes():
+        return [item.code for item in StatusBuilder(leader.program, {}).build_status().warnings]
+
+    election.schedule_close(delay_s=20)
+    for offset in (1, 2):
+        election.world.hosts[leader.index - offset].pause()
+    election.world.run_for(5)
+    assert "no_margin" in list_warning_codes()
+    election.world.hosts[leader.index - 1].resume()
+    election.wait_until(lambda: leader.program.context.state.counts, 400, "result")
+    election.world.hosts[leader.index - 1].pause()
+    election.world.run_for(5)
+    assert len(leader.program.context.replica.live_servers) == 3
+    assert "no_margin" not in list_warning_codes()

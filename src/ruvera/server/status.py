@@ -161,7 +161,8 @@ class StatusBuilder:
         manifest = self._context.manifest
         live_count = sum(server.is_live for server in servers)
         closing_quorum = self._context.state.closing_quorum
-        if live_count == manifest.majority or 0 < live_count < closing_quorum:
+        lacks_margin = live_count == manifest.majority or 0 < live_count < closing_quorum
+        if lacks_margin and self._context.state.phase is not Phase.DECRYPTED:
             message = (
                 f"{live_count} servers are live; voting needs {manifest.majority} and closing "
                 f"needs {closing_quorum}, so restart none of them"
