@@ -60,4 +60,6 @@ find no roster. Real traffic does not stop like that, but a trace can.
   states the roster's size, so the root stops waiting once that many are there.
 - Seating in order of arrival put a voter who had waited through an outage into the reserve, where it
   timed out. The order is now that of the casts. A liar gains only an earlier seat.
+- Bursts every few seconds counted as steady traffic and stranded their last voters. A roster that
+  fills four times as fast as the gap before it now brings back the burst's reserve for 10 s.
 - The lobby did not shrink to the intended 650 lines together with the close.

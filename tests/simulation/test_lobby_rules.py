@@ -63,6 +63,12 @@ def test_burst_has_receipts_within_ten_seconds(election, voter_count):
     assert min(list_roster_sizes(election)) >= 20
 
 
+def test_repeated_bursts_are_not_taken_for_steady_traffic(election):
+    for voter_count in 2 * [40, 44, 65, 90]:
+        wait_for_receipts(election, election.add_devices(voter_count, spread_s=1), timeout_s=10)
+        election.world.run_for(3)
+
+
 def test_two_hundred_voters_a_minute_have_receipts_within_ten_seconds(election):
     devices = add_steady_traffic(election, 260, interval_s=0.3)[160:220]
     wait_for_receipts(election, devices)

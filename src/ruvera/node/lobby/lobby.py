@@ -164,6 +164,8 @@ class Lobby:
         is_root, period = self._is_root(), self._clock.period
         min_size = MIN_SET_SIZE if period is Period.GRACE else compute_min_size(wait_s)
         size = self._placement.get_roster_size()
+        if len(reliable) >= size:
+            self._placement.traffic.detect_burst(now_s - reliable[len(reliable) // 2].arrived_s)
         reserve_count = self._reserve.compute_count(reliable, is_root, wait_s)
         if not is_root and self._placement.is_surging():
             reserve_count = 0  # The many partly filled lobbies of a surge are a reserve together.

@@ -88,17 +88,18 @@ class Reserve:
     def compute_count(self, voters: Collection[WaitingVoter], is_root: bool, wait_s: float) -> int:
         """Return how many unexposed voters stay behind when a lobby forms a roster."""
         count = USUAL_ROSTER_SIZE
-        if self._traffic.is_steady():
-            count = MIN_SET_SIZE if is_root and self._traffic.is_heavy() else 0
+        if self._traffic.is_steady() and self._traffic.is_heavy():
+            count = MIN_SET_SIZE if is_root else 0
+        elif self._traffic.is_steady() and is_root:
+            count = 0
         if not self.is_closing(wait_s):
             self._closing_count = 0
             return count
         if is_root:
             # A larger reserve can balance more exposed voters. This one fills within a second.
             self._closing_count = max(self._closing_count, round(self._traffic.get_voter_rate()))
-        exposure_counts = [voter.exposure_count for voter in voters] + [
-            1
-        ] * self._stalled_voter_count
+        exposure_counts = [voter.exposure_count for voter in voters]
+        exposure_counts += [1] * self._stalled_voter_count
         count = max(count, min(compute_required_unexposed(exposure_counts), MAX_COMPANION_COUNT))
         return max(count, SMALL_ROSTER_SIZE, min(self._closing_count, MAX_CLUSTER_SIZE))
 
