@@ -106,9 +106,12 @@ def manifest(run_command, processes):
         yield manifest
 
 
-def test_extension_waits_for_the_end_of_an_outage_and_reopens_voting(manifest, processes):
+def test_extension_waits_for_the_end_of_an_outage_and_reopens_voting(
+    run_command, manifest, processes
+):
     shifted_clock.set_clock(manifest.closes_at_s)
     wait_for_all_servers(manifest, lambda status: status.period == "grace")
+    assert " s left for an extension" in run_command("status --election election").stdout
     for process in processes[:3]:
         process.send_signal(signal.SIGSTOP)
     arguments = f"amend extend {format_time_from_now(2 * HOUR_S)} --election election --yes"

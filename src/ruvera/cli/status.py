@@ -25,7 +25,6 @@ _QUORUM_SEARCH_TIMEOUT_S = 5.0
 _PHASE_DESCRIPTIONS = {
     None: "unknown, because this server is not ready",
     "key_generation": "not open; the servers are generating the election key",
-    "open": "open",
     "closed": "closed; the servers are decrypting the total",
     "decrypted": "closed; `ruvera result` prints the result",
 }
@@ -115,13 +114,18 @@ async def _find_quorum_status(manifest: Manifest) -> StatusResponse | None:
 
 def _describe_phase(status: StatusResponse) -> str:
     # In the ledger, "open" only means that the election key exists.
-    if status.phase == "open" and status.time_s < status.opens_at_s:
+    if status.phase != "open":
+        return _PHASE_DESCRIPTIONS[status.phase]
+    if status.period == "before_opening":
         return "not open; the election key is ready"
-    if status.phase == "open" and status.time_s >= status.closes_at_s:
-        return "closing; the last clusters are finishing"
-    if status.phase == "open" and not status.has_quorum:
-        return "open, but no ballot can be saved without a quorum of servers"
-    return _PHASE_DESCRIPTIONS[status.phase]
+    if status.period == "closed":
+        return "closing; no new ballot is admitted"
+    description = "open"
+    if status.period == "grace":
+        description = f"grace, with {status.remaining_grace_s or 0:.0f} s left for an extension"
+    if not status.has_quorum:
+        description += ", but no ballot can be saved without a quorum of servers"
+    return description
 
 
 def _print_servers(manifest: Manifest, status: StatusResponse) -> None:
