@@ -14,11 +14,12 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import count, product
 from random import Random
-from statistics import median, quantiles
+from statistics import mean, quantiles
 from time import monotonic, process_time
 
 import click
 
+from benchmarks.ledger_messages import VARIANTS, apply_variant
 from benchmarks.replica_processes import Worker, start_workers
 from ruvera.server.storage import initialize_data_directory
 from tests.support.elections import create_test_election
@@ -38,6 +39,7 @@ class Run:
     duration_s: float
     entries_per_s: int
     group_size: int
+    variant: str
     loses_region: bool
 
 
@@ -84,7 +86,10 @@ async def measure_server(run: Run, worker: Worker) -> Report | None:
     data_directory = worker.directory / f"data-{run.number}"
     initialize_data_directory(data_directory, manifest)
     report = Report(sample_interval=max(run.entries_per_s // SAMPLES_PER_S, 1))
-    with worker.run_replica(data_directory, report, run.group_size) as replica:
+    with (
+        apply_variant(run.variant),
+        worker.run_replica(data_directory, report, run.group_size) as replica,
+    ):
         await asyncio.sleep(run.start_s - monotonic())
         if replica.leader_index is None:
             raise RuntimeError(f"server {worker.index}: {replica.describe_blocker()}")
@@ -115,9 +120,9 @@ def format_result(run: Run, reports: list[Report]) -> str:
         raise click.ClickException(f"{reports[0].committed_count} of {submitted_count} committed")
     percentiles = quantiles([value for report in reports for value in report.latencies_s], n=100)
     return (
-        f"{run.entries_per_s:5} entries/s, group size {run.group_size:2}: "
+        f"{run.entries_per_s:5} entries/s, group size {run.group_size:2}, {run.variant}: "
         f"busiest CPU {max(report.cpu_fraction for report in reports):5.1%}, "
-        f"median CPU {median(report.cpu_fraction for report in reports):5.1%}, "
+        f"mean CPU {mean(report.cpu_fraction for report in reports):5.2%}, "
         f"p50 {percentiles[49] * 1000:4.0f} ms, p99 {percentiles[98] * 1000:4.0f} ms, "
         f"longest commit gap {max(report.max_commit_gap_s for report in reports):.2f} s, "
         f"new term: {any(report.has_term_changed for report in reports)}"
@@ -128,6 +133,13 @@ def format_result(run: Run, reports: list[Report]) -> str:
 @click.option("--servers", "server_count", default=200, show_default=True)
 @click.option("--rate", "rates", multiple=True, default=(55, 1100), show_default=True)
 @click.option("--group-size", "group_sizes", multiple=True, default=(1, 17), show_default=True)
+@click.option(
+    "--variant",
+    "variants",
+    multiple=True,
+    default=("all-enabled",),
+    type=click.Choice(list(VARIANTS)),
+)
 @click.option("--duration-s", default=8.0, show_default=True)
 @click.option("--repeats", "repeat_count", default=3, show_default=True)
 @click.option("--lose-region", "loses_region", is_flag=True, help="Stop the leader's region.")
@@ -135,6 +147,7 @@ def run_benchmark(
     server_count: int,
     rates: tuple[int, ...],
     group_sizes: tuple[int, ...],
+    variants: tuple[str, ...],
     duration_s: float,
     repeat_count: int,
     loses_region: bool,
@@ -142,9 +155,9 @@ def run_benchmark(
     """Measure each group size in turn. Latency is from submission to the commit on each server."""
     numbers = count()
     with start_workers(create_test_election(server_count, 1)) as run_task:
-        for rate, _, group_size in product(rates, range(repeat_count), group_sizes):
+        for rate, _, *design in product(rates, range(repeat_count), group_sizes, variants):
             start_s = monotonic() + STARTUP_S
-            run = Run(next(numbers), start_s, duration_s, rate, group_size, loses_region)
+            run = Run(next(numbers), start_s, duration_s, rate, *design, loses_region)
             reports = run_task(partial(measure_server, run))
             click.echo(format_result(run, [report for report in reports if report is not None]))
 

@@ -9,7 +9,7 @@ Run from the repository root: python -m benchmarks.ledger_messages
 
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from itertools import product
 from math import inf
@@ -29,11 +29,18 @@ SATURATION_RATE = 400
 VARIANTS = {
     "all-enabled": None,
     "no-checkpoint-wait": ("leader.CHECKPOINT_WAIT_S", 0),
+    "no-passive-servers": ("leader.FULL_ROUND_INTERVAL_S", 0),
     "no-deferred-submissions": ("submissions.MIN_ROUND_ENTRIES_TO_DEFER", inf),
     "no-longer-rounds": ("leader.ROUND_INTERVAL_PER_ENTRY_S", 0),
     "no-longer-relay-batches": ("relay.FLUSH_DELAY_PER_ENTRY_S", 0),
     "no-longer-fetch-delay": ("catch_up.REORDER_DELAY_PER_ENTRY_S", 0),
 }
+
+
+def apply_variant(name: str) -> AbstractContextManager:
+    """Return a context in which the ledger's constants are those of `VARIANTS[name]`."""
+    variant = VARIANTS[name]
+    return patch(f"ruvera.ledger.{variant[0]}", variant[1]) if variant else nullcontext()
 
 
 def measure_variant(server_count: int, case: tuple[int, str, int]) -> str:
@@ -68,9 +75,8 @@ def measure_variant(server_count: int, case: tuple[int, str, int]) -> str:
         write(*arguments)
 
     world.message_filters.append(count_message)
-    variant = VARIANTS[name]
     with (
-        patch(f"ruvera.ledger.{variant[0]}", variant[1]) if variant else nullcontext(),
+        apply_variant(name),
         patch.object(Server, "commit", time_commit),
         patch.object(Disk, "write", count_write),
     ):

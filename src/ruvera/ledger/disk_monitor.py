@@ -28,7 +28,7 @@ class DiskMonitor:
         if self.is_slow:
             self._write_probe()  # Without a pending write, any disk appears fast.
         started_s = self._wait_started_s = self._clock.get_time_s()
-        self._store.call_when_durable(lambda: self._finish_wait(started_s))
+        self._store.call_after_issued_writes(lambda: self._finish_wait(started_s))
 
     def _finish_wait(self, started_s: float) -> None:
         self.is_slow = self._clock.get_time_s() - started_s > SLOW_WRITE_S

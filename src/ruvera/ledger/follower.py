@@ -100,7 +100,11 @@ class Follower:
         return min((end for end in ends if end[0] > first_index), default=None)
 
     def merge_records(
-        self, first_index: int, is_connected: bool, records: Sequence[LogRecord]
+        self,
+        first_index: int,
+        is_connected: bool,
+        records: Sequence[LogRecord],
+        may_defer: bool = False,
     ) -> bool:
         """Merge an authentic slice of the leader's log, and return whether that was possible.
 
@@ -121,7 +125,7 @@ class Follower:
             if max(read_started_term(record.payload) for record in records) > context.term:
                 context.suspect_leader("its log starts a later term than its own")
                 return False
-            log.replace_suffix(first_index + known_count, records[known_count:])
+            log.replace_suffix(first_index + known_count, records[known_count:], may_defer)
             if log.incarnations.is_superseded(context.server_index, context.nonce):
                 raise SupersededError(context.manifest.servers[context.server_index].name)
         context.matched_size = max(context.matched_size, first_index + len(records))
@@ -134,10 +138,12 @@ class Follower:
             sender, append = self._buffer[key]
             records = [LogRecord(append.term, payload, NO_VERDICT) for payload in append.payloads]
             is_connected = log.has_prefix(append.previous_size, append.previous_root)
-            if not self.merge_records(append.previous_size, is_connected, records):
+            is_passive = self._is_passive(append)
+            if not self.merge_records(append.previous_size, is_connected, records, is_passive):
                 break
             del self._buffer[key]
-            self._send_reply(sender, append)
+            if not is_passive:
+                self._send_reply(sender, append)
         checkpoint = self._pending_checkpoint
         if checkpoint is not None and checkpoint.size <= self._context.matched_size:
             self._pending_checkpoint = None
@@ -146,6 +152,10 @@ class Follower:
     def _is_following(self) -> bool:
         context = self._context
         return self._is_leader_proved and not context.suspicions.is_ignored(context.term_owner)
+
+    def _is_passive(self, append: Append) -> bool:
+        context = self._context
+        return context.server_index in append.passive_servers and not context.deferred_payloads
 
     def _accept_leader(self, sender: int, append: Append) -> bool:
         """Return whether to follow the signer of `append`, and enter its term if it is proved."""

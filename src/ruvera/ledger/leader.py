@@ -49,6 +49,8 @@ MAX_ROUND_INTERVAL_S = 0.18
 # A round waits this long after the previous one for its checkpoint, and then announces it. That
 # saves every server a message. See journal/ledger-rounds.md.
 CHECKPOINT_WAIT_S = 0.13
+# All servers acknowledge a round at this interval. Only the fastest acknowledge those in between.
+FULL_ROUND_INTERVAL_S = 0.25
 # Followers may acknowledge heartbeats and yet withhold their signatures.
 COMMIT_TIMEOUT_S = 2 * QUORUM_TIMEOUT_S
 MAX_UNCOMMITTED_ENTRIES = MAX_BATCH_ENTRIES
@@ -116,6 +118,7 @@ class Leader:
         self._uncommitted = _UncommittedPayloads(context.manifest.fault_limit)
         self._rounds: dict[int, _Round] = {}
         self._last_batch_s = self._next_batch_s = self._last_probe_s = self._last_sent_s = -inf
+        self._next_full_round_s = -inf
         self._commit_deadline_s = self._batch_timer_s = inf
         # Whether a round has been sent that this server's own log does not hold yet.
         self._is_appending = False
@@ -256,11 +259,20 @@ class Leader:
         self._last_batch_s = self._context.clock.get_time_s()
         self._next_batch_s = self._last_batch_s + min(interval_s, MAX_ROUND_INTERVAL_S)
         self._batch_timer_s, self._is_appending = inf, True
-        append = self._build_append(tuple(payloads), checkpoint=checkpoint)
+        append = self._build_append(
+            tuple(payloads), None, checkpoint, self._select_passive_servers()
+        )
         self._send_to_followers(append)
         # Messages leave only when this callback returns. Deferring the local append lets the
         # followers judge and fsync in parallel with the leader.
         self._context.runtime.call_later(0.0, lambda: self._finish_batch(append))
+
+    def _select_passive_servers(self) -> tuple[int, ...]:
+        """Return none if a full round is due, or if the last checkpoint is overdue."""
+        if self._rounds or self._last_batch_s >= self._next_full_round_s:
+            self._next_full_round_s = self._last_batch_s + FULL_ROUND_INTERVAL_S
+            return ()
+        return self._detector.list_passive_servers(self._silent_servers)
 
     def _finish_batch(self, append: Append) -> None:
         if not self._is_stopped:
@@ -281,6 +293,7 @@ class Leader:
         payloads: tuple[bytes, ...],
         authority: Authority | None = None,
         checkpoint: Checkpoint | None = None,
+        passive_servers: tuple[int, ...] = (),
     ) -> Append:
         context, log = self._context, self._context.log
         # Followers recognize a replay by its send time, so no two rounds may share one.
@@ -296,6 +309,7 @@ class Leader:
             lagging_servers=context.lagging_servers,
             authority=authority,
             checkpoint=checkpoint,
+            passive_servers=passive_servers,
         )
         return sign_leader_message(context.manifest, context.signing_key, append)
 

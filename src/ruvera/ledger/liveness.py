@@ -1,7 +1,7 @@
 """The leader's failure detector."""
 
 from collections.abc import Collection
-from math import inf
+from math import ceil, inf
 
 from ruvera.election.limits import compute_closing_quorum
 from ruvera.ledger.context import ReplicaContext
@@ -19,6 +19,8 @@ SLOW_DISK_TIMEOUT_S = 30.0
 SILENCE_TIMEOUT_S = 0.5
 # How long a server that was live under the previous leader stays so without any reply.
 NEW_TERM_GRACE_S = 0.4
+# The share of all servers that signs each round beyond a majority, so that no one server delays it.
+SPARE_SIGNER_SHARE = 0.1
 
 
 class FailureDetector:
@@ -75,6 +77,13 @@ class FailureDetector:
         servers = {i for i in self._slow_disk_servers if self._last_contact_s[i] > oldest_s}
         servers.update(i for i in live_servers if self._lag_s[i] > CONGESTED_LAG_S)
         return tuple(sorted(servers))
+
+    def list_passive_servers(self, silent_servers: Collection[int]) -> tuple[int, ...]:
+        """Return the live servers whose signatures arrive too late for a checkpoint."""
+        manifest = self._context.manifest
+        signer_count = manifest.majority + ceil(SPARE_SIGNER_SHARE * manifest.server_count)
+        servers = [server for server in self._context.live_servers if server not in silent_servers]
+        return tuple(sorted(servers, key=self._lag_s.__getitem__)[signer_count:])
 
     def list_silent_servers(self, now_s: float) -> list[int]:
         """Return the peers that have not acknowledged for SILENCE_TIMEOUT_S."""

@@ -4,6 +4,7 @@ from array import array
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Sequence
+from functools import partial
 from itertools import islice
 from typing import Protocol
 
@@ -25,6 +26,8 @@ REPLAY_SLICE_ENTRIES = 256
 CACHE_ENTRIES = 2048
 MAX_UNSYNCED_ENTRIES = 4096
 MAX_PENDING_CALLBACKS = 1024
+# Far below MAX_UNSYNCED_ENTRIES, so that a leader cannot make a passive server backlogged.
+MAX_DEFERRED_ENTRIES = 128
 
 
 def get_rank(checkpoint: Checkpoint | None) -> tuple[int, int, bytes]:
@@ -129,9 +132,10 @@ class Log:
             self._saved_checkpoint = self.verified_checkpoint
         return not records
 
-    def append_records(self, records: Sequence[LogRecord]) -> None:
+    def append_records(self, records: Sequence[LogRecord], may_defer: bool = False) -> None:
         """Add `records` at the end, judging those with NO_VERDICT, and start to write them.
 
+        With `may_defer`, they can wait for the next write, which saves an fsync.
         Their terms follow from the TermStarted entries, since no root covers `LogRecord.term`.
         """
         first_index, term, judged_records = self.size, self.get_last_term(self.size), []
@@ -140,8 +144,12 @@ class Log:
             judged_records.append(self._apply_record(term, record))
         self._cache.extend(judged_records)
         self._unsynced_count += len(records)
-        self._store.write_records(first_index, judged_records)
-        self._store.call_when_durable(lambda: self._evict_records(len(records)))
+        on_durable = partial(self._evict_records, len(records))
+        if may_defer and self._unsynced_count <= MAX_DEFERRED_ENTRIES:
+            self._store.defer_records(first_index, judged_records, on_durable)
+        else:
+            self._store.write_records(first_index, judged_records)
+            self._store.call_when_durable(on_durable)
 
     def count_known_records(self, first_index: int, records: Sequence[LogRecord]) -> int:
         """Return how many leading `records` have this log's payloads from `first_index` on."""
@@ -151,11 +159,13 @@ class Log:
                 return known_count
         return len(own_records)
 
-    def replace_suffix(self, first_index: int, records: Sequence[LogRecord]) -> None:
+    def replace_suffix(
+        self, first_index: int, records: Sequence[LogRecord], may_defer: bool
+    ) -> None:
         """Replace the uncommitted entries from `first_index` on, if any, with `records`."""
         if first_index < self.size:
             self._truncate(first_index)
-        self.append_records(records)
+        self.append_records(records, may_defer)
 
     def commit(self, checkpoint: Checkpoint, *, is_verified: bool) -> None:
         """Commit the entries under `checkpoint`, all of which this log must hold."""

@@ -121,7 +121,8 @@ class RejoinRequest(Record, frozen=True, tag="ledger.rejoin"):
 class Append(Record, frozen=True, tag="ledger.append"):
     """One round of replication, signed by the leader. Without payloads, a heartbeat.
 
-    `checkpoint` replaces the Commit of an earlier round.
+    `checkpoint` replaces the Commit of an earlier round. `passive_servers` judge this round, but
+    write and acknowledge it only together with a later one.
     """
 
     term: Index
@@ -134,6 +135,7 @@ class Append(Record, frozen=True, tag="ledger.append"):
     lagging_servers: tuple[Index, ...]
     authority: Authority | None = None
     checkpoint: Checkpoint | None = None
+    passive_servers: tuple[Index, ...] = ()
     signature: bytes = b""
 
     @property

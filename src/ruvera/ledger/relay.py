@@ -51,6 +51,8 @@ class FanOut:
     ) -> None:
         """Send `message`, by way of servers that acknowledged their group's latest round."""
         rng = self._runtime.rng
+        if isinstance(message, Append):
+            silent = {*silent, *message.passive_servers}
         for region in self._groups_by_region:
             groups = []
             for servers in region:

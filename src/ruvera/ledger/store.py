@@ -58,6 +58,8 @@ class LedgerStore:
         self._storage = storage
         self._issued_write_count = 0
         self._durable_write_count = 0
+        self._deferred_operations: list[Put | DeleteRange] = []
+        self._deferred_callbacks: list[Callable[[], None]] = []
         self._callbacks: deque[tuple[int, Callable[[], None]]] = deque()
 
     @property
@@ -67,6 +69,12 @@ class LedgerStore:
 
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         """Run `callback` once every earlier write is durable, which may be at once."""
+        if self._deferred_operations:
+            self._write([])
+        self.call_after_issued_writes(callback)
+
+    def call_after_issued_writes(self, callback: Callable[[], None]) -> None:
+        """Run `callback` once every earlier write that is not deferred is durable."""
         if self._durable_write_count == self._issued_write_count:
             callback()
         else:
@@ -101,14 +109,16 @@ class LedgerStore:
             records.append(_decode_row(_RECORD_DECODER, key, value, f"entry {index}"))
         return records
 
+    def defer_records(
+        self, first_index: int, records: Sequence[LogRecord], on_durable: Callable[[], None]
+    ) -> None:
+        """Store `records` from `first_index` on, as part of the next write that is issued."""
+        self._deferred_operations += _encode_records(first_index, records)
+        self._deferred_callbacks.append(on_durable)
+
     def write_records(self, first_index: int, records: Sequence[LogRecord]) -> None:
         """Store `records` from `first_index` on."""
-        self._write(
-            [
-                _encode_row(Table.LOG, _encode_index(index), record)
-                for index, record in enumerate(records, first_index)
-            ]
-        )
+        self._write(_encode_records(first_index, records))
 
     def truncate_records(self, size: int) -> None:
         """Delete every record from index `size` on."""
@@ -156,6 +166,9 @@ class LedgerStore:
 
     def _write(self, operations: Sequence[Put | DeleteRange]) -> None:
         self._issued_write_count += 1
+        operations = [*self._deferred_operations, *operations]
+        self._callbacks += [(self._issued_write_count, item) for item in self._deferred_callbacks]
+        self._deferred_operations, self._deferred_callbacks = [], []
         self._storage.write(operations, self._handle_durable_write)
 
     def _handle_durable_write(self) -> None:
@@ -175,6 +188,13 @@ def _compute_checksum(key: bytes, body: bytes) -> bytes:
 def _encode_row(table: Table, key: bytes, value: Record) -> Put:
     body = bytes([STORE_VERSION]) + encode(value)
     return Put(table, key, _compute_checksum(key, body) + body)
+
+
+def _encode_records(first_index: int, records: Sequence[LogRecord]) -> list[Put]:
+    return [
+        _encode_row(Table.LOG, _encode_index(index), record)
+        for index, record in enumerate(records, first_index)
+    ]
 
 
 def _decode_row(decoder: Decoder[T], key: bytes, value: bytes, description: str) -> T:
