@@ -10,8 +10,6 @@ from dataclasses import dataclass, field
 from hmac import compare_digest
 from math import inf, nextafter
 
-from msgspec.structs import replace
-
 from ruvera.election.checkpoint import (
     Checkpoint,
     ServerSignature,
@@ -121,9 +119,6 @@ class Leader:
         self._rounds: dict[int, _Round] = {}
         self._last_batch_s = self._next_batch_s = self._last_probe_s = self._last_sent_s = -inf
         self._next_full_round_s = -inf
-        # The servers that get no message until the next full round, and the entries that they lack.
-        self._batched_servers: frozenset[int] = frozenset()
-        self._batched_payloads: tuple[bytes, ...] = ()
         self._commit_deadline_s = self._batch_timer_s = inf
         # Whether a round has been sent that this server's own log does not hold yet.
         self._is_appending = False
@@ -277,9 +272,7 @@ class Leader:
         if self._rounds or self._last_batch_s >= self._next_full_round_s:
             self._next_full_round_s = self._last_batch_s + FULL_ROUND_INTERVAL_S
             return ()
-        return tuple(self._batched_servers) or self._detector.list_passive_servers(
-            self._silent_servers
-        )
+        return self._detector.list_passive_servers(self._silent_servers)
 
     def _finish_batch(self, append: Append) -> None:
         if not self._is_stopped:
@@ -293,25 +286,7 @@ class Leader:
         self._append_locally(append)
 
     def _send_to_followers(self, message: Append | Commit) -> None:
-        context, ranks_s, silent = self._context, self._detector.relay_ranks_s, self._silent_servers
-        if isinstance(message, Append) and message.passive_servers:
-            self._batched_servers = frozenset(message.passive_servers)
-            self._batched_payloads += message.payloads
-        self._fan_out.send_message(message, ranks_s, silent, self._batched_servers)
-        if isinstance(message, Append) and not message.passive_servers and self._batched_servers:
-            size = message.previous_size - len(self._batched_payloads)
-            batch = replace(
-                message,
-                previous_size=size,
-                previous_root=context.log.get_root(size),
-                payloads=self._batched_payloads + message.payloads,
-                checkpoint=message.checkpoint or context.log.checkpoint,
-            )
-            batch = sign_leader_message(context.manifest, context.signing_key, batch)
-            self._fan_out.send_message(
-                batch, ranks_s, silent, {*context.peers} - self._batched_servers
-            )
-            self._batched_servers, self._batched_payloads = frozenset(), ()
+        self._fan_out.send_message(message, self._detector.relay_ranks_s, self._silent_servers)
 
     def _build_append(
         self,

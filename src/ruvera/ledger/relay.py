@@ -47,11 +47,7 @@ class FanOut:
                 self._groups_by_region.append(groups)
 
     def send_message(
-        self,
-        message: Append | Commit,
-        last_round_s: Sequence[float],
-        silent: Collection[int],
-        excluded: Collection[int] = (),
+        self, message: Append | Commit, last_round_s: Sequence[float], silent: Collection[int]
     ) -> None:
         """Send `message`, by way of servers that acknowledged their group's latest round."""
         rng = self._runtime.rng
@@ -59,23 +55,17 @@ class FanOut:
             silent = {*silent, *message.passive_servers}
         for region in self._groups_by_region:
             groups = []
-            for members in region:
-                if not (servers := tuple(server for server in members if server not in excluded)):
-                    continue
+            for servers in region:
                 latest_s = max([last_round_s[server] for server in servers])
                 relay = rng.choice(
                     [server for server in servers if last_round_s[server] == latest_s]
                 )
                 reply_count = sum([server not in silent for server in servers])
                 groups.append(RelayGroup(relay, servers, reply_count))
-            if not groups:
-                continue
             groups.sort(key=lambda group: (-last_round_s[group.relay], rng.random()))
             self._runtime.send(groups[0].relay, RelayRequest(groups[0], tuple(groups[1:]), message))
         if self._direct_followers:
-            self._runtime.broadcast(
-                [i for i in self._direct_followers if i not in excluded], message
-            )
+            self._runtime.broadcast(self._direct_followers, message)
 
     def send_probe(self, heartbeat: Append, silent: Collection[int]) -> None:
         """Send `heartbeat` directly to the `silent` servers that their relays may not reach."""
