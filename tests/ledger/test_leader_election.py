@@ -2,7 +2,7 @@
 
 import pytest
 
-from ruvera.ledger.messages import VoteRequest
+from ruvera.ledger.messages import PreVoteRequest, VoteRequest
 from tests.support.replicas import start_cluster
 
 
@@ -21,6 +21,35 @@ def test_one_candidate_replaces_a_lost_region_of_200_servers_within_2_s():
         cluster.world.run_for(0.05)
         assert all(set(survivors) <= set(r.live_servers) for r in cluster.list_replicas())
     assert all(replica.live_servers == survivors for replica in cluster.list_replicas())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_under_light_load_is_replaced_within_1_s(seed):
+    cluster = start_cluster(25, seed)
+    cluster.commit_payloads(5)
+    cluster.crash_servers([cluster.find_leader()])
+    cluster.world.run_until(lambda: cluster.find_leader() is not None, timeout_s=1)
+
+
+def test_leader_under_heavy_load_survives_a_stall_of_1_s():
+    cluster = start_cluster(9)
+    leader = cluster.find_leader()
+    cluster.commit_payloads(100)
+    cluster.commit_payloads(1)
+    cluster.hosts[leader].pause()
+    cluster.world.run_for(1)
+    cluster.hosts[leader].resume()
+    cluster.world.run_for(1)
+    assert cluster.find_leader() == leader
+
+
+def test_follower_stays_live_during_its_early_pre_vote():
+    cluster = start_cluster(5)
+    follower, requests = cluster.list_followers()[0], cluster.record_messages(PreVoteRequest)
+    cluster.world.block_links([cluster.find_leader()], [follower])
+    cluster.world.run_for(0.9)
+    assert {sender for sender, _, _ in requests} == {follower}
+    assert cluster.get_replica(follower).is_live
 
 
 def test_isolated_follower_does_not_disrupt_the_leader():

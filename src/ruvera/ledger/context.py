@@ -76,6 +76,8 @@ class ReplicaContext:
         self.has_leader = False
         # The number of entries in the latest round, as a measure of the ledger's load.
         self.round_entry_count = 0
+        # The maximum of `round_entry_count`, which decays with each round.
+        self.peak_round_entry_count = 0.0
         # Submitted payloads that leave with the next acknowledgement.
         self.deferred_payloads: list[bytes] = []
         self.term_listeners: list[Callable[[], None]] = []

@@ -14,6 +14,8 @@ from ruvera.ledger.terms import ReportedTerms
 from ruvera.ledger.vetoes import Vetoes
 from ruvera.ledger.voter import ELECTION_TIMEOUT_S, Voter
 
+# A candidate waits for longer than a lease, so that the leases of its voters have expired too.
+CANDIDACY_LEASE_COUNT = 1.5
 REPLY_TIMEOUT_S = 1.0
 # The vote waits for two consecutive fsyncs, the candidate's and the voter's.
 VOTE_TIMEOUT_S = 2.5
@@ -56,10 +58,11 @@ class LeaderElection:
         """Detect the leader's failure, and start or expire a campaign."""
         context = self._context
         now_s = context.clock.get_time_s()
-        if context.has_leader and now_s - context.last_append_s < ELECTION_TIMEOUT_S:
+        if self._voter.has_recent_leader(CANDIDACY_LEASE_COUNT):
             self.record_leader()
             return
-        context.has_leader = False
+        # A pre-vote is harmless, whereas a server without a leader refuses voters.
+        context.has_leader &= now_s - context.last_append_s < ELECTION_TIMEOUT_S
         if self._campaign is not None:
             if now_s >= self._campaign.deadline_s:
                 self._expire_campaign(self._campaign)
@@ -130,7 +133,8 @@ class LeaderElection:
     def handle_vote_reply(self, sender: int, reply: VoteReply) -> None:
         """Count a reply, and advance the campaign if it completes a quorum."""
         context, campaign = self._context, self._campaign
-        if campaign is None or reply.request_id != campaign.request_id or context.has_leader:
+        has_leader = self._voter.has_recent_leader()
+        if campaign is None or reply.request_id != campaign.request_id or has_leader:
             return
         self._terms.record_term(sender, reply.status.term)
         status = self._demote_superseded(sender, reply.status, campaign.status)

@@ -20,6 +20,7 @@ from ruvera.ledger.messages import (
 from ruvera.ledger.payloads import read_started_term, verify_round_size
 
 MAX_BUFFERED_ROUNDS = 64
+PEAK_DECAY_FACTOR = 0.98
 # The budget for announced checkpoints: one in 4 s with 200 servers, which is 0.2% of a core.
 VERIFIED_SIGNATURES_PER_S = 25
 
@@ -72,6 +73,9 @@ class Follower:
             context.record_leader_contact()
             context.live_servers = append.live_servers
             context.round_entry_count = len(append.payloads)
+            context.peak_round_entry_count = max(
+                len(append.payloads), PEAK_DECAY_FACTOR * context.peak_round_entry_count
+            )
             context.lagging_servers = append.lagging_servers
         if append.checkpoint is not None:
             self.handle_checkpoint(append.checkpoint)

@@ -17,8 +17,11 @@ from ruvera.ledger.quorum import COLD_START_DELAY_S
 from ruvera.ledger.terms import ReportedTerms
 
 ELECTION_TIMEOUT_S = 1.2
-# A server supports no other candidate while it has heard from a leader within this time.
-LEADER_LEASE_S = 0.8
+# A server supports no other candidate while it has heard from a leader within its lease. Large
+# rounds show a load under which a working leader and its relays stall for longer.
+MIN_LEADER_LEASE_S = 0.4
+LEADER_LEASE_PER_ENTRY_S = 0.004
+MAX_LEADER_LEASE_S = 0.8
 # Times f, the least mean time between two votes for one candidate. Each vote ends all campaigns in
 # earlier terms, so f malicious candidates must leave time for an honest one.
 VOTE_INTERVAL_S = 2 * ELECTION_TIMEOUT_S
@@ -40,6 +43,13 @@ class Voter:
         self._terms = terms
         self._next_vote_s = [-inf] * context.manifest.server_count
 
+    def has_recent_leader(self, lease_count: float = 1.0) -> bool:
+        """Return whether this server has heard from its leader within `lease_count` leases."""
+        context = self._context
+        lease_s = MIN_LEADER_LEASE_S + LEADER_LEASE_PER_ENTRY_S * context.peak_round_entry_count
+        silence_s = context.clock.get_time_s() - context.last_append_s
+        return context.has_leader and silence_s < lease_count * min(lease_s, MAX_LEADER_LEASE_S)
+
     def build_status(self) -> VoterStatus:
         """Return this server's current status."""
         context = self._context
@@ -52,7 +62,7 @@ class Voter:
             nonce=context.nonce,
             is_member=context.is_member,
             has_data=context.has_data,
-            has_leader=context.has_leader and now_s - context.last_append_s < LEADER_LEASE_S,
+            has_leader=self.has_recent_leader(),
             has_cold_start_delay_elapsed=now_s - self.last_progress_s >= COLD_START_DELAY_S,
             has_recovery_consent=context.has_recovery_consent,
         )
