@@ -259,20 +259,18 @@ class Leader:
         self._last_batch_s = self._context.clock.get_time_s()
         self._next_batch_s = self._last_batch_s + min(interval_s, MAX_ROUND_INTERVAL_S)
         self._batch_timer_s, self._is_appending = inf, True
-        append = self._build_append(
-            tuple(payloads), None, checkpoint, self._select_passive_servers()
-        )
+        # If a checkpoint is overdue, the fastest servers may have failed.
+        is_steady = checkpoint is not None and not self._rounds
+        if is_steady and self._last_batch_s < self._next_full_round_s:
+            passive_servers = self._detector.list_passive_servers(self._silent_servers)
+        else:
+            passive_servers = ()
+            self._next_full_round_s = self._last_batch_s + FULL_ROUND_INTERVAL_S
+        append = self._build_append(tuple(payloads), None, checkpoint, passive_servers)
         self._send_to_followers(append)
         # Messages leave only when this callback returns. Deferring the local append lets the
         # followers judge and fsync in parallel with the leader.
         self._context.runtime.call_later(0.0, lambda: self._finish_batch(append))
-
-    def _select_passive_servers(self) -> tuple[int, ...]:
-        """Return none if a full round is due, or if the last checkpoint is overdue."""
-        if self._rounds or self._last_batch_s >= self._next_full_round_s:
-            self._next_full_round_s = self._last_batch_s + FULL_ROUND_INTERVAL_S
-            return ()
-        return self._detector.list_passive_servers(self._silent_servers)
 
     def _finish_batch(self, append: Append) -> None:
         if not self._is_stopped:
