@@ -76,6 +76,8 @@ class LeaderMonitor:
         is_due = state.phase is Phase.OPEN and (
             state.is_total_final if has_grace_ended else self._clock.is_transition_overdue(0.0)
         )
+        # A leader that resumes its term after an outage is not responsible for that time.
+        is_due &= self._context.replica.leader_index is not None
         step = (self._context.replica.term, state.grace_started_index, state.grace_ended_index)
         was_due, self._due_step = step == self._due_step, step if is_due else None
         return f"closing made no progress for {INTERVAL_S:g} s" if is_due and was_due else None
