@@ -45,6 +45,7 @@ class MaliciousElection(SimulatedElection):
         for name in ("disk", "runtime", "storage", "program", "clock_rate"):
             setattr(old_host, name, getattr(host, name))
         old_host.runtime.host = old_host
+        has_rejoined = old_host.program.context.replica.is_ready
         host.runtime = host.storage = host.program = None
         host.restore_disk(disk)
         host.start()
@@ -52,6 +53,9 @@ class MaliciousElection(SimulatedElection):
 
         def stop_old_process() -> None:
             world.duplicates.pop(index)[0].crash()
+            # The first machine may have rejoined last, and so superseded the second process.
+            if not has_rejoined or ForkError in map(type, old_host.exit_errors):
+                self.crash_server(index)
             host.start()
 
         return stop_old_process
