@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ruvera.ledger.messages import Submit
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.gateway import gateway as gateway_module
 from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
@@ -88,9 +89,12 @@ def test_welcome_has_the_receipt_of_a_counted_voter_and_no_key_outside_the_roll(
 
 def test_cast_waits_for_a_key_generation_that_misses_the_opening_time():
     with SimulatedElection(0, 5) as election:
-        election.crash_server(4)
+        world = election.world
+        world.message_filters.append(lambda *items: world.now_s > 4 or type(items[2]) is not Submit)
+        world.run_for(2)
         devices = election.add_devices(20, reading_s=0, rtt_ms=20)
-        election.world.hosts[3].extra_fsync_s = 1
+        world.run_for(2)
+        assert election.get_state().election_key is None
         wait_for_receipts(election, devices)
 
 
@@ -346,6 +350,21 @@ def test_gateway_without_any_route_to_the_lobby_sends_its_voters_elsewhere(elect
     devices = election.add_devices(10, region=host.region)
     devices += election.add_devices(10, region=others[0].region)
     wait_for_receipts(election, devices, timeout_s=40)
+
+
+def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewhere(
+    election, monkeypatch
+):
+    world, host = election.world, select_follower(election)
+    coordinator = 4 if election.find_leader() == 0 else 0
+    monkeypatch.setattr(Placement, "select_coordinator", lambda *_: coordinator)
+    deals = record_frames(election, frames.Deal)
+    devices = election.add_devices(20, region=host.region, rtt_ms=70)
+    world.run_until(lambda: deals, 30, poll_interval_s=0.001)
+    world.block_links([coordinator], [host.index])
+    world.message_filters.append(lambda *arguments: not isinstance(arguments[2], Envelope))
+    wait_for_receipts(election, devices, timeout_s=30)
+    assert election.list_exposed_voters() == []
 
 
 def test_gateways_isolated_for_minutes_do_not_dissolve_a_healthy_cluster(election):
