@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.ledger.messages import Submit
+from ruvera.ledger.replica import Replica
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.gateway import gateway as gateway_module
 from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
@@ -310,6 +311,16 @@ def test_idle_gateway_queues_voters_while_their_coordinator_lags(election, monke
     election.world.hosts[coordinator].extra_fsync_s = 0.8
     election.add_devices(300, spread_s=4, region=host.region, rtt_ms=200)
     election.wait_until(lambda: host.program.gateway.queued_count, 5, "queue")
+
+
+@pytest.mark.parametrize("is_surging", [False, True])
+def test_ledger_lag_limits_a_hundred_voters_except_in_a_surge(election, monkeypatch, is_surging):
+    monkeypatch.setattr(Placement, "is_surging", lambda _: is_surging)
+    monkeypatch.setattr(Replica, "is_lagging", True)
+    for voter_index in range(100):
+        RawDevice(election, 3, election.create_hello(voter_index))
+    election.world.run_for(1)
+    assert election.world.hosts[3].program.gateway.is_overloaded is not is_surging
 
 
 @pytest.mark.parametrize("server_count", [20])

@@ -46,9 +46,9 @@ MAX_CASTS_PER_VOTER = 3
 MAX_ADMISSIONS_PER_ITERATION = 8
 MAX_RETRY_DELAY_S = ROUND_TIMEOUT_S
 CONGESTED_LAG_S = 0.08
-# Lag in the ledger often comes from a relay or the leader, and fewer voters than this would leave
-# the other servers idle.
-MIN_LIMIT_FOR_LEDGER_LAG = 2 * MIN_LIMIT
+# In a surge, lag in the ledger often comes from a relay or the leader, and fewer voters than this
+# would leave the other servers idle.
+MIN_SURGE_VOTER_COUNT = 2 * MIN_LIMIT
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
 
@@ -335,7 +335,8 @@ class Gateway:
             self._limit.record_sample(voter_count, lag_s > LEADER_CONGESTED_LAG_S, min_limit=1)
         else:
             # The ledger's view also covers queues in the network, on the disk and at the leader.
-            is_lagging = voter_count > MIN_LIMIT_FOR_LEDGER_LAG and (
+            is_exempt = voter_count <= MIN_SURGE_VOTER_COUNT and self._placement.is_surging()
+            is_lagging = not is_exempt and (
                 self._context.replica.is_lagging or self._admitted.has_lagging_coordinators()
             )
             self._limit.record_sample(voter_count, is_lagging or lag_s > CONGESTED_LAG_S)
