@@ -46,5 +46,7 @@ def test_receipt_verifies_and_covers_the_ledger():
 
 def test_unknown_entry_version_is_named():
     payload, _ = read_ledger()[0]
-    with pytest.raises(VerificationError, match="unsupported ledger entry version 3; expected 1 to 2"):
+    with pytest.raises(
+        VerificationError, match="unsupported ledger entry version 3; expected 1 to 2"
+    ):
         decode_entry(b"\x03" + payload[1:])
