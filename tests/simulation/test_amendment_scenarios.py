@@ -35,7 +35,7 @@ def test_either_the_amendment_or_the_ballot_under_the_old_code_takes_effect(
     with SimulatedElection(seed=1, server_count=5) as election:
         election.wait_until_open()
         for step in range(3, 16):
-            devices = election.add_devices(1, rtt_ms=19) + election.add_devices(31, rtt_ms=20)
+            devices = election.add_devices(1, rtt_ms=19) + election.add_devices(39, rtt_ms=20)
             election.world.run_for(0.002 * step**2)
             voter_index = devices[0].row.voter_index
             submit_amendment(election, kind, voter_index=voter_index, public_key=public_key)
