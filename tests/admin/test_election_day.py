@@ -24,7 +24,7 @@ from ruvera.election.credentials import parse_code
 from ruvera.election.manifest import load_manifest
 from ruvera.protocol.outcome import Outcome
 from ruvera.simulator.processes import reserve_port
-from tests.admin import shifted_clock
+from tests.admin import server_launcher
 from tests.compatibility.servers import format_server_options, is_server_ready
 from tests.end_to_end.commands import start_ruvera, wait_for_output, wait_until
 
@@ -93,11 +93,11 @@ def manifest(run_command, processes):
             "manifest create election.toml --inventory inventory.toml --public-keys public "
             "--election election"
         )
-        shifted_clock.set_clock(time.time())
+        server_launcher.set_clock(time.time())
         for name in names:
             run_command(f"init {format_server_options(name)}")
             arguments = f"server {format_server_options(name)} --listen {HOST}".split()
-            command = [sys.executable, shifted_clock.__file__, *arguments]
+            command = [sys.executable, server_launcher.__file__, *arguments]
             processes.append(stack.enter_context(subprocess.Popen(command)))
             stack.callback(processes[-1].kill)
         manifest = load_manifest(Path("election"))
@@ -109,7 +109,7 @@ def manifest(run_command, processes):
 def test_extension_waits_for_the_end_of_an_outage_and_reopens_voting(
     run_command, manifest, processes
 ):
-    shifted_clock.set_clock(manifest.closes_at_s)
+    server_launcher.set_clock(manifest.closes_at_s)
     wait_for_all_servers(manifest, lambda status: status.period == "grace")
     assert " s left for an extension" in run_command("status --election election").stdout
     for process in processes[:3]:
@@ -174,7 +174,7 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     for link in new_codes.values():
         run_command(f"receipt --election election --code {link}")
 
-    shifted_clock.set_clock(time.time() + 7 * HOUR_S)
+    server_launcher.set_clock(time.time() + 7 * HOUR_S)
     wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
     run_command("export --election election --output record")
     output = run_command("verify record").stdout

@@ -1,9 +1,15 @@
-"""Runs `ruvera` with a wall clock that is ahead by the seconds in the file OFFSET_PATH."""
+"""Runs `ruvera` with a wall clock that is ahead by the seconds in the file OFFSET_PATH.
+
+A coordinator also waits longer for a deal. All of a test's devices share one thread, and one that
+a busy machine delays would be excluded, and then find no second cluster.
+"""
 
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 from ruvera.cli.main import main
+from ruvera.node.timing import DEVICE_TIMEOUT_S
 
 OFFSET_PATH = Path("clock-offset")
 
@@ -18,4 +24,5 @@ def set_clock(time_s):
 if __name__ == "__main__":
     get_real_time_s = time.time
     time.time = lambda: get_real_time_s() + float(OFFSET_PATH.read_text())
-    main()
+    with patch("ruvera.node.coordinator.dealing.BASE_DEAL_TIMEOUT_S", DEVICE_TIMEOUT_S):
+        main()
