@@ -41,7 +41,7 @@ A model followed the guides on five local servers with 63 members, before it rea
 It raced against closing times 3 to 15 s away. It now shifts the servers' wall clocks. We expected exactly 20 voters
 to form one cluster at any speed. On two cores shared with three busy loops and a second test, a cast was still
 pending after a minute in 3 of 6 runs, with one cluster committed. The likely cause is a device that missed the
-0.4 s deal timeout, and then had no second cluster. The test's servers now wait 10 s for a deal, and 8 of 8 runs
+0.4 s deal timeout, and then had no second cluster. The test's servers now wait 10 s for a deal, and 10 of 10 runs
 passed. An earlier series with this change, at a load average of 50, was inconclusive: five runs passed, and at
 least two reached our 75 s limit about 30 s after their servers had started. A real voter in a small election can
 be left alone in the same way.
