@@ -41,6 +41,7 @@ class Run:
     group_size: int
     variant: str
     loses_region: bool
+    judge_us: int
 
 
 @dataclass
@@ -48,6 +49,7 @@ class Report:
     """What one server observed. It is also the replica's state machine."""
 
     sample_interval: int
+    judge_us: int
     uncommitted: deque[bytes] = field(default_factory=deque)
     latencies_s: array = field(default_factory=lambda: array("f"))
     size: int = 0
@@ -60,6 +62,9 @@ class Report:
     root: bytes | None = None
 
     def append(self, payload: bytes, known_verdict: bytes | None = None) -> bytes:
+        end_s = monotonic() + self.judge_us / 1e6
+        while monotonic() < end_s:
+            pass
         self.uncommitted.append(payload)
         return b"accepted"
 
@@ -85,7 +90,7 @@ async def measure_server(run: Run, worker: Worker) -> Report | None:
     manifest, rng = worker.election.manifest, Random(f"{run.number}/{worker.index}")
     data_directory = worker.directory / f"data-{run.number}"
     initialize_data_directory(data_directory, manifest)
-    report = Report(sample_interval=max(run.entries_per_s // SAMPLES_PER_S, 1))
+    report = Report(max(run.entries_per_s // SAMPLES_PER_S, 1), run.judge_us)
     with (
         apply_variant(run.variant),
         worker.run_replica(data_directory, report, run.group_size) as replica,
@@ -143,6 +148,7 @@ def format_result(run: Run, reports: list[Report]) -> str:
 @click.option("--duration-s", default=8.0, show_default=True)
 @click.option("--repeats", "repeat_count", default=3, show_default=True)
 @click.option("--lose-region", "loses_region", is_flag=True, help="Stop the leader's region.")
+@click.option("--judge-us", default=0, help="CPU time to spend on each entry, as rules would.")
 def run_benchmark(
     server_count: int,
     rates: tuple[int, ...],
@@ -151,13 +157,14 @@ def run_benchmark(
     duration_s: float,
     repeat_count: int,
     loses_region: bool,
+    judge_us: int,
 ) -> None:
     """Measure each group size in turn. Latency is from submission to the commit on each server."""
     numbers = count()
     with start_workers(create_test_election(server_count, 1)) as run_task:
         for rate, _, *design in product(rates, range(repeat_count), group_sizes, variants):
             start_s = monotonic() + STARTUP_S
-            run = Run(next(numbers), start_s, duration_s, rate, *design, loses_region)
+            run = Run(next(numbers), start_s, duration_s, rate, *design, loses_region, judge_us)
             reports = run_task(partial(measure_server, run))
             click.echo(format_result(run, [report for report in reports if report is not None]))
 
