@@ -44,7 +44,8 @@ def test_one_of_two_committed_branches_wins(server_count, seed):
         assert count_commits(b"not branch")  # Its checkpoint is the larger one.
 
 
-def test_committed_entry_survives_longer_logs_without_it():
+def fork_with_longer_losing_branch():
+    """Return a cluster whose leader has crashed, and the followers that lack a committed entry."""
     cluster = start_cluster_with_malicious_leader(5)
     leader, followers = cluster.find_leader(), cluster.list_followers()
     cluster.allow_forks()
@@ -53,6 +54,19 @@ def test_committed_entry_survives_longer_logs_without_it():
     cluster.get_replica(leader).submit(b"longer")
     cluster.world.run_for(0.21)
     cluster.crash_servers([leader])
+    return cluster, followers[2:]
+
+
+def test_one_conflict_informs_every_server_on_the_losing_branch():
+    cluster, losing_servers = fork_with_longer_losing_branch()
+    logs = [cluster.get_context(server).log for server in losing_servers]
+    cluster.world.run_until(lambda: any(log.is_on_losing_branch for log in logs), 10)
+    cluster.world.run_for(0.1)
+    assert all(log.is_on_losing_branch for log in logs)
+
+
+def test_committed_entry_survives_longer_logs_without_it():
+    cluster, _ = fork_with_longer_losing_branch()
     cluster.world.run_for(2)
     cluster.wait_until_honest_servers_agree(timeout_s=30)
     assert all(server.has_committed(b"branch") for server in cluster.list_honest_servers())

@@ -32,7 +32,8 @@ class ForkResolver:
             self._restart_from(verified.size if verified else 0)
             return
         if verified is not None:
-            context.runtime.send(context.term_owner, ForkNotice(verified))
+            # Otherwise each server of the losing branch learns of it only by being elected.
+            context.runtime.broadcast(context.peers, ForkNotice(verified))
         context.suspect_leader("its log contradicts a checkpoint or its own earlier round")
 
     def handle_notice(self, sender: int, notice: ForkNotice) -> None:
@@ -40,8 +41,8 @@ class ForkResolver:
         context, log, other = self._context, self._context.log, notice.checkpoint
         own = context.verify_latest_checkpoint()
         if get_rank(other) > get_rank(own):
-            verify_checkpoint(context.manifest, other)
             if log.contradicts(other) and get_rank(other) > get_rank(log.rival_checkpoint):
+                verify_checkpoint(context.manifest, other)
                 logger.error("this log lacks the checkpoint of size %d", other.size)
                 log.record_rival(other)
                 self._on_contradicted()
@@ -59,7 +60,6 @@ class ForkResolver:
         own = context.verify_latest_checkpoint()
         if get_rank(other) <= get_rank(own) or index > log.committed_size:
             return
-        verify_checkpoint(context.manifest, other)
         shared_size = log.tree.verify_slice(
             index, [message.leaf_hash], other.size, message.proof, other.root
         )
@@ -67,6 +67,7 @@ class ForkResolver:
             index < log.committed_size and log.tree.get_leaf(index) != message.leaf_hash
         )
         if shared_size < index or has_other_leaf:
+            verify_checkpoint(context.manifest, other)
             log.record_rival(other)
             self._restart_from(shared_size)
 
