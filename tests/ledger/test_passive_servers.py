@@ -88,3 +88,13 @@ def test_passive_server_acknowledges_to_deliver_its_deferred_submissions():
     assert cluster.get_context(follower).deferred_payloads == [b"deferred"]
     cluster.world.run_for(0.5)
     assert b"deferred" in cluster.committed_indexes
+
+
+def test_silent_signers_are_replaced_before_they_leave_the_live_servers():
+    cluster, _ = start_cluster_with_slow_followers()
+    cluster.crash_servers(cluster.list_followers()[:1])
+    run_steady_load(cluster, 0.7)
+    rounds = cluster.record_messages(Append)
+    run_steady_load(cluster, 0.6)
+    assert {len(append.live_servers) for _, _, append in rounds} == {10}
+    assert {len(append.passive_servers) for _, _, append in rounds} == {0, 2}
