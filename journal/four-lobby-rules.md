@@ -11,9 +11,9 @@ connections, 3% dropouts, measured once traffic is steady. Every count was exact
 
 | Ballots a minute | p50, s | p99, s | Target p99 |
 | --- | --- | --- | --- |
-| 40,000 | 0.98 / 0.94 | 1.91 / 1.89 | 1.9 |
-| 1,400 | 1.47 / 1.50 / 1.42 | 2.60 / 2.67 / 2.74 | 3 |
-| 200 | 3.55 / 3.78 / 3.78 | 10.15 / 9.06 / 9.32 | 10 |
+| 40,000 | 0.98 / 0.97 / 0.96 | 1.91 / 1.89 / 1.78 | 1.9 |
+| 1,400 | 1.47 / 1.49 / 1.41 | 2.65 / 2.79 / 2.78 | 3 |
+| 200 | 3.49 / 3.78 / 3.79 | 10.27 / 9.05 / 9.29 | 10 |
 
     ruvera trace --step 300:42 --step 40000:10 --step 2500:15 --seed 1 --output peak.csv
     python -m benchmarks.virtual_latency peak.csv --servers 8 --window-s 43 51.5
