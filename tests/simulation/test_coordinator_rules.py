@@ -87,6 +87,12 @@ def test_successor_dissolves_at_once_if_no_set_was_confirmed(election):
     election.wait_until(lambda: list_entries(election, ClusterAborted), 0.8, "dissolve")
 
 
+def test_last_roster_waits_for_a_deal_that_is_two_seconds_late(election):
+    election.add_devices(1, rtt_ms=20, vanish_at=BEFORE_DEAL, return_after_s=2)
+    election.add_devices(19, rtt_ms=20)
+    wait_for_receipts(election, election.devices, timeout_s=10)
+
+
 def test_no_certificate_leaves_before_the_draft_is_durable(election):
     certificates = record_frames(election, frames.Certificate)
     confirmations = record_frames(election, frames.Confirm)

@@ -11,7 +11,7 @@ from ruvera.node.coordinator.round import Round, Stage
 from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.node.lobby.tickets import get_exposure_count
 from ruvera.node.submission import RetryingSubmitter, sign_entry
-from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
+from ruvera.node.timing import DEVICE_TIMEOUT_S, ROSTER_TIMEOUT_S
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, Deal
 from ruvera.protocol.roster import build_roster
@@ -104,7 +104,7 @@ class Dealing(Stage):
             return age_s < timeout_s
         # No further cluster may form, so a member has time to fail over to another gateway.
         return (
-            age_s < max(timeout_s, PEER_TIMEOUT_S)
+            age_s < max(timeout_s, ROSTER_TIMEOUT_S)
             or context.state.grace_started_index is not None
             or not all(context.liveness.is_responsive(ticket.gateway) for ticket in tickets)
         )
