@@ -12,6 +12,7 @@ from typing import Any
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.crypto.group import Point
+from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.manifest import DEFAULT_GRACE_S, ServerInfo
 from ruvera.election.receipt import verify_election_key
 from ruvera.ledger.replica import initialize_storage
@@ -147,7 +148,9 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         """Return the verified election key, once any ready server has published it."""
         for node in () if self._election_key else self.list_honest_nodes():
             replica, index = node.context.replica, node.context.state.opened_index
-            if replica.is_ready and index is not None:
+            # A follower serves a malicious leader's checkpoint until it has verified it.
+            is_published = replica.is_ready and index is not None
+            if is_published and is_valid_checkpoint(self.manifest, replica.checkpoint):
                 self._election_key = verify_election_key(self.manifest, replica.prove_entry(index))
                 break
         return self._election_key
