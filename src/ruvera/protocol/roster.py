@@ -13,7 +13,9 @@ from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_join_id, compute_set_digest
 from ruvera.protocol.frames import Certificate, JoinHeader, Roster, RosterMember
 from ruvera.protocol.join import verify_join_signature
-from ruvera.serialization import Record
+from ruvera.serialization import Decoder, Record
+
+_decode_roster = Decoder[Roster](Roster, "roster").decode
 
 
 class Cluster(Record, frozen=True):
@@ -97,6 +99,14 @@ def verify_members(manifest: Manifest, roster: Roster, own_position: int) -> Clu
         if position != own_position:
             verify_join_signature(header, join_id, voter_keys[header.voter_index])
     return cluster
+
+
+def verify_roster_frame(manifest: Manifest, cluster_id: bytes, frame: bytes) -> list[JoinHeader]:
+    """Return the headers in `frame`, if it encodes the valid roster of `cluster_id`."""
+    roster = _decode_roster(frame)
+    if verify_members(manifest, roster, own_position=0).cluster_id != cluster_id:
+        raise VerificationError(f"the roster is not that of cluster {cluster_id.hex()}")
+    return [member.header for member in roster.members]
 
 
 def verify_positions(cluster: Cluster, positions: Sequence[int]) -> None:
