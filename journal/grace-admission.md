@@ -46,7 +46,11 @@ random time of the last minute. Cells are elections with a loss, and the voters 
 On the first 12 seeds of the second row, losses fell from 7 elections to 2. The lobby's larger reserve for
 exposed voters came in the same step as the early withdrawal, so their gains are not separated.
 
-SEEDS
+About 400 random elections (seeds 0 to 399, on two commits) had faults around close, and none left ten
+unexposed voters uncounted. 55 left fewer than ten, and none of the 400 lost a voter to exposure at close. That
+share overstates the product's: the simulation jumps to 3 to 30 s before close, so no reserve has formed, and
+may then add only five voters. Two seeds failed from a bug in the harness. Six failed before close. In the five
+that we traced, exposed voters ran out of companions or had to vote again.
 
 ## A region's loss
 

@@ -113,6 +113,14 @@ def test_isolated_gateway_sends_no_welcome_that_an_amendment_could_supersede(
     assert type(page.received[0]) is (frames.Welcome if is_final else frames.RetryAfter)
 
 
+def test_welcome_keeps_no_replaced_checkpoint(election):
+    RawDevice(election, 1, create_open(election, 30))
+    wait_for_receipts(election, election.add_devices(20))
+    [welcome] = RawDevice(election, 1, create_open(election, 31)).received
+    replica = election.world.hosts[1].program.context.replica
+    assert welcome.opening_entry.checkpoint == replica.checkpoint
+
+
 def test_invalid_open_is_refused(election):
     frame = create_open(election, 0)
     for sent_frames, expected_reason in [

@@ -37,7 +37,7 @@ class IdleSessions:
         self._clock = clock
         self._outdated_sessions: dict[Session, int] = {}
         self._schedule: _Schedule | None = None
-        # A proof under an old checkpoint stays valid.
+        # The key includes the checkpoint, so that a malicious leader's forged one is not kept.
         self._get_proven_entry = lru_cache(maxsize=4)(self._prove_entry)
 
     def add_session(self, session: Session, voter_index: int) -> None:
@@ -69,7 +69,7 @@ class IdleSessions:
             self._schedule, self._outdated_sessions = schedule, self.voter_indexes.copy()
         return schedule
 
-    def _prove_entry(self, index: int | None) -> ProvenEntry | None:
+    def _prove_entry(self, index: int | None, _checkpoint: object) -> ProvenEntry | None:
         return None if index is None else self._context.replica.prove_entry(index)
 
     def _encode_welcome(self, schedule: _Schedule, voter_index: int) -> bytes:
@@ -87,8 +87,10 @@ class IdleSessions:
             roll_proof=proof.roll_proof,
             grants=proof.grants,
             extension=schedule.extension,
-            opening_entry=self._get_proven_entry(schedule.opening_index),
-            grace_entry=self._get_proven_entry(schedule.grace_index),
+            opening_entry=self._get_proven_entry(
+                schedule.opening_index, context.replica.checkpoint
+            ),
+            grace_entry=self._get_proven_entry(schedule.grace_index, context.replica.checkpoint),
             receipt=receipt,
         )
         return encode(welcome)
