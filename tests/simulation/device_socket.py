@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from typing import NamedTuple
 
+from ruvera.client.state_store import StateStore
 from ruvera.node.node import TallyNode
 from ruvera.protocol import frames
 from tests.simulation.world import Host
@@ -30,6 +31,7 @@ class DeviceSocket:
         self.host = host
         self.runtime = host.runtime
         self.hello: frames.Hello | None = None
+        self.state_store: StateStore | None = None  # identifies the device
         self.is_silent = False  # whether the device has lost its network
         self._on_frame = on_frame
         self._received: asyncio.Queue[bytes | None] = asyncio.Queue()

@@ -308,7 +308,13 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         while row.reading_s is None and self.fetch_election_key() is None:
             await asyncio.sleep(CONNECT_RETRY_INTERVAL_S)
         vanish_at = None if device.has_vanished else row.vanish_at
-        link = DeviceLink(row.rtt_ms / 1000, vanish_at, self._connect_server)
+
+        async def connect_server(server: ServerInfo) -> DeviceSocket:
+            socket = await self._connect_server(server)
+            socket.state_store = device.store
+            return socket
+
+        link = DeviceLink(row.rtt_ms / 1000, vanish_at, connect_server)
 
         async def cast_ballot(choice: int | None) -> None:
             client = VoterClient(
