@@ -2,7 +2,7 @@
 # One machine's whole part of a fleet run. See docs/simulation.md.
 #
 #   fleet_host.sh server INDEX [kill|pause:AT_S:DURATION_S ...]
-#   fleet_host.sh devices INDEX/COUNT [option of ruvera trace ...]
+#   fleet_host.sh devices INDEX/COUNT (TRACE_FILE | option of ruvera trace ...)
 #   fleet_host.sh observer
 set -euo pipefail
 : "${PREPARED:?}" "${OPENS_AT:?}" "${CLOSE_S:?}" "${GRACE_S:?}" "${RUN_DIRECTORY:?}" "${REPORT_DIRECTORY:?}"
@@ -45,7 +45,7 @@ ruvera fleet stamp --prepared "$PREPARED" --opens-at "$OPENS_AT" \
 case $1 in
 server) run_server "${@:2}" ;;
 devices)
-    ruvera trace "${@:3}" --output trace.csv
+    if [[ -f $3 ]]; then ln -s "$3" trace.csv; else ruvera trace "${@:3}" --output trace.csv; fi
     run_and_copy_report simulate --trace trace.csv --shard "$2"
     ;;
 observer) run_and_copy_report fleet observe ;;
