@@ -29,7 +29,7 @@ def run_module(*arguments):
         ("device_cpu", "200 servers, ms for each ballot"),
         ("evidence_cpu", "8 options, us for each ballot"),
         ("ledger_catch_up --subtotals 20 --repeats 1", "no peer in its region"),
-        ("ledger_messages --servers 5 --rate 20 --seeds 1", "p50 commit"),
+        ("ledger_messages --servers 5 --rate 20 --seeds 1", "no-longer-fetch-delay seed 0"),
         ("state_machine --servers 5 --subtotals 20 --repeats 1", "truncation"),
     ],
 )
