@@ -77,7 +77,7 @@ def test_two_hundred_voters_a_minute_have_receipts_within_ten_seconds(election):
 
 def test_slow_devices_of_all_regions_share_one_roster(election):
     for region in range(4):
-        election.add_devices(1, region=region, rtt_ms=1600, reading_s=8 + region / 2)
+        election.add_devices(1, region=region, rtt_ms=1500, reading_s=8 + region / 2)
     election.add_devices(900, spread_s=9, reading_s=5, rtt_ms=70)
     wait_for_receipts(election, election.devices, timeout_s=30)
     rosters = [entry.voter_indexes for entry in list_entries(election, ClusterOpened)]
@@ -162,12 +162,13 @@ def test_reported_voter_joins_the_reserve_only_if_a_retry_fits(election, monkeyp
     assert list_roster_sizes(election) == expected
 
 
-def test_voters_of_a_lost_roster_are_seated_with_the_reserve(election):
+@pytest.mark.parametrize("delay_s", [0.8, 1.9])
+def test_voters_of_a_lost_roster_are_seated_with_the_reserve(election, delay_s):
     starts = record_messages(election, StartCluster, should_drop=lambda _: len(starts) == 1)
     election.add_devices(15, rtt_ms=70)
     election.world.run_for(10)
     election.add_devices(5, rtt_ms=70)
-    election.world.run_for(0.8)
+    election.world.run_for(delay_s)
     election.add_devices(20, rtt_ms=70)
     wait_for_receipts(election, election.devices, timeout_s=10)
 

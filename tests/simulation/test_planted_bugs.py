@@ -1,7 +1,5 @@
 """The checks can fail: one scenario passes on the product and fails with each planted bug."""
 
-import re
-
 import pytest
 
 from tests.simulation import misbehaviors
@@ -21,10 +19,12 @@ EXPECTED_VIOLATIONS = {
 }
 
 
-def run_provoking_election(seed: int = 0) -> None:
-    with SimulatedElection(seed, server_count=5) as election:
+def run_provoking_election(extra_fsync_s: float = 0.0) -> None:
+    with SimulatedElection(seed=0, server_count=5) as election:
         world = election.world
         world.conditions.max_fsync_s = 0.1
+        for host in world.hosts[2:]:
+            host.extra_fsync_s = extra_fsync_s
         election.wait_until_open()
         misbehaviors.propose_second_set(election)
         misbehaviors.abort_released_cluster(election)
@@ -50,15 +50,9 @@ def test_scenario_passes_without_a_planted_bug() -> None:
     run_provoking_election()
 
 
-def provoke_violation(name: str, seed: int) -> str:
-    with PLANTED_BUGS[name](), pytest.raises(ViolationError) as violation:
-        run_provoking_election(seed)
-    return str(violation.value)
-
-
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_planted_bug_is_caught(name: str) -> None:
-    # If a majority happens to store the first entry that a minority commits, the followers depose
-    # the leader for its checkpoint, and the violation is one of liveness.
-    messages = (provoke_violation(name, seed) for seed in range(4))
-    assert any(re.search(EXPECTED_VIOLATIONS[name], message) for message in messages)
+    # With equal disks, a third server often stores an entry before the second signature arrives.
+    extra_fsync_s = 0.3 if name == "commit_with_minority" else 0.0
+    with PLANTED_BUGS[name](), pytest.raises(ViolationError, match=EXPECTED_VIOLATIONS[name]):
+        run_provoking_election(extra_fsync_s)
