@@ -38,7 +38,7 @@ class Lobby:
         self._runtime = context.runtime
         self._placement = placement
         self._clock = clock
-        self._pool = TicketPool(context)
+        self._pool = TicketPool(context, self._is_root)
         self._reserve = Reserve(clock, placement.traffic)
         # The time and coordinator of each roster whose ClusterOpened is not committed, by voter.
         self._seated: dict[int, tuple[float, int]] = {}

@@ -1,9 +1,11 @@
 """The verification of tickets, and the tickets that wait in one lobby."""
 
+from collections.abc import Callable
 from contextlib import suppress
 
+from ruvera.election.entries import ClusterAborted, Entry, Verdict
 from ruvera.errors import VerificationError
-from ruvera.ledger.state import ElectionState
+from ruvera.ledger.state import MAX_REPORTS_PER_ABORT, ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket, WithdrawTicket
 from ruvera.node.lobby.seating import WaitingVoter
@@ -36,12 +38,15 @@ def verify_ticket(context: NodeContext, ticket: Ticket) -> None:
 class TicketPool:
     """At most one ticket for each voter, in order of arrival."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, is_root: Callable[[], bool]) -> None:
         self.voters: dict[int, WaitingVoter] = {}
         self._context = context
+        self._is_root = is_root
         # These outlive the tickets, so a reload or a dissolve does not restart a wait.
         self._first_arrivals_s: dict[int, float] = {}
+        self._last_reports_s: dict[int, float] = {}
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
+        context.machine.subscribe(self._handle_entry)
 
     def add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> WaitingVoter | None:
         """Add or refresh `ticket`, and return its voter unless that voter was already waiting."""
@@ -63,7 +68,7 @@ class TicketPool:
         self.voters[voter_index] = voter = WaitingVoter(
             ticket,
             exposure_count=get_exposure_count(state, ticket.join.header),
-            report_count=state.get_report_count(voter_index),
+            report_count=self._get_report_count(voter_index, now_s),
             absence_count=state.get_absence_count(voter_index),
             joined_s=joined_s,
             arrived_s=now_s,
@@ -80,7 +85,7 @@ class TicketPool:
             self._first_arrivals_s[voter_index] = voter.first_arrived_s
 
     def remove_seated_voter(self, voter_index: int) -> None:
-        """Remove a ticket. A reported voter who returns has a new penalty."""
+        """Remove a ticket. A voter who returns with a new report has a new penalty."""
         del self.voters[voter_index]
         if self._context.state.get_report_count(voter_index):
             self._first_arrivals_s.pop(voter_index, None)
@@ -108,6 +113,26 @@ class TicketPool:
     def forget_departed_voters(self) -> None:
         """Forget the first arrival of each voter who is not waiting."""
         self._first_arrivals_s = {key: voter.first_arrived_s for key, voter in self.voters.items()}
+
+    def _get_report_count(self, voter_index: int, now_s: float) -> int:
+        """Return the ledger's count, or 0 if the last report is older than MAX_PENALTY_S.
+
+        A falsely reported voter would otherwise repeat the penalty of each invalid dealer in its
+        cluster, and so share that dealer's next roster too.
+        """
+        is_expired = now_s - self._last_reports_s.get(voter_index, now_s) >= MAX_PENALTY_S
+        return 0 if is_expired else self._context.state.get_report_count(voter_index)
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if isinstance(entry, ClusterAborted) and verdict.is_accepted:
+            state = self._context.state
+            for voter in entry.reported_voters[:MAX_REPORTS_PER_ABORT]:
+                if voter < state.amendments.index_count and state.get_report_count(voter):
+                    self._last_reports_s[voter] = self._context.runtime.get_monotonic_s()
+                    # An earlier root's record would end the new penalty at once. The current root
+                    # keeps its own, so that an invented cluster cannot restart a wait.
+                    if not self._is_root():
+                        self._first_arrivals_s.pop(voter, None)
 
     def _is_seatable(self, voter_index: int) -> bool:
         state = self._context.state
