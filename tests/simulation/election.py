@@ -53,6 +53,8 @@ class SimulatedDevice:
     store: MemoryStateStore = field(default_factory=MemoryStateStore)
     result: CastResult | None = None
     commitment_digests: tuple[bytes, ...] = ()
+    # A device without `reading_s` has no client until the election key exists.
+    key_wait_s: float = 0.0
     has_vanished: bool = False
     return_s: float | None = None
     finish_s: float | None = None
@@ -307,6 +309,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             device.wall_time_origin_s = world.wall_time_origin_s + device.clock_offset_s
         while row.reading_s is None and self.fetch_election_key() is None:
             await asyncio.sleep(CONNECT_RETRY_INTERVAL_S)
+            device.key_wait_s += CONNECT_RETRY_INTERVAL_S
         vanish_at = None if device.has_vanished else row.vanish_at
 
         async def connect_server(server: ServerInfo) -> DeviceSocket:

@@ -123,7 +123,7 @@ def _build_history(row_index: int, device: SimulatedDevice) -> DeviceHistory:
         voter_index=row.voter_index,
         choice=row.choice,
         behavior=row.behavior,
-        cast_s=row.arrival_s,
+        cast_s=row.arrival_s + device.key_wait_s,
         finish_s=device.finish_s,
         vanished=device.has_vanished,
         outcome=result.outcome.value if result else "vanished",

@@ -1,7 +1,8 @@
 """One election whose size, voters and faults all follow from a seed."""
 
+from ruvera.election.entries import ClusterAborted
 from tests.simulation import misbehaviors
-from tests.simulation.election import SimulatedElection
+from tests.simulation.election import SimulatedDevice, SimulatedElection
 from tests.simulation.faults import FaultInjector
 from tests.simulation.final_checks import count_lost_voters, finish_election, wait_for_receipts
 from tests.simulation.violations import ViolationError
@@ -14,6 +15,8 @@ GRACE_S = 150
 # A remainder of fewer than 10 unexposed voters can only finish together with later arrivals.
 LATE_BURST_SIZE = 22
 LATE_BURST_INTERVAL_S = 40
+# Each exposed voter needs 4 unexposed companions.
+EXPOSED_VOTERS_PER_BURST = LATE_BURST_SIZE // 4
 
 
 def create_election(seed: int) -> SimulatedElection:
@@ -96,13 +99,49 @@ def add_mixed_devices(
 
 def _serve_remaining_voters(election: SimulatedElection) -> None:
     """Require a receipt for each honest voter so far, and for one burst of new voters."""
-    world = election.world
+    start_s = election.world.now_s
     election.add_devices(LATE_BURST_SIZE, spread_s=0.5)
     devices = [device for device in election.devices if device.row.behavior == "honest"]
+    _add_bursts_until_answered(election, devices)
+    # A penalty applies to the voter, so also to an honest device with an invalid dealer's code.
+    dealers = {
+        device.row.voter_index
+        for device in election.devices
+        if device.row.behavior == "bad_shares"
+        and election.get_state().get_report_count(device.row.voter_index)
+    }
+    devices = [device for device in devices if device.row.voter_index not in dealers]
+    election.cast_again([item for item in devices if _is_refusal_required(election, item, start_s)])
+    _add_bursts_until_answered(election, devices)
+    wait_for_receipts(election, devices)
+
+
+def _is_refusal_required(
+    election: SimulatedElection, device: SimulatedDevice, first_burst_s: float
+) -> bool:
+    """Return whether the exposure rules explain why `device` was told to vote again."""
+    voter, reason = device.row.voter_index, device.result and device.result.reason
+    if reason == "exposed":
+        clusters = [
+            election.privacy.clusters.get(entry.cluster_id)
+            for _, entry, verdict in election.ledger.entries
+            if isinstance(entry, ClusterAborted) and verdict.is_accepted
+            if not verdict.is_dissolved
+        ]
+        return sum(voter in cluster.deals for cluster in clusters if cluster) >= 2
+    if reason != "too_few_voters":
+        return False
+    exposed_voters = election.list_exposed_voters()
+    # This omits one burst, which the lobby may keep as its reserve.
+    burst_count = (device.finish_s - first_burst_s) // LATE_BURST_INTERVAL_S
+    return voter in exposed_voters and len(exposed_voters) > EXPOSED_VOTERS_PER_BURST * burst_count
+
+
+def _add_bursts_until_answered(election: SimulatedElection, devices: list[SimulatedDevice]) -> None:
+    world = election.world
     next_burst_s = world.now_s + LATE_BURST_INTERVAL_S
     while any(device.finish_s is None for device in devices):  # The client has its own timeout.
         world.run_for(0.5)
         if world.now_s >= next_burst_s:
             next_burst_s += LATE_BURST_INTERVAL_S
             election.add_devices(LATE_BURST_SIZE, spread_s=0.5)
-    wait_for_receipts(election, devices)
