@@ -1,7 +1,7 @@
 """Privacy invariants, checked from every frame that devices send and receive."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -9,6 +9,7 @@ from itertools import takewhile
 from math import ceil
 from operator import is_not
 
+from ruvera.client.state_store import StateStore
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
@@ -30,7 +31,9 @@ SHARE_PREFIX_BYTES = 32
 class ObservedCluster:
     """What servers that record all traffic know about one cluster. Keys are voter indexes."""
 
+    cluster_id: bytes
     roster: frames.Roster
+    state_stores: dict[int, StateStore | None] = field(default_factory=dict)
     deals: dict[int, frames.Deal] = field(default_factory=dict)
     confirmations: dict[int, bytes] = field(default_factory=dict)
     certified_voters: frozenset[int] = frozenset()
@@ -50,6 +53,7 @@ class PrivacyMonitor:
     def __init__(self, manifest: Manifest) -> None:
         self.clusters: dict[bytes, ObservedCluster] = {}
         self.joins: dict[frames.JoinHeader, frames.Join] = {}
+        self.are_on_different_branches: Callable[[bytes, bytes], bool] = lambda *_: False
         self._manifest = manifest
         self._rosters: set[frames.Roster] = set()
         self._dealt_clusters: dict[frames.JoinHeader, bytes] = {}
@@ -65,8 +69,7 @@ class PrivacyMonitor:
                 with suppress(VerificationError):  # A malicious server may have forged it.
                     self._record_request(frame)
             case frames.Deal() | frames.Confirm() | frames.Release() | frames.Dissolve():
-                assert socket.hello is not None
-                self._check_reply(socket.hello.join.header, frame)
+                self._check_reply(socket, frame)
 
     def check_disks(self, disks: Iterable[Disk]) -> None:
         """Check that none of `disks` holds an encrypted share."""
@@ -83,7 +86,7 @@ class PrivacyMonitor:
                 self._rosters.add(frame)
                 headers = [member.header for member in frame.members]
                 cluster_id = derive_cluster(self._manifest, frame.nonce, headers).cluster_id
-                self.clusters.setdefault(cluster_id, ObservedCluster(frame))
+                self.clusters.setdefault(cluster_id, ObservedCluster(cluster_id, frame))
         elif (cluster := self.clusters.get(frame.cluster_id)) and not cluster.certified_voters:
             headers = [member.header for member in cluster.roster.members]
             verify_confirmations(
@@ -93,12 +96,15 @@ class PrivacyMonitor:
             cluster.certified_voters = frozenset(voters)
             self._certified_clusters.append(cluster)
 
-    def _check_reply(self, header: frames.JoinHeader, reply: frames.ClusterReply) -> None:
+    def _check_reply(self, socket: DeviceSocket, reply: frames.ClusterReply) -> None:
+        assert socket.hello is not None
+        header = socket.hello.join.header
         cluster, voter = self.clusters[reply.cluster_id], header.voter_index
         match reply:
             case frames.Deal():
                 if voter not in cluster.deals:
                     self._seats[voter].append(cluster)
+                    cluster.state_stores[voter] = socket.state_store
                 cluster.deals[voter] = reply
                 if self._dealt_clusters.setdefault(header, reply.cluster_id) != reply.cluster_id:
                     raise ViolationError("P2", f"voter {voter} dealt one join in two clusters")
@@ -124,14 +130,34 @@ class PrivacyMonitor:
         available = [item for item in self._certified_clusters if item.is_sum_available]
         for cluster in available:
             counts = [
-                sum(
-                    earlier.is_sum_available and voter in earlier.certified_voters
-                    for earlier in takewhile(partial(is_not, cluster), self._seats[voter])
-                )
-                for voter in cluster.certified_voters
+                self._count_earlier_sums(cluster, member.header)
+                for member in cluster.roster.members
+                if member.header.voter_index in cluster.certified_voters
             ]
             weight_sum = sum(PROMISED_WEIGHTS[min(count, 2)] for count in counts)
             if counts.count(0) < max(PROMISED_MIN_SET_SIZE, weight_sum):
                 raise ViolationError(
                     "P2", f"sums permit differencing: a set has the exposure counts {counts}"
                 )
+
+    def _count_earlier_sums(self, cluster: ObservedCluster, header: frames.JoinHeader) -> int:
+        """Count the voter's sums before `cluster`, and require that `header` states its device's.
+
+        A sum of another device on another branch of a fork is omitted, because neither this device
+        nor this branch's honest servers can know of it. See journal/second-devices.md.
+        """
+        voter, own_count, other_count = header.voter_index, 0, 0
+        for earlier in takewhile(partial(is_not, cluster), self._seats[voter]):
+            if not earlier.is_sum_available or voter not in earlier.certified_voters:
+                continue
+            if earlier.state_stores[voter] is cluster.state_stores[voter]:
+                own_count += 1
+            elif not self.are_on_different_branches(earlier.cluster_id, cluster.cluster_id):
+                other_count += 1
+        if header.exposure_count < own_count:
+            raise ViolationError(
+                "P2",
+                f"sums permit differencing: a device of voter {voter} states the exposure count "
+                f"{header.exposure_count}, expected at least {own_count}",
+            )
+        return own_count + other_count
