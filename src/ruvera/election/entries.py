@@ -129,6 +129,14 @@ class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
     completion_digest: Bytes32 | None = None
 
 
+class RosterRecorded(Record, frozen=True, tag="roster_recorded"):
+    """The encoded Roster frame of an open cluster, which proves that `voter_indexes` joined."""
+
+    cluster_id: Bytes32
+    voter_indexes: VoterIndexes
+    roster: bytes
+
+
 class AbortRequested(Record, frozen=True, tag="abort_requested"):
     """The coordinator's or the leader's request to abort a cluster without a dissolve proof."""
 
@@ -220,6 +228,7 @@ Entry = (
     Version1Entry
     | Recovered
     | Amended
+    | RosterRecorded
     | AbortRequested
     | DowntimeReported
     | GraceStarted

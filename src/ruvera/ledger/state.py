@@ -30,12 +30,13 @@ from ruvera.election.entries import (
     KeyDealt,
     KeyShareConfirmed,
     Recovered,
+    RosterRecorded,
     SubtotalCommitted,
     TermStarted,
     Verdict,
     is_signed_by_coordinator,
 )
-from ruvera.election.limits import compute_closing_quorum
+from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_closing_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.ledger.outages import Outage, OutageLog, compute_grace_end_s
@@ -49,7 +50,8 @@ from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 
 MAX_INCIDENT_COUNT = 255
 # A malicious server can open and abort clusters of voters who never joined. The budgets of f
-# servers cover one in this many voters, so sets can still be balanced. Devices count regardless.
+# servers cover one in this many voters, so sets can still be balanced. The exposures of the voters
+# in a recorded roster need no budget.
 VOTERS_PER_BUDGETED_INCIDENT = 25
 # An abort names the most reported dealers first. Any others are reported in their next cluster.
 MAX_REPORTS_PER_ABORT = 4
@@ -80,6 +82,7 @@ class OpenCluster(NamedTuple):
     """A cluster that is neither committed nor aborted. `epoch` counts its reassignments.
 
     An adopted cluster has no `opening`. `opening_leader` is the leader that admitted that entry.
+    `joined_voters` is empty until the roster is recorded.
     """
 
     coordinator: int
@@ -88,6 +91,7 @@ class OpenCluster(NamedTuple):
     holders: tuple[int, ...] = ()
     opening: ClusterOpened | None = None
     opening_leader: int = 0
+    joined_voters: tuple[int, ...] = ()
 
 
 class Recovery(NamedTuple):
@@ -226,6 +230,20 @@ class ElectionState:
         """Return the ledger index of the entry that committed or aborted the cluster, if any."""
         return self._cluster_end_indexes.get(cluster_id)
 
+    def needs_roster(self, cluster_id: bytes) -> bool:
+        """Return whether, without RosterRecorded, an abort might not count the exposures."""
+        cluster = self.open_clusters.get(cluster_id)
+        if cluster is None or cluster.opening is None or cluster.joined_voters:
+            return False
+        coordinator, voter_count = cluster.opening.coordinator, len(cluster.reserved_voters)
+        # The coordinator's other clusters may be aborted first.
+        used_count = self._incident_totals[coordinator, "exposure"]
+        used_count += MAX_CLUSTER_SIZE * (self.opening_counts[coordinator] - 1)
+        return voter_count > 0 and not (
+            self._fits_budget(used_count, voter_count)
+            and is_signed_by_coordinator(self.manifest, cluster.opening)
+        )
+
     def is_free(self, voter_index: int) -> bool:
         """Return whether the voter is neither reserved nor counted."""
         return (
@@ -284,6 +302,8 @@ class ElectionState:
                 self.phase = Phase.OPEN
                 self.election_key = Point.decode(entry.election_key)
                 self.opened_index = self.size
+            case RosterRecorded():
+                self._record_roster(entry)
             case AbortRequested():
                 self.abort_requests[entry.cluster_id] = entry
             case TermStarted():
@@ -341,6 +361,10 @@ class ElectionState:
             coordinator=entry.coordinator, epoch=entry.epoch
         )
 
+    def _record_roster(self, entry: RosterRecorded) -> None:
+        cluster = self.open_clusters[entry.cluster_id]
+        self.open_clusters[entry.cluster_id] = cluster._replace(joined_voters=entry.voter_indexes)
+
     def _count_subtotal(self, entry: SubtotalCommitted) -> None:
         subtotal = entry.subtotal
         for voter in subtotal.voter_indexes:
@@ -361,6 +385,9 @@ class ElectionState:
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
         cluster = self.open_clusters[entry.cluster_id]
         voters = self._end_cluster(entry.cluster_id)
+        joined_voters = voters.intersection(cluster.joined_voters)
+        if not verdict.is_dissolved:
+            _increment_counts(self._exposure_counts, joined_voters)
         if cluster.opening is not None:
             server, lobby = cluster.opening.coordinator, cluster.opening.lobby
             if not is_signed_by_coordinator(self.manifest, cluster.opening):
@@ -370,8 +397,9 @@ class ElectionState:
             if lobby is not None and lobby != server:
                 self._failure_scores = self._failure_scores.add_failure(lobby, score)
             self.abort_count += 1
+        unproven_voters = set() if verdict.is_dissolved else voters - joined_voters
         for kind, counts, affected_voters in (
-            ("exposure", self._exposure_counts, set() if verdict.is_dissolved else voters),
+            ("exposure", self._exposure_counts, unproven_voters),
             ("absence", self._absence_counts, voters.intersection(entry.absent_voters)),
             (
                 "report",
@@ -388,10 +416,14 @@ class ElectionState:
         """Charge `voter_count` to the coordinator. Return whether it fits or is the first."""
         if opening is None:
             return True
-        manifest, key = self.manifest, (opening.coordinator, kind)
-        total = self._incident_totals[key] = self._incident_totals[key] + voter_count
+        used_count = self._incident_totals[opening.coordinator, kind]
+        self._incident_totals[opening.coordinator, kind] += voter_count
+        return self._fits_budget(used_count, voter_count)
+
+    def _fits_budget(self, used_count: int, voter_count: int) -> bool:
+        manifest, total = self.manifest, used_count + voter_count
         min_roll_size = total * manifest.fault_limit * VOTERS_PER_BUDGETED_INCIDENT
-        return total == voter_count or min_roll_size <= manifest.roll_size
+        return used_count == 0 or min_roll_size <= manifest.roll_size
 
     def _end_cluster(self, cluster_id: bytes) -> set[int]:
         """Remove an open cluster and its reservations, and return the voters that it reserved."""

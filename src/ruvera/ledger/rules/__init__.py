@@ -57,6 +57,7 @@ _RULES: dict[type[Entry], tuple[Collection[Phase], _Judge]] = {
     entries.ClusterReassigned: (_OPEN, clusters.judge_cluster_reassigned),
     entries.SubtotalCommitted: (_OPEN, clusters.judge_subtotal_committed),
     entries.ClusterAborted: (_OPEN, clusters.judge_cluster_aborted),
+    entries.RosterRecorded: (_OPEN, clusters.judge_roster_recorded),
     entries.AbortRequested: (_OPEN, clusters.judge_abort_requested),
     entries.DowntimeReported: (_OPEN, closing.judge_downtime_reported),
     entries.GraceStarted: (_OPEN, closing.judge_grace_started),

@@ -13,6 +13,7 @@ from ruvera.errors import VerificationError
 from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
+from ruvera.protocol.roster import verify_roster_frame
 
 # Bounds the voters that a coordinator can reserve before any of its clusters has failed.
 MAX_OPEN_CLUSTER_COUNT = 500
@@ -63,6 +64,18 @@ def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommit
     if not attesters.issubset(entry.holders):
         return Verdict(Rejection.VERIFICATION_FAILED)
     verify_attested_subtotal(state, entry, compute_attester_count(state.manifest))
+    return Verdict()
+
+
+def judge_roster_recorded(state: ElectionState, entry: entries.RosterRecorded) -> Verdict:
+    cluster = state.open_clusters.get(entry.cluster_id)
+    if cluster is None:
+        return Verdict(Rejection.CLUSTER_NOT_OPEN)
+    if cluster.joined_voters:
+        return Verdict(Rejection.DUPLICATE)
+    headers = verify_roster_frame(state.manifest, entry.cluster_id, entry.roster)
+    if entry.voter_indexes != tuple(header.voter_index for header in headers):
+        return Verdict(Rejection.VERIFICATION_FAILED)
     return Verdict()
 
 

@@ -6,6 +6,7 @@ could neither finish nor dissolve, and all of its members would be exposed.
 
 from contextlib import suppress
 
+from ruvera.election.entries import RosterRecorded
 from ruvera.election.limits import compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
@@ -13,16 +14,12 @@ from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, RosterR
 from ruvera.node.lobby.seating import SPARE_COUNT
 from ruvera.node.timing import TICKET_REFRESH_INTERVAL_S
 from ruvera.protocol.digests import compute_join_id
-from ruvera.protocol.frames import Roster
-from ruvera.protocol.roster import verify_members
-from ruvera.serialization import Decoder
+from ruvera.protocol.roster import verify_roster_frame
 
 # A gateway sees about 35 rosters a second at ten times the peak, each of about 25 KB.
 MAX_ROSTER_COUNT = 256
 MAX_ROSTER_BYTES = 64 * 1024
 REQUEST_INTERVAL_S = TICKET_REFRESH_INTERVAL_S
-
-_decode_roster = Decoder[Roster](Roster, "roster").decode
 
 
 class RosterCache:
@@ -36,6 +33,9 @@ class RosterCache:
         context.runtime.subscribe(RosterRequest, self._handle_request)
         context.runtime.subscribe(RosterCopy, self._handle_copy)
 
+    def __contains__(self, cluster_id: bytes) -> bool:
+        return cluster_id in self._frames
+
     def add_roster(self, cluster_id: bytes, frame: bytes) -> None:
         """Keep the unverified `frame`, and evict the oldest one beyond MAX_ROSTER_COUNT."""
         if len(frame) <= MAX_ROSTER_BYTES:
@@ -44,6 +44,14 @@ class RosterCache:
             oldest_id = next(iter(self._frames))
             del self._frames[oldest_id]
             self._verified_join_ids.pop(oldest_id, None)
+
+    def build_entry(self, cluster_id: bytes) -> RosterRecorded | None:
+        """Return the entry that records the roster, or None if this server has no valid one."""
+        self._verify_roster(cluster_id)
+        if cluster_id not in self._frames:
+            return None
+        voters = tuple(self._verified_join_ids[cluster_id])
+        return RosterRecorded(cluster_id, voters, self._frames[cluster_id])
 
     def send_roster(self, cluster_id: bytes, join_id: bytes, gateway: int) -> None:
         """Send the roster to a reserved member. If it is missing, request it for a later call."""
@@ -68,22 +76,21 @@ class RosterCache:
         self._verify_roster(cluster_id)
         if cluster_id not in self._frames:
             self._request_roster(cluster_id)
-        return self._verified_join_ids.get(cluster_id, {})
+        index_count = self._context.state.amendments.index_count
+        join_ids = self._verified_join_ids.get(cluster_id, {})
+        return {voter: join_id for voter, join_id in join_ids.items() if voter < index_count}
 
     def _verify_roster(self, cluster_id: bytes) -> None:
         """Discard the frame of `cluster_id` unless the cluster's members would accept it."""
         if cluster_id not in self._frames or cluster_id in self._verified_join_ids:
             return
-        manifest, index_count = self._context.manifest, self._context.state.amendments.index_count
+        manifest = self._context.manifest
         with suppress(VerificationError):
-            roster = _decode_roster(self._frames[cluster_id])
-            if verify_members(manifest, roster, 0).cluster_id == cluster_id:
-                self._verified_join_ids[cluster_id] = {
-                    member.header.voter_index: compute_join_id(manifest.digest, member.header)
-                    for member in roster.members
-                    if member.header.voter_index < index_count
-                }
-                return
+            self._verified_join_ids[cluster_id] = {
+                header.voter_index: compute_join_id(manifest.digest, header)
+                for header in verify_roster_frame(manifest, cluster_id, self._frames[cluster_id])
+            }
+            return
         del self._frames[cluster_id]
 
     def _request_roster(self, cluster_id: bytes) -> None:
