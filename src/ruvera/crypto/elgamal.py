@@ -4,7 +4,6 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from ruvera.crypto.group import (
-    POINT_SIZE,
     VALUE_GENERATOR,
     Point,
     combine_generators,
@@ -13,8 +12,6 @@ from ruvera.crypto.group import (
     multiply_base,
     sum_points,
 )
-
-CIPHERTEXT_SIZE = 2 * POINT_SIZE
 
 Opening = tuple[int, int]
 """The (value, blinding) pair that opens a commitment."""
