@@ -88,6 +88,14 @@ def test_welcome_has_the_receipt_of_a_counted_voter_and_no_key_outside_the_roll(
     assert (unknown.voter_key, unknown.receipt) == (None, None)
 
 
+def test_cast_waits_for_a_key_generation_with_a_crashed_and_a_slow_server():
+    with SimulatedElection(0, 5) as election:
+        election.crash_server(4)
+        devices = election.add_devices(20, reading_s=0, rtt_ms=20)
+        election.world.hosts[3].extra_fsync_s = 1
+        wait_for_receipts(election, devices)
+
+
 def test_cast_waits_for_a_key_generation_that_misses_the_opening_time():
     with SimulatedElection(0, 5) as election:
         world = election.world
