@@ -284,6 +284,25 @@ def test_queue_survives_a_short_outage_and_leaves_in_a_long_one(election, monkey
     assert device.is_redirected
 
 
+def test_held_cast_gets_no_answer_from_a_server_that_catches_up(election):
+    host, hellos = select_follower(election), record_frames(election, frames.Hello)
+    election.crash_server(host.index)
+    wait_for_receipts(election, election.add_devices(25))
+    election.world.isolate_servers([host.index])
+    host.start()
+    devices = [
+        RawDevice(election, host.index, replace(hello, earlier_wait_ms=100_000))
+        for _, hello in list(hellos)
+    ]
+    election.world.run_for(0.1)
+    assert devices[-1].received[-1].reason is WaitReason.OUTAGE
+    election.world.heal_partitions()
+    election.world.run_until(lambda: len(devices[-1].received) > 1, 10, poll_interval_s=0.0001)
+    assert host.program.context.state.ballot_count > 0
+    assert not host.program.context.replica.is_ready
+    assert devices[-1].is_redirected
+
+
 def test_backlog_of_voters_near_close_adds_nothing_to_what_the_leader_sends(election, monkeypatch):
     limit_capacity(election, monkeypatch, voters_per_s=0)
     leader, message_sizes = election.find_leader(), []

@@ -295,7 +295,10 @@ class Gateway:
 
     def _finish_casts(self, voter_index: int, frame: frames.Counted | frames.Refused) -> None:
         for cast in list(self._casts_by_voter.get(voter_index, ())):
-            cast.session.finish(frame)
+            if self._context.replica.is_ready:
+                cast.session.finish(frame)
+            else:
+                cast.session.redirect()  # A cast may be held while this server catches up.
 
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
