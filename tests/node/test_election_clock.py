@@ -137,6 +137,23 @@ def test_grace_pauses_while_the_ledger_is_down(ceremony, fault, failed_count, st
     check_transition(ceremony, 201 + remaining_s, Period.GRACE, Period.CLOSED, tolerance_s=4)
 
 
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+@pytest.mark.parametrize("informed_count", [1, 5])
+def test_outage_that_begins_at_the_opening_pauses_the_grace(fault, informed_count):
+    ceremony = Ceremony(5, open_s=0, close_s=CLOSE_S, grace_s=GRACE_S)
+    states = [server.state for server in ceremony.world.list_programs()]
+    ceremony.world.run_until(
+        lambda: sum(state.phase is Phase.OPEN for state in states) >= informed_count, 30
+    )
+    for host in ceremony.hosts:
+        getattr(host, fault)()
+    ceremony.run_until_time(200)
+    for host in ceremony.hosts:
+        host.resume()
+        host.start()
+    check_transition(ceremony, 201 + GRACE_S, Period.GRACE, Period.CLOSED, tolerance_s=4)
+
+
 def test_grace_stays_paused_while_the_last_report_is_delayed(ceremony, monkeypatch):
     ceremony.run_until_time(CLOSE_S + 20)
     leader_host, _, late_host, *lost_hosts = ceremony.list_hosts_from_leader()

@@ -58,16 +58,22 @@ class DowntimeReporter:
         return Outage(max(live_at_s, 0), now_s)
 
     def _handle_tick(self) -> None:
+        if self._context.replica.is_live:
+            self._record_live_ledger()
+
+    def _record_live_ledger(self) -> None:
         context, state = self._context, self._context.state
         is_voting = state.phase is Phase.OPEN and state.grace_ended_index is None
-        if not is_voting or not context.replica.is_live:
+        # An outage may begin before this server learns of the opening.
+        if not is_voting and state.phase is not Phase.KEY_GENERATION:
             return
         downtime, now_s = self.get_recent_downtime(), self._time.get_time_s()
         self._live_monotonic_s = context.runtime.get_monotonic_s()
         if downtime != self._downtime:
             self._downtime, self._is_reported = downtime, False
         if downtime is not None and not self._is_reported:
-            self._submitter.submit_if_due(encode_entry(self._create_report(downtime)))
+            if is_voting:
+                self._submitter.submit_if_due(encode_entry(self._create_report(downtime)))
             return
         if downtime is not None and abs(now_s - downtime.ended_at_s) >= MIN_DOWNTIME_S:
             self._downtime = None
@@ -82,6 +88,8 @@ class DowntimeReporter:
         return sign_entry(context, DowntimeReported(server, sequence, started_at_ms, ended_at_ms))
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if not self._stored_time_s and self._context.replica.is_ready:
+            self._record_live_ledger()  # The election may open before the first tick.
         if (
             self._downtime is not None
             and isinstance(entry, DowntimeReported)
