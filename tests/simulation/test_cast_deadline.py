@@ -35,8 +35,11 @@ def test_cast_is_answered_although_key_generation_never_finishes():
         assert {device.result.outcome for device in devices} == {Outcome.VOTE_AGAIN}
 
 
-@pytest.mark.parametrize("server_count", [5, 9])
-def test_falsely_reported_voter_does_not_repeat_an_invalid_dealers_penalty(election, monkeypatch):
+@pytest.mark.parametrize("root_turn_s", [30, 10**9], ids=["moving_root", "fixed_root"])
+def test_falsely_reported_voter_does_not_repeat_an_invalid_dealers_penalty(
+    election, monkeypatch, root_turn_s
+):
+    monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", root_turn_s)
     monkeypatch.setitem(DEVICE_CLASSES, "bad_shares", InvalidDealer)
     # From four reports, the backoff exceeds the longest penalty.
     get_count = ElectionState.get_report_count
