@@ -105,6 +105,12 @@ def create_breakpoint_injector(step: str) -> type[FaultInjector]:
     return BreakpointInjector
 
 
+def extend_python_path():
+    """Return a context manager within which child processes can import the `tests` package."""
+    search_paths = filter(None, [os.environ.get("PYTHONPATH"), str(REPOSITORY_ROOT)])
+    return patch.dict(os.environ, PYTHONPATH=os.pathsep.join(search_paths))
+
+
 def run_scenario(
     scenario: Scenario, output_directory: Path, print_line: Callable[[str], None] = print
 ) -> ScenarioResult:
@@ -120,8 +126,7 @@ def run_scenario(
     if scenario.coordinator_step is not None:
         simulation.cluster_class = BreakpointCluster
         simulation.injector_class = create_breakpoint_injector(scenario.coordinator_step)
-    search_paths = filter(None, [os.environ.get("PYTHONPATH"), str(REPOSITORY_ROOT)])
-    with patch.dict(os.environ, PYTHONPATH=os.pathsep.join(search_paths)):
+    with extend_python_path():
         summary = asyncio.run(simulation.run()).summary
     history = (output_directory / "history.jsonl").read_bytes()
     histories = msgspec.json.Decoder(DeviceHistory).decode_lines(history)

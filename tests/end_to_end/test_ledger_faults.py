@@ -4,6 +4,8 @@ import asyncio
 import shutil
 import time
 
+import pytest
+
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
@@ -11,11 +13,18 @@ from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.monitor import try_request
 from tests.end_to_end.commands import run_ruvera
 from tests.end_to_end.faulty_server import FaultyCluster
+from tests.end_to_end.harness import extend_python_path
 
 VOTER_COUNT = 24
 EXPECTED_COUNTS = (16, 8)
 VOTING_PERIOD_S = 30
 TIMEOUT_S = 180
+
+
+@pytest.fixture(autouse=True)
+def python_path():
+    with extend_python_path():
+        yield
 
 
 async def cast_ballots(cluster):
