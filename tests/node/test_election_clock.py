@@ -9,6 +9,7 @@ from ruvera.election.entries import GraceStarted
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.clock import Period
+from ruvera.node.lifecycle.downtime import DowntimeReporter
 from ruvera.node.lifecycle.majority_time import TimeReply
 from ruvera.serialization import Decoder, encode
 from tests.node.ceremony import Ceremony
@@ -139,12 +140,20 @@ def test_grace_pauses_while_the_ledger_is_down(ceremony, fault, failed_count, st
 
 @pytest.mark.parametrize("fault", ["crash", "pause"])
 @pytest.mark.parametrize("informed_count", [1, 5])
-def test_outage_that_begins_at_the_opening_pauses_the_grace(fault, informed_count):
+@pytest.mark.parametrize("has_ticked", [False, True])
+def test_outage_that_begins_at_the_opening_pauses_the_grace(
+    monkeypatch, fault, informed_count, has_ticked
+):
+    is_tick_enabled, handle_tick = has_ticked, DowntimeReporter._handle_tick
+    monkeypatch.setattr(
+        DowntimeReporter, "_handle_tick", lambda self: is_tick_enabled and handle_tick(self)
+    )
     ceremony = Ceremony(5, open_s=0, close_s=CLOSE_S, grace_s=GRACE_S)
     states = [server.state for server in ceremony.world.list_programs()]
     ceremony.world.run_until(
         lambda: sum(state.phase is Phase.OPEN for state in states) >= informed_count, 30
     )
+    is_tick_enabled = True
     for host in ceremony.hosts:
         getattr(host, fault)()
     ceremony.run_until_time(200)

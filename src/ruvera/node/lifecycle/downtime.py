@@ -8,7 +8,6 @@ from ruvera.election.entries import (
     encode_entry,
 )
 from ruvera.ledger.outages import Outage
-from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.majority_time import MajorityTime
@@ -63,17 +62,15 @@ class DowntimeReporter:
 
     def _record_live_ledger(self) -> None:
         context, state = self._context, self._context.state
-        is_voting = state.phase is Phase.OPEN and state.grace_ended_index is None
-        # An outage may begin before this server learns of the opening.
-        if not is_voting and state.phase is not Phase.KEY_GENERATION:
+        # Key generation counts, since an outage may begin before this server learns of the opening.
+        if state.grace_ended_index is not None or state.closed_index is not None:
             return
         downtime, now_s = self.get_recent_downtime(), self._time.get_time_s()
         self._live_monotonic_s = context.runtime.get_monotonic_s()
         if downtime != self._downtime:
             self._downtime, self._is_reported = downtime, False
         if downtime is not None and not self._is_reported:
-            if is_voting:
-                self._submitter.submit_if_due(encode_entry(self._create_report(downtime)))
+            self._submitter.submit_if_due(encode_entry(self._create_report(downtime)))
             return
         if downtime is not None and abs(now_s - downtime.ended_at_s) >= MIN_DOWNTIME_S:
             self._downtime = None
