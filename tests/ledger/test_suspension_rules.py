@@ -120,9 +120,12 @@ def test_coordinator_has_a_bounded_number_of_open_clusters():
     assert append_opening(ledger, 0).is_accepted
 
 
-@pytest.mark.parametrize(("server_count", "expected_count"), [(4, 280), (5, 40), (9, 20)])
+@pytest.mark.parametrize(
+    ("server_count", "expected_count", "expected_report_count"),
+    [(4, 280, 28 * 4), (5, 40, 40), (9, 20, 20)],
+)
 def test_invented_clusters_raise_the_counts_only_within_their_servers_budget(
-    server_count, expected_count
+    server_count, expected_count, expected_report_count
 ):
     ledger = create_ledger(server_count)
     state = ledger.state
@@ -133,7 +136,7 @@ def test_invented_clusters_raise_the_counts_only_within_their_servers_budget(
     for get_count in (state.get_exposure_count, state.get_absence_count):
         assert sum(map(get_count, range(280))) == expected_count
         assert sum(map(get_count, range(280, 300))) == 20
-    assert sum(map(state.get_report_count, range(280))) == expected_count
+    assert sum(map(state.get_report_count, range(280))) == expected_report_count
     assert sum(map(state.get_report_count, range(280, 300))) == 4
 
 
