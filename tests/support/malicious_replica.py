@@ -102,7 +102,7 @@ class MaliciousRuntime:
             self._record_message(message)
             if isinstance(message, AcknowledgementBatch) and sender in self._deceived_servers:
                 for item in message.items:
-                    if item.signature:
+                    if item.signature and item.server in self._context.peers:
                         self._branch_signatures[item.server] = item.signature
             elif Attack.CENSOR not in self.attacks:
                 handler(sender, message)
