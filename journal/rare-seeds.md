@@ -26,7 +26,7 @@ be the one that started last. The harness stopped the winner. An operator can do
 then start the server by hand, since the service does not restart after that exit status.
 
 The three `VerificationError`s came from the harness's own reading of the election key, from a
-follower that held a malicious leader's unverified checkpoint. No check was relaxed.
+follower that held a malicious leader's unverified checkpoint. Neither correction changed a check.
 
 ## An outage that begins at the opening
 
@@ -35,3 +35,22 @@ one at the tick after the opening, so an outage that began before that tick did 
 It now stores the time during key generation too, and at the first entry that it commits as a member
 if no tick came earlier. Removing either rule fails four of the test's eight cases. A first version
 deferred the reports until the opening. No test needed that, and it was deleted.
+
+## The second run
+
+Another run of 10,000 seeds, at 58f46a4, had two failures. Both pass there with only these corrections.
+
+**Seed 2213** crashed the simulated adversary. An equivocating leader packed a server index that
+another malicious server had forged. The product's two callers of `pack_signatures` verify each
+signature, and so its index, first. The adversary now ignores an unknown index.
+
+**Seed 9227** reported P6, since a server had no counts. The result was committed at 115 s. A
+malicious leader then forked the ledger after the close, and two servers restarted with `ForkError` to
+leave the losing branch. The check waited for all results, then for the last device, and read the
+counts only afterwards, when those two servers were not ready. P6 promises equal results, P7 permits
+the delay, and P8 forbids a server that is not ready to answer, so the check demanded too much.
+
+The check now records every server's result before and after the wait for the devices, and all must be
+equal and exact. Only a run that can fork gets time for the second reading. This is stricter in one
+way: a result that changed between the two readings went unnoticed before. The limit that remains is
+that a malicious leader can restart honest servers after the result too.

@@ -133,6 +133,22 @@ def test_every_message_and_entry_type_is_forged():
         assert rejected_types >= set(get_args(Entry)) - {TermStarted, Rejoined, Recovered}
 
 
+def test_servers_that_a_fork_restarts_after_the_result_report_the_same_result():
+    with create_election(FOLLOWER) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24))
+        finish_election(election)
+        counts, hosts = election.get_state().counts, election.list_honest_hosts()
+        heal_fork = election.fork_ledger({2, 3})
+        election.world.run_for(5)
+        hosts[0].program.context.replica._leader.enqueue_payload(FOLLOWER, b"late entry")
+        election.world.run_for(5)
+        heal_fork()
+        election.wait_until(lambda: any(host.exit_errors for host in hosts), 60, "restart")
+        finish_election(election)
+        assert all(host.program.context.state.counts == counts for host in hosts)
+
+
 def run_steady_traffic(election, duration_s):
     """Require a receipt, from one cast, for the voters of the first 20 s of `duration_s`."""
     election.wait_until_open()
