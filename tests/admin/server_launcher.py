@@ -21,8 +21,13 @@ def set_clock(time_s):
     temporary_path.replace(OFFSET_PATH)
 
 
-if __name__ == "__main__":
+def install_clock_offset():
+    """Make `time.time` of this process follow `set_clock`."""
     get_real_time_s = time.time
     time.time = lambda: get_real_time_s() + float(OFFSET_PATH.read_text())
+
+
+if __name__ == "__main__":
+    install_clock_offset()
     with patch("ruvera.node.coordinator.dealing.BASE_DEAL_TIMEOUT_S", DEVICE_TIMEOUT_S):
         main()

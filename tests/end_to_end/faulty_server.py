@@ -9,6 +9,7 @@ from ruvera.server import process
 from ruvera.server.database import Database
 from ruvera.simulator import server_main
 from ruvera.simulator.local_cluster import LocalCluster
+from tests.admin.server_launcher import install_clock_offset
 from tests.support.malicious_replica import Attack, MaliciousRuntime
 
 SLOW_FSYNC_S = 2.5
@@ -52,4 +53,5 @@ def install_faults(fault_path: Path) -> None:
 if __name__ == "__main__":
     data_directory = Path(sys.argv[3])
     install_faults(data_directory.parents[1] / f"fault-{data_directory.name}")
+    install_clock_offset()
     server_main.main()

@@ -9,8 +9,10 @@ import pytest
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.monitor import try_request
+from tests.admin.server_launcher import set_clock
 from tests.end_to_end.commands import run_ruvera
 from tests.end_to_end.faulty_server import FaultyCluster
 from tests.end_to_end.harness import extend_python_path
@@ -22,7 +24,9 @@ TIMEOUT_S = 180
 
 
 @pytest.fixture(autouse=True)
-def python_path():
+def prepare_server_environment(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    set_clock(time.time())
     with extend_python_path():
         yield
 
@@ -87,11 +91,13 @@ async def test_five_of_eight_servers_obtain_the_result_only_after_recover(tmp_pa
 
 async def test_result_is_exact_with_one_malicious_replica(tmp_path):
     async with FaultyCluster(tmp_path, server_count=5, roll_size=VOTER_COUNT) as cluster:
-        await cluster.start(time.time(), time.time() + VOTING_PERIOD_S)
+        # The malicious server can host the root lobby for the whole of a short grace.
+        await cluster.start(time.time(), time.time() + VOTING_PERIOD_S, DEFAULT_GRACE_S)
         await cluster.wait_until_open()
         malicious_index = await find_follower(cluster)
         cluster.set_fault(malicious_index, "malicious")
         await cast_ballots(cluster)
+        set_clock(time.time() + 2 * 3600)  # After the grace and its longest pause.
         await export_and_verify(cluster)
         honest_servers = [s for i, s in enumerate(cluster.servers) if i != malicious_index]
         assert [server.describe_crash() for server in honest_servers] == [None] * 4
