@@ -69,24 +69,18 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
     world = election.world
     if election.close_s > world.now_s:
         election.schedule_close()
-    election.wait_until(
-        lambda: all(
-            h.program and h.program.context.state.counts for h in election.list_honest_hosts()
-        ),
-        election.manifest.grace_s + timeout_s,
-        "result on every server",
-    )
+    results = _wait_for_results(election, election.manifest.grace_s + timeout_s)
     election.wait_for_devices(election.devices)
+    # A fork can restart a server after the result. It must then report the same one again.
+    may_fork = isinstance(election.ledger, TrustMonitor) and election.ledger.may_fork
+    results += _wait_for_results(election, timeout_s if may_fork else 0)
     has_forked = isinstance(election.ledger, TrustMonitor) and election.ledger.has_forked
     if has_forked:
         election.ledger.follow_branch(election.list_honest_nodes()[0])
     violations = check_history(
         [_build_history(index, device) for index, device in enumerate(election.devices)],
         [_build_stored_subtotal(entry) for entry in election.ledger.subtotals],
-        [
-            ServerResult(index, list(node.context.state.counts or ()))
-            for index, node in enumerate(election.list_honest_nodes())
-        ],
+        results,
         election.close_s - MAX_CLOCK_ERROR_S,
     )
     # A fork can drop receipted entries, which their receipts then prove.
@@ -114,6 +108,16 @@ def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> Non
     for stored in dict.fromkeys(read_evidence(host.disk, *key) for host in hosts):
         evidence = encode_evidence(stored.draft, stored.completion)
         verify_evidence(election.manifest, election_key, entry.subtotal, evidence, electorate)
+
+
+def _wait_for_results(election: SimulatedElection, timeout_s: float) -> list[ServerResult]:
+    hosts = election.list_honest_hosts()
+    election.wait_until(
+        lambda: all(host.program and host.program.context.state.counts for host in hosts),
+        timeout_s,
+        "result on every server",
+    )
+    return [ServerResult(host.index, list(host.program.context.state.counts)) for host in hosts]
 
 
 def _build_history(row_index: int, device: SimulatedDevice) -> DeviceHistory:
