@@ -134,8 +134,9 @@ async def drop_frames_one_way(election):
     await election.sleep_until(52)
     for server in election.servers:
         election.drop_frames([server], [election.servers[server.index - 1]])
-    # Each server has two-way links to a majority, but not to a closing quorum.
-    await election.sleep_until(150)
+    # The result needs no healing. Only the server that cannot hear the leader waits for that.
+    leader, _ = await find_leader_at(election, 120)
+    await election.wait_for_json(leader, "/v1/result")
     election.heal_network()
 
 
@@ -205,6 +206,9 @@ async def duplicate_identity(election):
     await asyncio.sleep(15)
     election.heal_network()
     await asyncio.sleep(10)
+    status = original.process.returncode
+    failure = f"the replaced process has the exit status {status}"
+    election.expect_condition(status == SUPERSEDED_EXIT_STATUS, failure)
     await expect_one_member(election, [original, duplicate])
     leader, _ = await election.find_leader()
     original = witness if leader.index == original.index else leader
