@@ -21,6 +21,8 @@ from tests.end_to_end.breakpoint_server import BREAKPOINT_FILE, HIT_PREFIX
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 BREAKPOINT_TIMEOUT_S = 120
+# The largest closing reserve, and a remainder that is one short of a roster.
+MAX_RESERVED_VOTERS = 50 + 19
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -65,7 +67,8 @@ class ScenarioResult:
     def compute_resume_s(self) -> float:
         """Return the longest time without a receipt after a fault, while a majority is up.
 
-        The reserve waits for close by design, so every gap but the first ends at the last arrival.
+        The reserve waits for close by design, so a gap after a receipt ends at the last arrival if
+        at most MAX_RESERVED_VOTERS receipts follow it.
         """
         faults = self.summary["faults"]
         if not faults:
@@ -76,8 +79,13 @@ class ScenarioResult:
             start_s = min(fault.start_s for fault in faults)
         end_s = max(start_s, *(row.arrival_s for row in self.scenario.rows))
         times_s = [item.finish_s for item in self.histories if item.outcome == "receipt"]
+
+        def is_reserve_wait(first_s: float) -> bool:
+            later_count = sum(time_s > first_s for time_s in times_s)
+            return first_s > start_s and later_count <= MAX_RESERVED_VOTERS
+
         durations_s = [
-            (last_s if first_s == start_s else min(last_s, end_s)) - first_s
+            (min(last_s, end_s) if is_reserve_wait(first_s) else last_s) - first_s
             for first_s, last_s in pairwise(sorted([start_s, *times_s]))
             if start_s <= first_s <= end_s
         ]
