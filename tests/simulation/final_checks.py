@@ -2,9 +2,10 @@
 
 from collections import Counter
 
-from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted
+from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted, decode_entry
 from ruvera.node.evidence.store import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
+from ruvera.runtime import Table
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE, check_history
 from ruvera.simulator.device_runner import extract_ballot
 from ruvera.simulator.history import DeviceHistory, ServerResult, StoredSubtotal
@@ -83,16 +84,23 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
         results,
         election.close_s - MAX_CLOCK_ERROR_S,
     )
-    # A fork can drop receipted entries, which their receipts then prove.
-    violations = [item for item in violations if not (has_forked and item.promise == "P1")]
+    if has_forked:
+        # A fork can drop receipted entries, which their receipts then prove.
+        prefixes = tuple(f"row {index} " for index in _list_rows_with_dropped_receipts(election))
+        violations = [
+            item
+            for item in violations
+            if item.promise != "P1" or not item.description.startswith(prefixes)
+        ]
     if violations:
         raise ViolationError(violations[0].promise, violations[0].description)
     check_grace(election)
     for entry in election.ledger.subtotals:
         check_evidence(election, entry)
     # A malicious server can put the encrypted shares that it relays into an entry of its own.
-    if not election.malicious_servers:
-        election.privacy.check_disks(disk for host in world.hosts for disk in host.list_disks())
+    tables = [item for item in Table if item is not Table.LOG or not election.malicious_servers]
+    disks = (disk for host in election.list_honest_hosts() for disk in host.list_disks())
+    election.privacy.check_disks(disks, tables)
 
 
 def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> None:
@@ -120,6 +128,15 @@ def _wait_for_results(election: SimulatedElection, timeout_s: float) -> list[Ser
     return [ServerResult(host.index, list(host.program.context.state.counts)) for host in hosts]
 
 
+def _list_rows_with_dropped_receipts(election: SimulatedElection) -> list[int]:
+    return [
+        index
+        for index, device in enumerate(election.devices)
+        if device.has_receipt
+        and decode_entry(device.result.receipt.entry.payload) not in election.ledger.subtotals
+    ]
+
+
 def _build_history(row_index: int, device: SimulatedDevice) -> DeviceHistory:
     row, result = device.row, device.result
     return DeviceHistory(
@@ -134,8 +151,7 @@ def _build_history(row_index: int, device: SimulatedDevice) -> DeviceHistory:
         cluster_id=extract_ballot(result.receipt).cluster_id if device.has_receipt else None,
         commitments=[digest.hex() for digest in device.commitment_digests],
         reason=result.reason if result else "",
-        # A device may vanish in a repeated cast too.
-        return_s=device.return_s if result else None,
+        return_s=device.return_s,
     )
 
 

@@ -71,9 +71,9 @@ class PrivacyMonitor:
             case frames.Deal() | frames.Confirm() | frames.Release() | frames.Dissolve():
                 self._check_reply(socket, frame)
 
-    def check_disks(self, disks: Iterable[Disk]) -> None:
-        """Check that none of `disks` holds an encrypted share."""
-        values = {value for disk in disks for table in Table for value in disk.list_values(table)}
+    def check_disks(self, disks: Iterable[Disk], tables: list[Table]) -> None:
+        """Check that none of `disks` holds an encrypted share in `tables`."""
+        values = {value for disk in disks for table in tables for value in disk.list_values(table)}
         content = b"".join(values)
         for cluster in self.clusters.values():
             for voter, deal in cluster.deals.items():
