@@ -48,6 +48,7 @@ class Lobby:
         self._ballot_count = 0
         self._next_watch_s = 0.0
         self._root = context.runtime.server_index
+        self._live_server_count = 0
         self._grace_dissolve_count = 0
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.machine.subscribe(self._handle_entry)
@@ -130,8 +131,12 @@ class Lobby:
             self._reserve.watch_clusters(state.open_clusters, now_s)
         if self._seated or not self._is_root():
             self._reserve.record_pending_voters(now_s)
-        if self._root not in self._context.replica.live_servers:
+        live_servers = self._context.replica.live_servers
+        if self._root not in live_servers:
             self._reserve.record_arrival(now_s)  # Its tickets and its devices are on their way.
+        elif len(live_servers) < self._live_server_count:
+            self._reserve.record_gateway_failure(now_s)
+        self._live_server_count = len(live_servers)
         self._root = self._placement.get_root_lobby()
         for voter_index, (seated_s, coordinator) in list(self._seated.items()):
             if now_s - seated_s >= timing.ROSTER_TIMEOUT_S:

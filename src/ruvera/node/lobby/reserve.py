@@ -50,6 +50,10 @@ class Reserve:
         self._last_arrival_s = max(self._last_arrival_s, joined_s)
         self._last_cast_s = max(self._last_cast_s, min(cast_s, joined_s))
 
+    def record_gateway_failure(self, now_s: float) -> None:
+        """Extend a burst, because the devices of a failed gateway are about to move."""
+        self._last_cast_s = now_s
+
     def record_return(self, joined_s: float) -> None:
         """Record a voter who may be among the first to return from a failed cluster."""
         self._last_return_s = max(self._last_return_s, joined_s)

@@ -1,0 +1,20 @@
+"""A burst stays in one roster when a gateway fails during the root lobby's quiet period."""
+
+import pytest
+
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.observers import list_roster_sizes
+
+
+@pytest.mark.parametrize("fault_delay_s", [0, 0.5, 1, 1.5, 2, 2.5, 3, 3.5])
+def test_root_waits_for_the_voters_of_a_gateway_with_a_slow_disk(election, fault_delay_s):
+    nodes = election.world.list_programs()
+    excluded = {nodes[0].placement.get_root_lobby(), nodes[0].context.replica.leader_index}
+    gateway_index = min({1, 2, 3} - excluded)
+    election.world.run_for(fault_delay_s)
+    devices = election.add_devices(20, region=0, rtt_ms=70)
+    devices += election.add_devices(4, region=gateway_index, rtt_ms=400)
+    election.world.run_for(1)
+    election.world.hosts[gateway_index].extra_fsync_s = 2.5
+    wait_for_receipts(election, devices)
+    assert list_roster_sizes(election) == [24]
