@@ -1,0 +1,73 @@
+# Eight servers: 0.3.0 against 0.2.0 and the baseline
+
+All machines are 32-core AMD EPYC virtual machines; the dedicated ones have 126 GiB and Python 3.11.7.
+"Old" is 0.2.0 (6983c2d), whose connections are always cold. "Cold" and "open" are 0.3.0. The old
+commits have neither `--cold` nor `--grace-s`, and open runs omit `--cold`. Times are in seconds. CPU,
+frames and KB are for one ballot over the whole run, and memory is the largest server's peak.
+
+## 40,000 a minute against 0.2.0
+
+A dedicated machine, 0.3.0 at 75540be, no warm-up, in the order of the table:
+
+```sh
+ruvera trace --step 40000:60 --seed "$SEED" --cold --output trace.csv
+ruvera simulate --servers 8 --trace trace.csv --close-s 120 --grace-s 15 --output run
+python -m benchmarks.history_windows run 0:inf 35:58
+```
+
+The window from 35 to 58 s omits the first 30 s, which the lobby treats as a burst, and the last 60 s
+before close, in which it keeps a reserve. All nine runs exited with 0, P1 to P8 held, and every
+connected honest device had a receipt.
+
+| Seed | Run | Whole run: p50; p99; p99.9; max | Window: p50; p99; p99.9; max | Server CPU, ms | Device CPU, ms | Frames | KB | MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9101 | old | 9.76; 86.5; 95.3; 112 | 9.60; 58.0; 66.3; 72.2 | 9.5 | 16.1 | 9.1 | 21.7 | 128 |
+| 9101 | cold | 21.3; 45.7; 48.6; 65.1 | 33.8; 45.5; 47.0; 54.3 | 9.8 | 15.8 | 11.3 | 20.6 | 262 |
+| 9101 | open | 8.11; 18.8; 21.2; 70.9 | 9.72; 19.5; 20.7; 70.9 | 9.5 | 16.6 | 13.5 | 22.7 | 257 |
+| 9102 | old | 1.97; 4.81; 6.37; 15.5 | 2.03; 5.00; 6.37; 7.7 | 8.3 | 13.1 | 8.1 | 21.5 | 131 |
+| 9102 | cold | 1.23; 2.92; 21.4; 63.3 | 1.14; 2.64; 4.20; 5.9 | 8.0 | 12.5 | 8.2 | 20.4 | 121 |
+| 9102 | open | 0.92; 1.88; 17.3; 63.3 | 0.87; 1.78; 2.29; 3.0 | 6.7 | 11.2 | 11.6 | 22.4 | 213 |
+| 9103 | old | 1.17; 2.91; 5.48; 15.1 | 1.16; 2.97; 4.25; 9.8 | 7.5 | 11.0 | 8.1 | 21.5 | 114 |
+| 9103 | cold | 1.11; 2.78; 29.6; 63.3 | 1.03; 2.55; 4.29; 39.0 | 7.5 | 11.3 | 8.2 | 20.4 | 109 |
+| 9103 | open | 0.95; 1.98; 22.8; 68.4 | 0.88; 1.83; 3.16; 9.9 | 8.0 | 13.4 | 11.6 | 22.4 | 204 |
+
+**The host was contended at first.** The virtual CPUs waited for it this long:
+
+| Seed | Old, s | Cold and open together, s |
+| --- | --- | --- |
+| 9101 | 1,385 | 2,184 |
+| 9102 | 537 | 113 |
+| 9103 | 32 | 1.5 |
+
+Seed 9101 is therefore an overload on both sides, and seed 9102 is biased against 0.2.0, as is any ratio
+of medians. Seed 9103 is the fairest pair: the window's p99 is 0.86 of the old one on cold connections and
+0.61 on open ones. 0.2.0 has measured 2.69 to 2.74 s on another seed, so these runs establish a gain
+for open connections only.
+
+Two results are worse than in 0.2.0. The whole run's p99.9 is 17 to 30 s against 5.5 to 6.4 s (seeds
+9102 and 9103). The tail comes from casts outside the first 30 s and outside the window. The probable cause
+is the reserve, since traffic stops just as it begins; we did not isolate that. And open connections
+cost 3.5 more frames and nearly twice the memory. Their device CPU missed the 12 ms target in the
+uncontended run.
+
+## 1,400 and 200 a minute
+
+A shared machine at a load average of 20 to 86, 0.3.0 at 75540be. The six runs of each seed ran
+concurrently, so both sides met the same load.
+
+```sh
+ruvera trace --step "$RATE:300" --seed "$SEED" --cold --output trace.csv
+ruvera simulate --servers 8 --trace trace.csv --close-s 360 --grace-s 15 --output run
+python -m benchmarks.history_windows run 0:inf 35:270
+```
+
+Each cell lists seeds 9301, 9302 and 9303.
+
+| Rate | Run | Window p50 | Window p99 | Whole run p99 | Server CPU, ms | Device CPU, ms | Frames |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,400 | old | 2.33, 2.27, 2.47 | 4.23, 4.16, 4.33 | 4.49, 4.25, 4.47 | 19.6, 19.9, 19.3 | 13.5, 13.8, 12.7 | 8.5, 8.5, 8.5 |
+| 1,400 | cold | 1.45, 1.45, 1.62 | 3.16, 3.56, 3.45 | 3.38, 3.62, 3.66 | 20.6, 21.1, 20.5 | 13.8, 14.0, 12.9 | 8.4, 8.5, 8.5 |
+| 1,400 | open | 1.27, 1.25, 1.40 | 2.57, 2.67, 3.11 | 2.91, 2.90, 3.44 | 21.4, 21.4, 21.2 | 16.3, 16.5, 15.3 | 11.5, 11.7, 11.7 |
+| 200 | old | 8.55, 8.54, 8.32 | 13.91, 15.40, 14.49 | 15.69, 15.03, 17.19 | 65.0, 65.6, 64.8 | 15.2, 15.2, 14.9 | 12.2, 12.3, 12.3 |
+| 200 | cold | 4.06, 3.74, 4.06 | 11.49, 13.30, 13.02 | 64.84, 13.76, 64.84 | 61.8, 60.1, 62.9 | 15.5, 15.1, 15.8 | 14.6, 12.7, 14.8 |
+| 200 | open | 3.89, 3.58, 3.92 | 11.30, 13.05, 12.93 | 64.20, 13.68, 65.58 | 62.3, 60.5, 63.0 | 18.5, 17.7, 18.5 | 17.6, 15.9, 18.2 |
