@@ -1,4 +1,8 @@
-"""Runs `ruvera` with a wall clock that is ahead by the seconds in the file OFFSET_PATH."""
+"""Runs `ruvera` with a wall clock that is ahead by the seconds in the file OFFSET_PATH.
+
+A coordinator also waits longer for a deal. All of a test's devices share one thread, and one that
+a busy machine delays would be excluded, and then find no second cluster.
+"""
 
 import time
 from pathlib import Path
@@ -23,15 +27,7 @@ def install_clock_offset():
     time.time = lambda: get_real_time_s() + float(OFFSET_PATH.read_text())
 
 
-def extend_deal_timeout():
-    """Return a context manager within which a coordinator waits DEVICE_TIMEOUT_S for each deal.
-
-    A device that a busy machine delays would otherwise be excluded, and find no second cluster.
-    """
-    return patch("ruvera.node.coordinator.dealing.BASE_DEAL_TIMEOUT_S", DEVICE_TIMEOUT_S)
-
-
 if __name__ == "__main__":
     install_clock_offset()
-    with extend_deal_timeout():
+    with patch("ruvera.node.coordinator.dealing.BASE_DEAL_TIMEOUT_S", DEVICE_TIMEOUT_S):
         main()

@@ -20,7 +20,6 @@ from ruvera.election.manifest import ServerInfo, encode_manifest, load_manifest
 from ruvera.page import local_server
 from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.local_cluster import LocalCluster
-from tests.end_to_end.harness import extend_python_path
 from tests.page.election_controller import ElectionController, cast_ballots
 
 OFFICER_KEY = SigningKey(bytes(32))
@@ -28,10 +27,6 @@ HELP_CONTACT = "Call 555 0100, or write to <help@example.org>."
 GRACE_S = 30
 AMENDMENT_TIMEOUT_S = 60
 ROLL_SIZE = 400
-
-
-class BrowserCluster(LocalCluster):
-    server_module = "tests.page.server_main"
 
 
 class Controller(ElectionController):
@@ -103,7 +98,7 @@ class Controller(ElectionController):
 async def run_election(
     directory: Path, server_count: int, option_count: int, duration_s: int
 ) -> None:
-    async with BrowserCluster(directory, server_count, ROLL_SIZE, option_count) as cluster:
+    async with LocalCluster(directory, server_count, ROLL_SIZE, option_count) as cluster:
         template_path = directory / "prepared/manifest-template.json"
         template = msgspec.structs.replace(
             load_manifest(template_path),
@@ -120,5 +115,5 @@ async def run_election(
 
 
 if __name__ == "__main__":
-    with extend_python_path(), tempfile.TemporaryDirectory(prefix="ruvera-browser-") as path:
-        asyncio.run(run_election(Path(path), *map(int, sys.argv[1:])))
+    with tempfile.TemporaryDirectory(prefix="ruvera-browser-") as temporary_directory:
+        asyncio.run(run_election(Path(temporary_directory), *map(int, sys.argv[1:])))
