@@ -104,7 +104,7 @@ def verify_members(manifest: Manifest, roster: Roster, own_position: int) -> Clu
 def verify_roster_frame(manifest: Manifest, cluster_id: bytes, frame: bytes) -> list[JoinHeader]:
     """Return the headers in `frame`, if it encodes the valid roster of `cluster_id`."""
     roster = _decode_roster(frame)
-    if verify_members(manifest, roster, own_position=0).cluster_id != cluster_id:
+    if verify_members(manifest, roster, 0).cluster_id != cluster_id:
         raise VerificationError(f"the roster is not that of cluster {cluster_id.hex()}")
     return [member.header for member in roster.members]
 
