@@ -7,8 +7,8 @@ each because a voter found no cluster. None had a wrong count.
 | --- | --- | --- | --- |
 | Follower with a slow disk | 1 of 103 | The root seated 20 of 24 voters. | Any gateway's failure extends a burst. |
 | Malicious replica | 3 of 60 | It hosted the root lobby when the 15 s grace began. | The test has the default grace; then 0 of 60. |
-| Page leaves a paused gateway | 1 of 4 | In steady traffic, the root seated 20 of 21 voters. | Each page test has exactly 20 voters. |
-| Firefox | 1 of 4 | A Python device waited until its timeout; we did not find whether it was late or excluded. | The same. We withdrew a longer deal timeout for lack of evidence. |
+| Page leaves a paused gateway | 1 of 4 | In steady traffic, the root seated 20 of 21 voters. | The root waits for a gap of 0.2 s between arrivals. |
+| Firefox | 1 of 4 | A Python device waited until its timeout; we did not find whether it was late or excluded. | None. We withdrew a longer deal timeout for lack of evidence. |
 
 **The slow disk was a bug.** A gateway redirects its voters 1.5 s after it leaves the live servers, and
 withdraws their tickets. The root restarted its 5 s wait only after the loss of a root, so the wait could
@@ -19,6 +19,7 @@ The restart does not apply to the grace's quiet period, which a flapping server 
 **A short grace does not outlast a malicious root**, whose turn is 30 s. We considered shorter turns in a
 short grace, and did not build them: the default grace has ten turns.
 
-**The 21st voter** is an open gap: the lobby's rules permit it, and the page tests now only avoid it.
+**The 21st voter** was a bug too, which we first avoided by giving each test 20 voters.
 Devices that first try a paused server arrive a second late,
 which can hide the burst. A script without a browser left a voter waiting in 4 of 10 runs.
+With the gap and a [reserve in all steady traffic](four-lobby-rules.md), it left none in 10.

@@ -41,15 +41,16 @@ target of 0.8 s at peak is missed: the slowest of 20 dealers takes 0.35 s, and t
 
 | | p50, s | p99, s |
 | --- | --- | --- |
-| A reserve of 10 in steady traffic | 1.82 | 3.14 |
+| A reserve of 10 in steady traffic (chosen) | 1.82 | 3.14 |
 | Plus slow devices first | 1.89 | 3.10 |
-| Without that reserve (chosen) | 1.48 | 2.61 |
+| Without that reserve | 1.48 | 2.61 |
 | Plus tickets sent straight to the root | 1.44 | 2.59 |
 | Plus a coordinator in most members' region | 1.40 | 2.55 |
 
-The last two gains are within the noise and were not kept. The chosen row has a price: if steady
-traffic below 80 voters a second stops completely, over a minute before the close, up to nine voters
-find no roster. Real traffic does not stop like that, but a trace can.
+The last two gains are within the noise and were not kept. We first chose no reserve, and the first table
+was measured without it. Then up to nine voters found no roster if steady traffic stopped over a minute
+before the close. We thought that only a trace stops like that, until a [browser test](flaky-tests.md)
+did. Counting those voters is worth 0.5 s at low rates.
 
 ## Failures
 

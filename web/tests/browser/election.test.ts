@@ -54,17 +54,17 @@ test("browsers vote alone and with Python devices, survive a killed server, and 
     await election.callController<number[][]>("list_subtotals");
   expect(new Set(browserCluster)).toEqual(new Set(pages.keys()));
   expect(mixedCluster).toContain(mixedVoter.index);
-  expect(mixedCluster).toHaveLength(CLUSTER_SIZE);
+  expect(mixedCluster).toHaveLength(CLUSTER_SIZE + 1);
 
   await statusPage.waitForTimeout(Math.max(1000 * election.closesAtS - Date.now(), 0));
   await statusPage.getByText("The motion did not pass").waitFor();
   expect(await statusPage.locator(".counts li").allTextContents()).toEqual([
-    "No22 (55.0%)",
-    "Yes18 (45.0%)",
+    "No23 (56.1%)",
+    "Yes18 (43.9%)",
   ]);
   await checkScreen(statusPage, "status-result");
   const recordPath = await downloadFile(statusPage, "Download the election record");
-  expect(await runRuvera(["verify", recordPath])).toContain('"Yes" has 18 of 40 votes');
+  expect(await runRuvera(["verify", recordPath])).toContain('"Yes" has 18 of 41 votes');
 
   await latePage.goto(election.allocateVoter(siteUrl).link);
   await waitForHeading(latePage, "Voting has closed");

@@ -53,7 +53,7 @@ async function openResult(
 }
 
 test("shows the turnout and the servers, and claims no server when the connection is lost", async () => {
-  await election.castPythonBallots(20);
+  await election.castPythonBallots();
   const page = await openDevice(browser);
   await page.goto(statusUrl);
   await page.getByText("20 of 400 members have voted.").waitFor();

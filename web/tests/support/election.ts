@@ -49,11 +49,8 @@ export async function startElection({
     return { index, code, link: `${siteUrl}#code=${code}` };
   }
 
-  /**
-   * Votes for option 0 with `count` Python devices. The default fills a roster with one page.
-   * A further voter could be left alone in the lobby.
-   */
-  async function castPythonBallots(count = CLUSTER_SIZE - 1): Promise<void> {
+  /** Votes for option 0 with `count` Python devices. */
+  async function castPythonBallots(count = CLUSTER_SIZE): Promise<void> {
     const indexes = Array.from({ length: count }, () => allocateVoter().index);
     expect(await callController("cast_ballots", indexes, 0)).toEqual(indexes.map(() => "saved"));
   }

@@ -19,6 +19,8 @@ from ruvera.node.lobby.seating import (
 from ruvera.node.lobby.traffic import TrafficMeter
 
 MAX_COMPANION_COUNT = 4 * MAX_CLUSTER_SIZE
+# Devices that fail over together arrive at shorter intervals, and a roster must not split them.
+MIN_ARRIVAL_GAP_S = 2 * timing.TICK_INTERVAL_S
 
 
 class WaitReason(Enum):
@@ -92,10 +94,8 @@ class Reserve:
     def compute_count(self, voters: Collection[WaitingVoter], is_root: bool, wait_s: float) -> int:
         """Return how many unexposed voters stay behind when a lobby forms a roster."""
         count = USUAL_ROSTER_SIZE
-        if self._traffic.is_steady() and self._traffic.is_heavy():
+        if self._traffic.is_steady() and (is_root or self._traffic.is_heavy()):
             count = MIN_SET_SIZE if is_root else 0
-        elif self._traffic.is_steady() and is_root:
-            count = 0
         if not self.is_closing(wait_s):
             self._closing_count = 0
             return count
@@ -132,7 +132,8 @@ class Reserve:
                 return None
         else:
             ages_s = [now_s - voter.arrived_s for voter in voters]
-            if self._traffic.is_steady() and max(ages_s) >= timing.ARRIVAL_SPREAD_S:
+            is_due = max(ages_s) >= timing.ARRIVAL_SPREAD_S and min(ages_s) >= MIN_ARRIVAL_GAP_S
+            if self._traffic.is_steady() and is_due:
                 return None
             if median(ages_s) >= timing.QUIET_PERIOD_S:
                 return None

@@ -1,4 +1,4 @@
-"""A burst stays in one roster when a gateway fails during the root lobby's quiet period."""
+"""The last voters find a roster when traffic stops long before the close."""
 
 import pytest
 
@@ -18,3 +18,16 @@ def test_root_waits_for_the_voters_of_a_gateway_with_a_slow_disk(election, fault
     election.world.hosts[gateway_index].extra_fsync_s = 2.5
     wait_for_receipts(election, devices)
     assert list_roster_sizes(election) == [24]
+
+
+def test_group_that_fails_over_in_steady_traffic_is_not_split(election):
+    for _ in range(8):
+        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
+    devices = election.add_devices(1, rtt_ms=70)
+    election.world.run_for(5)
+    devices += election.add_devices(16, rtt_ms=70)
+    election.world.run_for(2)
+    for _ in range(6):
+        devices += election.add_devices(1, rtt_ms=70)
+        election.world.run_for(0.13)
+    wait_for_receipts(election, devices)
