@@ -63,7 +63,7 @@ def generate_corruptions(history):
     yield "answers", "got closed", add_cast(reason="closed")
     yield "result_secrecy", "served", add_response("/v1/result", record.closes_at_s)
     unsigned_close = replace_entry("election_closed", lambda items, *rest: (items[:1], *rest))
-    yield "result_secrecy", "signers", unsigned_close
+    yield "result_secrecy", "no election_closed with a closing quorum", unsigned_close
     early_share = {0: [encode_row("decryption_shared", 0, b""), *record.rows]}
     yield "result_secrecy", "share", replace(history, ledgers=early_share)
     yield "tally", "expected", add_cast(choice=cast.choice ^ 1)
