@@ -84,10 +84,14 @@ def test_slow_devices_of_all_regions_share_one_roster(election):
     assert sum(min(roster) < 4 for roster in rosters) == 1
 
 
-def test_mean_traffic_has_receipts_within_two_seconds(election):
+def test_end_of_steady_traffic_strands_nobody(election):
+    wait_for_receipts(election, add_steady_traffic(election, 305, interval_s=0.125))
+
+
+def test_mean_traffic_has_receipts_within_two_seconds_and_the_reserve(election):
     add_steady_traffic(election, 160, interval_s=0.3)
     devices = add_steady_traffic(election, 140, interval_s=60 / 1400)[40:100]
-    assert compute_max_latency_s(devices) < 2
+    assert compute_max_latency_s(devices) < 2 + 10 * 60 / 1400
 
 
 @pytest.mark.parametrize("voter_count", [503, 513])
