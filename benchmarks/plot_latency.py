@@ -30,7 +30,7 @@ def main() -> None:
     axes.figure.savefig(IMAGE_DIRECTORY / "latency-by-load.png")
 
     axes = plot_percentiles("region_loss.csv", "second", "")
-    axes.axvspan(70, 100, color="gray", alpha=0.2, label="leader's region lost")
+    axes.axvspan(65, 80, color="gray", alpha=0.2, label="busiest region killed")
     axes.set(xlabel="Second of the cast", ylim=(0, None))
     axes.legend()
     axes.figure.savefig(IMAGE_DIRECTORY / "latency-through-region-loss.png")

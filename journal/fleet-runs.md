@@ -1,0 +1,56 @@
+# Fleet runs of 0.3.0
+
+## Problem
+
+The new rules put more work on every ballot: five attesters instead of three, signed rounds, and a second
+checkpoint on each device. Only 200 separate machines show whether the early connection and the savings
+outweigh that.
+
+## Runs
+
+Each is one run with an exact count. Several changes lie between them, so **they do not separate the gains**;
+`rosters-by-speed.md`, `ledger-rounds.md` and `ballot-cpu.md` do that at a smaller size. Times are p99 in seconds.
+
+| Commit | New | Peak with 0.3% slow devices | Server CPU at peak, ms | 400,000 a minute |
+| --- | --- | --- | --- | --- |
+| 6b3d0d7 | Safety rules, early connection, queue | 3.68 | 41.9 | 19.5 to 22.4 |
+| 6558c95 | Rosters by speed, cheaper rounds, shared ticks, queue balancing | 2.61 | 35.8 | 9.2 to 13.7 |
+| 58f46a4 (runs A and B) | Fixes from the seeds | 2.56 | 34.7 | 15.7, without slow devices |
+
+The 1,000-machine run C was at e3159f4. The steady reserve (a2cb987) came later; at peak that reserve
+already existed. At 1,400 a minute run A had p99 3.08 s without it, and 4.36 s in the last minute before close.
+
+In the first two runs the lost region held the leader: casts in the 3 s before took 6.25 s (killed) and 4.55 s
+(paused), with slow devices. In runs A to C it happened not to, so those figures omit a leader election.
+
+## What we learned
+
+- **Capacity fell.** 0.2.0 held 400,000 a minute at p99 5.5 s on cold connections; now 300,000 holds. We first
+  blamed the queue, since the wait was before the roster. Balancing the queues spread the load, and then all
+  four regions were 83 to 94% busy. A ballot's frames grew from 32 to 43 KB, and the tunnels pay for each byte.
+  In the process, attestation checks take 15% and the attesters' proofs 17%.
+- Not built, and next in order of promise: fewer bytes (the roll multiproof and two 6.6 KB checkpoints for each
+  device), overlapping evidence with the ledger round, and a standby coordinator.
+- The p50 target of 0.8 s is below our floor of 0.91 s for mixed rosters. It needs rosters by speed among the
+  ordinary devices too.
+- A cut-off region is worse than a killed one, because its gateways still answer devices.
+- Our first peak windows lay in the first 30 s, which the lobby treats as a burst. That cost about 0.07 s of
+  p50 and 0.24 s of p99 in run C.
+
+## The 1,000 machines
+
+Starting took 10 minutes, copying 3, and the start command 80 s, so the opening was set 175 s after the copy.
+The first rehearsal on 20 machines failed because the copy lacked the package's metadata, which the server
+now reads for its version. The second passed.
+
+## Seeds
+
+10,000 seeds at 1dc5281 had 66 failures, of which 11 were three product faults (`second-devices.md`,
+`report-expiry.md`, `rare-seeds.md`). 420 seeds had shown none of the three. At 58f46a4 two failed, both in
+the harness.
+
+## The steady reserve
+
+Dropping the reserve below 80 voters a second met the target at 1,400 a minute, but up to nine voters were
+stranded when traffic stopped, which 0.2.0 had not allowed. The independent review flagged the weakened test.
+We restored the reserve and accept the slower figure.
