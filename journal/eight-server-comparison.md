@@ -45,9 +45,9 @@ of medians. Seed 9103 is the fairest pair: the window's p99 is 0.86 of the old o
 for open connections only.
 
 Two results are worse than in 0.2.0. The whole run's p99.9 is 17 to 30 s against 5.5 to 6.4 s (seeds
-9102 and 9103). The tail comes from casts outside the first 30 s and outside the window. The probable cause
+9102 and 9103). Most of the tail comes from casts outside the first 30 s and outside the window. The probable cause
 is the reserve, since traffic stops just as it begins; we did not isolate that. And open connections
-cost 3.5 more frames and nearly twice the memory. Their device CPU missed the 12 ms target in the
+cost 3.5 more frames and 1.6 to 1.8 times the memory. Their device CPU missed the 12 ms target in the
 uncontended run.
 
 ## 1,400 and 200 a minute
@@ -71,3 +71,52 @@ Each cell lists seeds 9301, 9302 and 9303.
 | 200 | old | 8.55, 8.54, 8.32 | 13.91, 15.40, 14.49 | 15.69, 15.03, 17.19 | 65.0, 65.6, 64.8 | 15.2, 15.2, 14.9 | 12.2, 12.3, 12.3 |
 | 200 | cold | 4.06, 3.74, 4.06 | 11.49, 13.30, 13.02 | 64.84, 13.76, 64.84 | 61.8, 60.1, 62.9 | 15.5, 15.1, 15.8 | 14.6, 12.7, 14.8 |
 | 200 | open | 3.89, 3.58, 3.92 | 11.30, 13.05, 12.93 | 64.20, 13.68, 65.58 | 62.3, 60.5, 63.0 | 18.5, 17.7, 18.5 | 17.6, 15.9, 18.2 |
+
+All 18 runs exited with 0, and P1 to P8 held. In the open run of seed 9301 at 1,400 a minute, **two
+connected honest voters had no receipt**. They cast in the last 0.3 s of traffic, 60 s before close, and
+got `vote_again` with `too_few_voters` when the grace ended. No other run left anybody uncounted. A p99
+near 65 s matches the wait from the end of traffic to close.
+
+## 40,000 a minute against the baseline
+
+Another dedicated machine, `baseline` (9ac84a4) against 0.3.0 at 2723fe8, in the order of the table.
+Voting closes after about 45 s, so there is no steady window: all traffic falls in the initial burst
+and in the reserve's last 60 s.
+
+```sh
+ruvera trace --voters 20000 --seed "$SEED" --cold --output trace.csv
+ruvera simulate --servers 8 --trace trace.csv --output run
+```
+
+| Seed | Run | p50 | p99 | p99.9 | No receipt | Server CPU, ms | Device CPU, ms | Frames | KB | MB | Wait for the host |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9201 | baseline | 31.9 | 89.4 | | 8,951 | 49.7 | 130.4 | 15.9 | 30.1 | 152 | 258 |
+| 9201 | cold | 2.10 | 5.00 | 21.5 | 0 | 10.6 | 17.4 | 8.6 | 19.7 | 123 | 37 |
+| 9202 | baseline | 13.6 | 48.6 | | 3,100 | 32.2 | 51.4 | 10.9 | 28.6 | 194 | 31 |
+| 9202 | cold | 1.43 | 3.39 | 23.8 | 0 | 10.5 | 15.4 | 8.3 | 19.7 | 108 | under 5 |
+| 9203 | baseline | 13.6 | 41.3 | | 2,470 | 28.6 | 47.2 | 11.2 | 28.9 | 194 | 1.2 |
+| 9203 | cold | 1.32 | 2.99 | 23.6 | 0 | 9.6 | 14.3 | 8.2 | 19.7 | 103 | under 1 |
+
+Every run exited with 0, and P1 to P8 held. The baseline's percentiles are its own, which count a refusal
+as an answer. With 300 s for a missing receipt, as in 0.3.0, its p99 and p99.9 are 300 s in every run.
+The ratios of medians are 0.10 for p50, 0.07 for p99, 0.33 for server CPU and 0.30 for device CPU.
+
+Here 0.3.0 **missed the device CPU target (12 ms) in all three runs, the server CPU target (10 ms) in two
+and the p99 target (4 s) in one**. The uncontended run used about 28% more CPU than the uncontended cold
+run of the first section, on servers and devices alike. That suggests a slower host, but the commit and
+the trace also differ, and 0.2.0 did not run on this machine.
+
+## More options
+
+One cold run each, on the same machine and commit, with no comparison run. Both exited with 0, P1 to P8
+held, and no receipt was missing.
+
+| `ruvera trace` | p50 | p99 | p99.9 | Server CPU, ms | Device CPU, ms | Frames | KB | MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--step 24000:20 --options 4 --seed 9202 --cold` | 1.65 | 4.22 | 19.9 | 16.4 | 19.1 | 8.3 | 27.0 | 101 |
+| `--step 12000:20 --options 8 --seed 9203 --cold` | 2.06 | **26.9** | 29.9 | 27.7 | 26.8 | 9.0 | 42.9 | 107 |
+
+0.2.0's documented p99 is 3.35 and 3.78 s. The second trace has 3,902 casts, so 40 voters who wait for
+close suffice to set its p99. The reserve is again the probable cause.
+
+`ruvera verify` on 2,000,000 ballots was not measured.
