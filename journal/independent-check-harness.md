@@ -86,3 +86,5 @@ outage. The old workload failed 8 of 8 cases, so the change hid late ballots lik
 The new design forces the other relaxations: the opening and closing quorums (5 or 9 servers no longer
 open without their largest region), more companions for exposed voters, a shorter reconnection
 backoff, and time limits after the close that now depend on `grace_s`.
+
+A [later run and review](final-independent-check.md) tightened three of the corrected expectations.
