@@ -49,6 +49,13 @@ now reads for its version. The second passed.
 `report-expiry.md`, `rare-seeds.md`). 420 seeds had shown none of the three. At 58f46a4 two failed, both in
 the harness.
 
+**At ad748f8, 9 of 10,000 fail, and are not fixed**: 752, 1895, 2457, 3245, 3323, 3405, 5212, 8211 and 8473.
+The review had narrowed the waiver of P1 after a fork to dropped receipts. In all nine, malicious servers
+forked the ledger, and a counted voter was told "closed". In 8473, the one that we traced, the voter had
+released; another branch then excluded the voter and ended the grace. The check is right, so we left it.
+The likely fix: a device that has released accepts "closed" only with proof from the branch that holds the
+closing root, not on `GraceEnded`. That changes both clients and the gateway.
+
 ## The steady reserve
 
 Dropping the reserve below 80 voters a second met the target at 1,400 a minute, but up to nine voters were
