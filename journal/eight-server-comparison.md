@@ -120,3 +120,27 @@ held, and no receipt was missing.
 close suffice to set its p99. The reserve is again the probable cause.
 
 `ruvera verify` on 2,000,000 ballots was not measured.
+
+## Low rates with the reserve in steady traffic
+
+Commit ad748f8 keeps a reserve of 10 in steady traffic, and supersedes the low-rate figures above. We
+replayed the rows of the same traces with `arrival_s` below 180, with `--close-s 240 --grace-s 15`. The nine
+runs ran concurrently on the shared machine, at a load average of 16 to 26. Cells give p50 and p99 from
+35 to 170 s; the other two commits' figures are from the earlier runs, for the same casts.
+
+| Rate | Seed | Run | ad748f8 | 75540be | 0.2.0, cold | No receipt at ad748f8 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,400 | 9301 | cold | 1.88; 3.35 | 1.46; 3.15 | 2.30; 4.19 | 0 |
+| 1,400 | 9301 | open | 1.71; 3.04 | 1.28; 2.63 | 2.30; 4.19 | 0 |
+| 1,400 | 9302 | open | 1.63; 3.06 | 1.24; 2.45 | 2.19; 4.00 | 0 |
+| 200 | 9301 | cold | 4.51; 12.9 | 4.06; 13.1 | 8.34; 13.9 | 0 |
+| 200 | 9302 | cold | 4.39; 13.9 | 3.86; 13.9 | 8.83; 16.5 | 0 |
+| 200 | 9303 | cold | 4.46; 14.0 | 4.42; 13.9 | 8.56; 14.2 | **9** of 585 |
+| 200 | 9301 | open | 4.18; 12.8 | 3.95; 12.9 | 8.34; 13.9 | **2** of 590 |
+| 200 | 9302 | open | 4.48; 13.5 | 3.71; 13.6 | 8.83; 16.5 | 0 |
+| 200 | 9303 | open | 4.45; 13.8 | 4.15; 13.8 | 8.56; 14.2 | **9** of 585 |
+
+Every run exited with 0, and P1 to P8 held. But **the reserve did not protect the last voters in three of
+six runs at 200 a minute**; all got `too_few_voters`. With seed 9303, the 22 voters who cast from 173.9 to
+177.0 s had receipts at 178 s, which left no reserve for the nine who cast from 177.4 to 180.0 s. The
+other two commits did not run on the shortened traces.
