@@ -31,7 +31,8 @@ In the first two runs the lost region held the leader: casts in the 3 s before t
   In the process, attestation checks take 15% and the attesters' proofs 17%.
 - Not built, and next in order of promise: fewer bytes (the roll multiproof and two 6.6 KB checkpoints for each
   device), overlapping evidence with the ledger round, and a standby coordinator.
-- The p50 target of 0.8 s is below our floor of 0.91 s for mixed rosters. It needs rosters by speed among the
+- The p50 target of 0.8 s is below the floor of 0.91 s for mixed rosters. That is the earlier estimate for 25
+  members without its connection step; we did not recompute it for 20. The target probably needs rosters by speed among the
   ordinary devices too.
 - A cut-off region is worse than a killed one, because its gateways still answer devices.
 - Our first peak windows lay in the first 30 s, which the lobby treats as a burst. That cost about 0.07 s of
