@@ -11,6 +11,7 @@ class Ticket(Record, frozen=True):
     """A join that waits for a seat. It expires unless its gateway sends it again.
 
     The servers measure `waited_ms`. The device states `earlier_wait_ms`, which precedes it.
+    `is_silent` means that the device's answer to a heartbeat is late.
     """
 
     join: Join
@@ -19,6 +20,7 @@ class Ticket(Record, frozen=True):
     response_time_ms: Index
     waited_ms: Index
     earlier_wait_ms: Index = 0
+    is_silent: bool = False
 
     @property
     def voter_index(self) -> int:
