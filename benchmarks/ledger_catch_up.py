@@ -15,11 +15,11 @@ import click
 
 from benchmarks.replica_processes import Worker, start_workers, wait_until
 from benchmarks.state_machine import build_ledger
+from ruvera.consensus.log import CHECKPOINT_INTERVAL_ENTRIES, Log
+from ruvera.consensus.messages import LogRecord
+from ruvera.consensus.store import LedgerStore, Metadata
 from ruvera.election.checkpoint import Checkpoint, compute_checkpoint_digest, pack_signatures
-from ruvera.ledger.log import CHECKPOINT_INTERVAL_ENTRIES, Log
 from ruvera.ledger.machine import ElectionMachine
-from ruvera.ledger.messages import LogRecord
-from ruvera.ledger.store import LedgerStore, Metadata
 from ruvera.server.database import Database
 from ruvera.server.storage import GroupCommitStorage
 from tests.support.ledgers import LedgerBuilder, sign_as_servers

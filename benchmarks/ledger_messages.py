@@ -40,7 +40,7 @@ VARIANTS = {
 def apply_variant(name: str) -> AbstractContextManager:
     """Return a context in which the ledger's constants are those of `VARIANTS[name]`."""
     variant = VARIANTS[name]
-    return patch(f"ruvera.ledger.{variant[0]}", variant[1]) if variant else nullcontext()
+    return patch(f"ruvera.consensus.{variant[0]}", variant[1]) if variant else nullcontext()
 
 
 def measure_variant(server_count: int, case: tuple[int, str, int]) -> str:

@@ -53,7 +53,7 @@ def run_benchmark(server_count: int, duration_s: int) -> None:
     world, size = cluster.world, len(cluster.committed)
     with ExitStack() as stack:
         for path, name in FUNCTIONS.items():
-            target = f"ruvera.ledger.{path}"
+            target = f"ruvera.consensus.{path}"
             stack.enter_context(patch(target, add_timer(resolve_name(target), name, times_s)))
         for _ in range(duration_s * ENTRIES_PER_S):
             payload = cluster.create_payload().ljust(PAYLOAD_SIZE)

@@ -15,11 +15,11 @@ from typing import Any
 import uvloop
 from msgspec.structs import replace
 
+from ruvera.consensus.log import StateMachine
+from ruvera.consensus.relay import RELAY_GROUP_SIZE
+from ruvera.consensus.replica import Replica
 from ruvera.election.identity import save_identity
 from ruvera.election.manifest import Manifest
-from ruvera.ledger.log import StateMachine
-from ruvera.ledger.relay import RELAY_GROUP_SIZE
-from ruvera.ledger.replica import Replica
 from ruvera.serialization import Record
 from ruvera.server.database import Database
 from ruvera.server.loop_runtime import LoopRuntime

@@ -30,12 +30,12 @@ from msgspec.structs import replace
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT
 from ruvera.client.voter import VoterClient
+from ruvera.consensus.replica import initialize_storage
 from ruvera.crypto.signing import verify_signature
 from ruvera.election.checkpoint import verify_checkpoint
 from ruvera.election.entries import ClusterAborted, Entry, SubtotalCommitted, Verdict
 from ruvera.election.manifest import ServerInfo
 from ruvera.errors import InvariantError
-from ruvera.ledger.replica import initialize_storage
 from ruvera.node.node import TallyNode
 from ruvera.protocol import frames
 from ruvera.protocol.device import CAST_TIMEOUT_S

@@ -30,7 +30,7 @@ def test_majority_of_an_even_server_count_is_more_than_half():
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
-        (b'"version": 2', b'"version": 3, "new_field": 0', "has version 3"),
+        (b'"version": 3', b'"version": 4, "new_field": 0', "has version 4"),
         (b"\n", b"\r\n", "edited or reformatted"),
         (b'"question"', b'"title"', "unknown field `title`"),
         (b"}", b"", "malformed manifest"),

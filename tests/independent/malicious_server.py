@@ -13,6 +13,9 @@ from random import Random
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from ruvera.consensus import messages
+from ruvera.consensus.authentication import compute_vote_digest, sign_leader_message
+from ruvera.consensus.leader import Leader
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.election.checkpoint import (
@@ -21,9 +24,6 @@ from ruvera.election.checkpoint import (
     compute_checkpoint_digest,
     pack_signatures,
 )
-from ruvera.ledger import messages
-from ruvera.ledger.authentication import compute_vote_digest, sign_leader_message
-from ruvera.ledger.leader import Leader
 from ruvera.runtime import call_periodically
 
 CENSORED_TYPES = (entries.SubtotalCommitted, entries.GraceEnded, entries.DecryptionShared)

@@ -2,9 +2,9 @@
 
 from random import Random
 
+from ruvera.consensus.replica import Replica, initialize_storage
 from ruvera.election.entries import ClusterOpened, decode_entry, encode_entry
 from ruvera.ledger.machine import ElectionMachine
-from ruvera.ledger.replica import Replica, initialize_storage
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.services import Lifecycle
 from ruvera.node.liveness import LivenessMonitor

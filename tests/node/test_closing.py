@@ -5,12 +5,12 @@ from itertools import combinations
 import pytest
 from msgspec.structs import replace
 
+from ruvera.consensus.replica import Replica
 from ruvera.crypto.threshold import combine_decryption_shares, create_decryption_share
 from ruvera.election import entries
 from ruvera.election.closing_record import ClosingRecord
 from ruvera.election.entries import ClosePrepared, ClusterAborted, DecryptionShared, ElectionClosed
 from ruvera.errors import VerificationError
-from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.statements import Statement, StatementBatch

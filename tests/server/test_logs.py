@@ -1,7 +1,7 @@
 import json
 import logging
 
-from ruvera.ledger.errors import LedgerError, SupersededError
+from ruvera.consensus.errors import LedgerError, SupersededError
 from ruvera.server.fatal import abort_process
 from ruvera.server.logs import MAX_RECORDS_PER_WINDOW, WINDOW_S, JsonFormatter, RateLimitFilter
 

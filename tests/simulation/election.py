@@ -11,11 +11,11 @@ from typing import Any
 
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
+from ruvera.consensus.replica import initialize_storage
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.manifest import DEFAULT_GRACE_S, ServerInfo
 from ruvera.election.receipt import verify_election_key
-from ruvera.ledger.replica import initialize_storage
 from ruvera.ledger.state import ElectionState
 from ruvera.node.node import TallyNode
 from ruvera.protocol.device import Device

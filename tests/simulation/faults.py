@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable
 from dataclasses import replace
 
-from ruvera.ledger.messages import Append, Commit, FetchReply, RejoinRequest, Submit, VoteRequest
+from ruvera.consensus.messages import Append, Commit, FetchReply, RejoinRequest, Submit, VoteRequest
 from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
 from ruvera.node.lobby.messages import StartCluster

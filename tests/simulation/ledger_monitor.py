@@ -2,6 +2,8 @@
 
 import logging
 
+from ruvera.consensus.messages import AcknowledgementBatch, Append, Submit, VoteReply
+from ruvera.consensus.store import LedgerStore
 from ruvera.election.entries import (
     DecryptionShared,
     ElectionClosed,
@@ -12,8 +14,6 @@ from ruvera.election.entries import (
     decode_verdict,
 )
 from ruvera.election.manifest import Manifest
-from ruvera.ledger.messages import AcknowledgementBatch, Append, Submit, VoteReply
-from ruvera.ledger.store import LedgerStore
 from ruvera.node.evidence.store import read_evidence
 from ruvera.node.node import TallyNode
 from ruvera.protocol import frames

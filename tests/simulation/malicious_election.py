@@ -3,8 +3,8 @@
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
+from ruvera.consensus.errors import ForkError, SupersededError
 from ruvera.election.manifest import DEFAULT_GRACE_S
-from ruvera.ledger.errors import ForkError, SupersededError
 from ruvera.node.node import TallyNode
 from ruvera.runtime import Runtime, Storage
 from tests.simulation.election import SimulatedElection

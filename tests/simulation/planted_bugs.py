@@ -5,14 +5,14 @@ from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 from unittest.mock import patch
 
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.incarnations import Incarnations
+from ruvera.consensus.leader import Leader
+from ruvera.consensus.store import LedgerStore
 from ruvera.election.entries import Entry, Rejection, SubtotalCommitted, Verdict
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
-from ruvera.ledger.context import ReplicaContext
-from ruvera.ledger.incarnations import Incarnations
-from ruvera.ledger.leader import Leader
 from ruvera.ledger.rules import clusters
 from ruvera.ledger.state import ElectionState
-from ruvera.ledger.store import LedgerStore
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device

@@ -10,11 +10,13 @@ from tests.simulation.planted_bugs import Patch
 
 
 def adopt_fetched_verdicts() -> Patch:
-    return patch("ruvera.ledger.catch_up._list_trusted_records", lambda reply: list(reply.records))
+    return patch(
+        "ruvera.consensus.catch_up._list_trusted_records", lambda reply: list(reply.records)
+    )
 
 
 def follow_unelected_leader() -> Patch:
-    return patch("ruvera.ledger.follower.verify_authority", lambda *_: None)
+    return patch("ruvera.consensus.follower.verify_authority", lambda *_: None)
 
 
 def accept_f_attesters() -> Patch:
@@ -26,7 +28,7 @@ def close_with_majority() -> Patch:
 
 
 def keep_censoring_leader() -> Patch:
-    return patch("ruvera.ledger.submissions.Submissions.handle_tick", lambda _: None)
+    return patch("ruvera.consensus.submissions.Submissions.handle_tick", lambda _: None)
 
 
 def abort_without_consent() -> Patch:
@@ -44,7 +46,7 @@ def open_with_majority() -> Iterator[None]:
 
 
 def keep_superseded_process() -> Patch:
-    return patch("ruvera.ledger.incarnations.Incarnations.is_superseded", lambda *_: False)
+    return patch("ruvera.consensus.incarnations.Incarnations.is_superseded", lambda *_: False)
 
 
 PLANTED_TRUST_BUGS = {

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.ledger.messages import Submit
-from ruvera.ledger.replica import Replica
+from ruvera.consensus.messages import Submit
+from ruvera.consensus.replica import Replica
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.gateway import gateway as gateway_module
 from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest

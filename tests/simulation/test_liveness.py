@@ -59,7 +59,7 @@ def test_root_lobby_that_withholds_only_delays_the_voters(election, is_mute):
 
     def is_allowed(sender, _receiver, message):
         if is_mute:
-            return sender != root or type(message).__module__.startswith("ruvera.ledger")
+            return sender != root or type(message).__module__.startswith("ruvera.consensus")
         return sender != root or not isinstance(message, StartCluster)
 
     election.world.message_filters.append(is_allowed)
@@ -86,7 +86,7 @@ def test_server_with_a_slow_disk_gets_no_role(election, fsync_s):
 @pytest.mark.parametrize(("lagging_servers", "expected"), [((1,), {1}), ((1, 5, 9), set())])
 @pytest.mark.parametrize("server_count", [12])
 def test_overloaded_region_keeps_its_roles(election, monkeypatch, lagging_servers, expected):
-    monkeypatch.setattr("ruvera.ledger.replica.Replica.lagging_servers", lagging_servers)
+    monkeypatch.setattr("ruvera.consensus.replica.Replica.lagging_servers", lagging_servers)
     election.world.run_for(1)
     assert election.world.hosts[0].program.context.liveness.slow_servers == expected
 

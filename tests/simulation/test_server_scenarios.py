@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from ruvera.ledger.messages import Submit
+from ruvera.consensus.messages import Submit
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lobby.messages import StartCluster

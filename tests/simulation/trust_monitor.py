@@ -4,10 +4,10 @@ import logging
 from collections import defaultdict
 from collections.abc import Collection
 
+from ruvera.consensus.messages import AcknowledgementBatch, Append, VoteReply
 from ruvera.election import entries
 from ruvera.election.entries import Entry, Verdict
 from ruvera.election.manifest import Manifest
-from ruvera.ledger.messages import AcknowledgementBatch, Append, VoteReply
 from ruvera.node.node import TallyNode
 from ruvera.serialization import Record
 from tests.simulation.device_socket import DeviceSocket, Frame

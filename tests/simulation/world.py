@@ -23,8 +23,8 @@ from itertools import count
 from random import Random
 from typing import Any, Generic, TypeVar
 
+from ruvera.consensus.errors import ForkError
 from ruvera.errors import VerificationError
-from ruvera.ledger.errors import ForkError
 from ruvera.runtime import DeleteRange, MessageT, Put, Runtime, Storage, Table
 from ruvera.serialization import Decoder, Record, encode
 

@@ -15,6 +15,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from ruvera.consensus import messages
+from ruvera.consensus.authentication import sign_leader_message
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.messages import AcknowledgementBatch, Append, Commit, RelayRequest
+from ruvera.consensus.replica import Replica
 from ruvera.election.checkpoint import (
     Checkpoint,
     ServerSignature,
@@ -23,11 +28,6 @@ from ruvera.election.checkpoint import (
     pack_signatures,
 )
 from ruvera.errors import VerificationError
-from ruvera.ledger import messages
-from ruvera.ledger.authentication import sign_leader_message
-from ruvera.ledger.context import ReplicaContext
-from ruvera.ledger.messages import AcknowledgementBatch, Append, Commit, RelayRequest
-from ruvera.ledger.replica import Replica
 from ruvera.runtime import Runtime, call_periodically
 from ruvera.serialization import Record
 

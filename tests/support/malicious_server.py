@@ -9,12 +9,12 @@ from typing import Any, get_args
 
 from msgspec.structs import replace
 
+from ruvera.consensus import messages
+from ruvera.consensus.authentication import compute_vote_digest, sign_leader_message
 from ruvera.crypto.signing import SigningKey
 from ruvera.election import entries
 from ruvera.election.checkpoint import ServerSignature, pack_signatures
 from ruvera.election.entries import Verdict, encode_entry, encode_verdict
-from ruvera.ledger import messages
-from ruvera.ledger.authentication import compute_vote_digest, sign_leader_message
 from ruvera.node.coordinator.finishing import Attesting, Dissolving
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.node.coordinator.round import Ending, Stage

@@ -5,14 +5,14 @@ from collections.abc import Callable, Iterable
 from functools import cache
 from itertools import count
 
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.errors import ForkError
+from ruvera.consensus.messages import AcknowledgementBatch, VoteReply
+from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.relay import RELAY_GROUP_SIZE
+from ruvera.consensus.replica import Replica, initialize_storage
+from ruvera.consensus.store import LedgerStore
 from ruvera.election.checkpoint import Checkpoint, is_valid_checkpoint, unpack_signatures
-from ruvera.ledger.context import ReplicaContext
-from ruvera.ledger.errors import ForkError
-from ruvera.ledger.messages import AcknowledgementBatch, VoteReply
-from ruvera.ledger.recovery import record_recovery_consent
-from ruvera.ledger.relay import RELAY_GROUP_SIZE
-from ruvera.ledger.replica import Replica, initialize_storage
-from ruvera.ledger.store import LedgerStore
 from ruvera.runtime import Runtime, Storage
 from ruvera.serialization import Record, encode
 from tests.simulation.world import World

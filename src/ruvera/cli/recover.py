@@ -6,8 +6,8 @@ from pathlib import Path
 import click
 
 from ruvera.cli.server import data_option, election_option, keys_option
+from ruvera.consensus.recovery import record_recovery_consent, verify_stored_log
 from ruvera.ledger.machine import ElectionMachine
-from ruvera.ledger.recovery import record_recovery_consent, verify_stored_log
 from ruvera.server.process import ServerOptions, load_configuration
 from ruvera.server.storage import BlockingStorage
 

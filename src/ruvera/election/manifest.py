@@ -15,7 +15,7 @@ from ruvera.election.files import decode_versioned_json, encode_json_document, r
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
 
-MANIFEST_VERSION = 2
+MANIFEST_VERSION = 3
 MANIFEST_FILE = "manifest.json"
 MIN_OPTION_COUNT = 2
 MAX_OPTION_COUNT = 8
@@ -177,6 +177,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def majority(self) -> int:
         """The smallest number of servers that is more than half of all."""
         return len(self.servers) // 2 + 1
+
+    @property
+    def quorum(self) -> int:
+        """`Q`: the servers that a commit needs. Any two quorums share an honest server."""
+        return (len(self.servers) + self.fault_limit) // 2 + 1
 
     @property
     def fault_limit(self) -> int:

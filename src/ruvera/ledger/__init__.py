@@ -1,1 +1,1 @@
-"""The replicated log and the election state machine. No I/O, no clock."""
+"""The state machine of the election, and its rules."""

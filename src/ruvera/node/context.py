@@ -2,12 +2,12 @@
 
 from dataclasses import dataclass, field
 
+from ruvera.consensus.replica import Replica
 from ruvera.election.electorate import Electorate
 from ruvera.election.identity import ServerIdentity
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
 from ruvera.ledger.machine import ElectionMachine
-from ruvera.ledger.replica import Replica
 from ruvera.ledger.state import ElectionState
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.protocol.frames import Join

@@ -2,7 +2,7 @@
 
 from math import ceil, inf
 
-from ruvera.ledger.replica import Replica
+from ruvera.consensus.replica import Replica
 from ruvera.node.timing import DEVICE_TIMEOUT_S, FAILURE_DETECTION_S, PEER_TIMEOUT_S
 from ruvera.runtime import Runtime, call_periodically
 from ruvera.serialization import Record

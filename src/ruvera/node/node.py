@@ -1,12 +1,12 @@
 """A whole tally server, assembled on an injected runtime and storage."""
 
+from ruvera.consensus.replica import Replica
 from ruvera.election.closing_record import ClosingStore
 from ruvera.election.identity import ServerIdentity
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.election.roll import Roll
 from ruvera.ledger.machine import ElectionMachine
-from ruvera.ledger.replica import Replica
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.coordinator import Coordinator
 from ruvera.node.coordinator.roster_cache import RosterCache

@@ -3,12 +3,12 @@
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from ruvera.consensus.replica import Replica
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import verify_server_signature
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
-from ruvera.ledger.replica import Replica
 from ruvera.node.coordinator import messages as coordinator_messages
 from ruvera.node.evidence import messages as evidence_messages
 from ruvera.node.liveness import LivenessMonitor

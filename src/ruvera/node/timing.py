@@ -2,8 +2,8 @@
 
 from itertools import pairwise
 
+from ruvera.consensus.liveness import LIVE_TIMEOUT_S
 from ruvera.errors import InvariantError
-from ruvera.ledger.liveness import LIVE_TIMEOUT_S
 from ruvera.protocol.frames import MAX_RECONNECT_DELAY_S
 
 # The resolution of the services' timers.

@@ -100,6 +100,7 @@ def pin_manifest(manifest: Manifest, server_urls: Sequence[str]) -> dict[str, ob
         "rollSize": manifest.roll_size,
         "rollRoot": manifest.roll_root,
         "majority": manifest.majority,
+        "quorum": manifest.quorum,
         "faultLimit": manifest.fault_limit,
         "servers": [
             {"name": item.name, "region": item.region, "url": url, "signingKey": item.signing_key}

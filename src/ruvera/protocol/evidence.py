@@ -209,7 +209,7 @@ def verify_draft(
     """
     draft = decode_draft(data)
     cluster = derive_cluster(manifest, draft.nonce, draft.headers)
-    if draft.version < manifest.version:
+    if draft.version < min(manifest.version, EVIDENCE_VERSION):
         raise VerificationError(
             f"evidence has version {draft.version}, but the manifest has version {manifest.version}"
         )

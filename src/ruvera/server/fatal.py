@@ -5,8 +5,8 @@ import os
 from collections.abc import Callable
 from typing import NoReturn, TypeVar, TypeVarTuple
 
+from ruvera.consensus.errors import SupersededError
 from ruvera.errors import RuveraError
-from ruvera.ledger.errors import SupersededError
 
 logger = logging.getLogger(__name__)
 

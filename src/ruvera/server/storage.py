@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+from ruvera.consensus.store import initialize_storage
 from ruvera.election.manifest import Manifest
-from ruvera.ledger.store import initialize_storage
 from ruvera.runtime import DeleteRange, Put, Table
 from ruvera.server.database import Database, StorageError
 from ruvera.server.fatal import abort_process, call_or_abort

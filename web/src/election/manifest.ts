@@ -38,6 +38,7 @@ export const Manifest = z.object({
   rollSize: Index,
   rollRoot: Base64Bytes,
   majority: Index,
+  quorum: Index,
   faultLimit: Index,
   servers: z.array(Server),
 });

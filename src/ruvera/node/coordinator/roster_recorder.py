@@ -3,8 +3,8 @@
 A voter's second device knows nothing of the first one's sums, so only the ledger can count them.
 """
 
+from ruvera.consensus.submissions import CENSORSHIP_AGE_S
 from ruvera.election.entries import encode_entry
-from ruvera.ledger.submissions import CENSORSHIP_AGE_S
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.lifecycle.aborts import MIN_ABORT_AGE_S

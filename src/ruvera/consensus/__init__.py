@@ -1,0 +1,1 @@
+"""Replicates opaque entries with a two-phase commit. It knows no ballot."""

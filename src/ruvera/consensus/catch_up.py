@@ -1,0 +1,205 @@
+"""Fetches missed entries and checkpoints from a peer, and serves such requests.
+
+One request is outstanding at a time, so the receiver sets the rate. The peer is not trusted: it
+proves each slice under a root that the leader signed.
+"""
+
+from collections import deque
+
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.follower import Follower
+from ruvera.consensus.log import NO_VERDICT
+from ruvera.consensus.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
+from ruvera.election.checkpoint import hash_ledger_leaf, is_valid_checkpoint, verify_checkpoint
+from ruvera.errors import VerificationError
+
+MAX_FETCH_ENTRIES = 1024
+MAX_FETCH_BYTES = 1024 * 1024
+FETCH_TIMEOUT_S = 0.4
+# The reply to a request that has timed out is still used, unless this many others followed it.
+MAX_RECENT_REQUESTS = 8
+# Most gaps are rounds that were only reordered, and close within this time.
+REORDER_DELAY_S = 0.02
+# With many entries in flight, relays are slower. Fetching meanwhile would add to the load.
+REORDER_DELAY_PER_ENTRY_S = 0.005
+MAX_REORDER_DELAY_S = 0.4
+# From this size on, the next slice is requested while the current one is merged.
+LARGE_GAP_ENTRIES = 512
+# If relays failed, only the leader has a round. For a larger gap it is the last resort.
+SMALL_GAP_ENTRIES = 64
+# Judging fewer entries costs less than verifying a checkpoint of 200 servers.
+MIN_PROVED_VERDICTS = 32
+
+
+class CatchUp:
+    """Both sides of the transfer of a log slice."""
+
+    def __init__(self, context: ReplicaContext, follower: Follower) -> None:
+        self._context = context
+        self._follower = follower
+        self._is_check_scheduled = False
+        self._source = context.server_index
+        self.reset_term_state()
+
+    def reset_term_state(self) -> None:
+        """Drop the previous term's request."""
+        self._request: FetchRequest | None = None
+        # Each with the leader's root at its `end_index`.
+        self._recent_requests: deque[tuple[FetchRequest, bytes]] = deque(maxlen=MAX_RECENT_REQUESTS)
+        self._failure_count = 0
+        self._has_tried_log_end = False
+
+    def schedule_gap_check(self) -> None:
+        """Fetch what the leader is now known to have, unless it was only reordered."""
+        size, committed_size = self._follower.leader_size, self._follower.leader_committed_size
+        if self._is_check_scheduled or self._request is not None:
+            return
+        if not self._should_fetch(size, committed_size):
+            self._failure_count = 0
+            return
+        self._is_check_scheduled = True
+        term = self._context.term
+
+        def check_gap() -> None:
+            self._is_check_scheduled = False
+            if term == self._context.term and self._should_fetch(size, committed_size):
+                self._start_transfer()
+            self.schedule_gap_check()
+
+        delay_s = REORDER_DELAY_S
+        if self._failure_count == 0:
+            delay_s += REORDER_DELAY_PER_ENTRY_S * (size - self._context.log.committed_size)
+        self._context.runtime.call_later(min(delay_s, MAX_REORDER_DELAY_S), check_gap)
+
+    def handle_fetch_request(self, sender: int, request: FetchRequest) -> None:
+        """Reply with the requested entries that are known to be in the leader's log."""
+        context, log, first_index = self._context, self._context.log, request.first_index
+        if (
+            request.term != context.term
+            or not first_index <= request.end_index <= context.matched_size
+        ):
+            context.runtime.send(sender, FetchReply(request))
+            return
+        max_end_index = min(request.end_index, first_index + MAX_FETCH_ENTRIES)
+        records = tuple(_limit_bytes(log.read_records(first_index, max_end_index)))
+        end_index = first_index + len(records)
+        proof = log.tree.prove_slice(first_index, end_index, request.end_index)
+        verdict_proof, verified = None, log.verified_checkpoint
+        if len(records) >= MIN_PROVED_VERDICTS and verified and verified.size >= end_index:
+            verdict_proof = VerdictProof(
+                verified, log.tree.prove_slice(first_index, end_index, verified.size)
+            )
+        checkpoint = log.find_checkpoint(request.committed_size + 1, end_index)
+        context.runtime.send(sender, FetchReply(request, records, proof, verdict_proof, checkpoint))
+
+    def handle_fetch_reply(self, sender: int, reply: FetchReply) -> None:
+        """Merge a slice, even a late one, and request the next. An invalid one times out."""
+        log, first_index = self._context.log, reply.request.first_index
+        root = dict(self._recent_requests).get(reply.request)
+        if root is None:
+            return
+        is_connected = bool(reply.records) and self._verify_records(reply, root)
+        checkpoint = reply.checkpoint
+        if checkpoint is not None and not is_valid_checkpoint(self._context.manifest, checkpoint):
+            checkpoint = None  # An honest source may have it from a malicious leader.
+        is_usable = bool(reply.records or checkpoint) and not log.is_backlogged
+        if reply.request == self._request and sender == self._source:
+            self._request = None
+            self._failure_count = 0 if is_usable else self._failure_count + 1
+            if is_usable and is_connected and self._should_continue(reply):
+                # Requested before the merge, so that the transfer overlaps with it.
+                self._send_request(first_index + len(reply.records))
+        if reply.records:
+            self._follower.merge_records(first_index, is_connected, _list_trusted_records(reply))
+        if checkpoint is not None and self._is_matched(checkpoint.size, checkpoint.root):
+            self._context.commit(checkpoint, is_verified=True)
+        self._follower.apply_buffered_rounds()
+        self.schedule_gap_check()
+
+    def _verify_records(self, reply: FetchReply, root: bytes) -> bool:
+        """Verify both proofs of a slice, and return whether it connects to this log."""
+        tree, request = self._context.log.tree, reply.request
+        first_index = request.first_index
+        leaves = [hash_ledger_leaf(record.payload, record.verdict) for record in reply.records]
+        shared_size = tree.verify_slice(first_index, leaves, request.end_index, reply.proof, root)
+        if reply.verdict_proof is not None:
+            checkpoint, proof = reply.verdict_proof.checkpoint, reply.verdict_proof.proof
+            size = tree.verify_slice(first_index, leaves, checkpoint.size, proof, checkpoint.root)
+            if shared_size == first_index and size != first_index:
+                raise VerificationError(f"verdict_proof has another prefix before {first_index}")
+            verify_checkpoint(self._context.manifest, checkpoint)
+        return shared_size == first_index
+
+    def _is_matched(self, size: int, root: bytes) -> bool:
+        return size <= self._context.matched_size and self._context.log.has_prefix(size, root)
+
+    def _should_continue(self, reply: FetchReply) -> bool:
+        """Return whether a large gap remains, and the source has not slowed the transfer."""
+        records = reply.records
+        byte_count = sum(len(record.payload) + len(record.verdict) for record in records)
+        is_full = len(records) >= MAX_FETCH_ENTRIES or byte_count >= MAX_FETCH_BYTES
+        end_index = reply.request.first_index + len(records)
+        return is_full and self._follower.leader_size - end_index >= LARGE_GAP_ENTRIES
+
+    def _start_transfer(self) -> None:
+        first_index, log_size = self._context.matched_size, self._context.log.size
+        gap_end = self._follower.find_gap_end(first_index)
+        if not self._has_tried_log_end and gap_end is not None and gap_end[0] > log_size:
+            # The uncommitted suffix can be long after a restart, and rarely conflicts.
+            self._has_tried_log_end = True
+            first_index = log_size
+        self._source = self._choose_source()
+        self._send_request(first_index)
+
+    def _should_fetch(self, size: int, committed_size: int) -> bool:
+        context = self._context
+        if context.log.is_backlogged or not context.has_leader:
+            return False  # A later Append resumes the transfer.
+        return context.matched_size < size or context.log.committed_size < committed_size
+
+    def _choose_source(self) -> int:
+        """Return a live peer of this region; after failures, another one or the leader."""
+        context = self._context
+        leader, region = context.term_owner, context.get_region(context.server_index)
+        peers = [i for i in context.live_servers if i not in (leader, context.server_index)]
+        nearby_peers = [peer for peer in peers if context.get_region(peer) == region]
+        if self._follower.leader_size - context.matched_size <= SMALL_GAP_ENTRIES:
+            tiers = [nearby_peers, [leader], peers]
+        else:
+            tiers = [nearby_peers, nearby_peers, peers, [leader]]
+        tiers = [tier for tier in tiers if tier]
+        return context.runtime.rng.choice(tiers[self._failure_count % len(tiers)])
+
+    def _send_request(self, first_index: int) -> None:
+        committed_size = self._context.log.committed_size
+        # Without a gap, the request is only for a checkpoint.
+        end_index, root = self._follower.find_gap_end(first_index) or (first_index, b"")
+        request = FetchRequest(self._context.term, first_index, end_index, committed_size)
+        self._request = request
+        self._recent_requests.append((request, root))
+        self._context.runtime.send(self._source, request)
+        # The timeout grows with each failure, so that a slow link is not sent duplicates forever.
+        timeout_s = FETCH_TIMEOUT_S * min(1 + self._failure_count, 8)
+        self._context.runtime.call_later(timeout_s, lambda: self._expire_request(request))
+
+    def _expire_request(self, request: FetchRequest) -> None:
+        if request is self._request:
+            self._request = None
+            self._failure_count += 1
+            self.schedule_gap_check()
+
+
+def _list_trusted_records(reply: FetchReply) -> list[LogRecord]:
+    """Return the records of a verified `reply`, with verdicts only if a majority signed them."""
+    if reply.verdict_proof is not None:
+        return list(reply.records)
+    return [LogRecord(record.term, record.payload, NO_VERDICT) for record in reply.records]
+
+
+def _limit_bytes(records: list[LogRecord]) -> list[LogRecord]:
+    byte_count = 0
+    for record_count, record in enumerate(records, 1):
+        byte_count += len(record.payload) + len(record.verdict)
+        if byte_count >= MAX_FETCH_BYTES:
+            return records[:record_count]
+    return records

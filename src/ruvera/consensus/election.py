@@ -1,0 +1,246 @@
+"""The candidate's role in a leader election: a pre-vote that changes no term, then a vote."""
+
+from collections import Counter
+from collections.abc import Callable
+from math import inf, log2
+
+from msgspec.structs import replace
+
+from ruvera.consensus.campaign import Campaign, Mandate
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.messages import (
+    ElectionKind,
+    PreVoteRequest,
+    VoteReply,
+    VoteRequest,
+    VoterStatus,
+)
+from ruvera.consensus.quorum import has_quorum
+from ruvera.consensus.terms import ReportedTerms
+from ruvera.consensus.vetoes import Vetoes
+from ruvera.consensus.voter import ELECTION_TIMEOUT_S, Voter
+
+# A candidate waits for longer than a lease, so that the leases of its voters have expired too.
+CANDIDACY_LEASE_COUNT = 1.5
+REPLY_TIMEOUT_S = 1.0
+# The vote waits for two consecutive fsyncs, the candidate's and the voter's.
+VOTE_TIMEOUT_S = 2.5
+# The number of candidates doubles with each step, so that few run at once and yet a long
+# sequence of failed servers is skipped quickly.
+RANK_STEP_S = 0.3
+# Bounds how long a candidate that cannot win, for example behind a one-way partition, keeps
+# others from trying.
+MAX_DEFERRAL_S = 3.0
+# The interval between two elections that one peer's unproved term causes doubles up to this.
+MAX_REELECTION_INTERVAL_S = 256.0
+
+
+class LeaderElection:
+    """Decides when this server campaigns. `on_elected` is called when it wins the current term."""
+
+    def __init__(self, context: ReplicaContext, on_elected: Callable[[Mandate], None]) -> None:
+        # The replies to the last pre-vote, while there is no leader.
+        self.last_voters: list[VoterStatus] = []
+        self._context = context
+        self._on_elected = on_elected
+        self._terms = ReportedTerms(context)
+        self._voter = Voter(context, self._terms)
+        self._vetoes = Vetoes(context)
+        self._campaign: Campaign | None = None
+        self._next_campaign_s: float | None = None
+        self._deferred_until_s = 0.0
+        # For each peer: the earliest next election on its demand, and the interval after that.
+        self._reelection_limits_s: dict[int, tuple[float, float]] = {}
+        # What has been tried since the last leader that obtained a checkpoint.
+        self._supported_candidates: set[int] = set()
+        self._failed_kind: ElectionKind | None = None
+        self._has_abandoned_campaign = False
+
+    def start(self) -> None:
+        """Record that this server is reachable from now on."""
+        self._voter.last_progress_s = self._context.clock.get_time_s()
+
+    def handle_tick(self) -> None:
+        """Detect the leader's failure, and start or expire a campaign."""
+        context = self._context
+        now_s = context.clock.get_time_s()
+        if self._voter.has_recent_leader(CANDIDACY_LEASE_COUNT):
+            self.record_leader()
+            return
+        # A pre-vote is harmless, whereas a server without a leader refuses voters.
+        context.has_leader &= now_s - context.last_append_s < ELECTION_TIMEOUT_S
+        if self._campaign is not None:
+            if now_s >= self._campaign.deadline_s:
+                self._expire_campaign(self._campaign)
+            return
+        if self._next_campaign_s is None:
+            self._next_campaign_s = now_s + self._compute_rank_delay_s()
+        deferred_until_s = min(self._deferred_until_s, self._next_campaign_s + MAX_DEFERRAL_S)
+        if now_s >= max(self._next_campaign_s, deferred_until_s) and not context.log.is_backlogged:
+            self.start_pre_vote(now_s < self._deferred_until_s or self._has_abandoned_campaign)
+
+    def record_leader(self) -> None:
+        """Record that the current term has a leader, which may be this server."""
+        context, checkpoint = self._context, self._context.log.verified_checkpoint
+        self._campaign = self._next_campaign_s = None
+        self.last_voters = []
+        if checkpoint is not None and checkpoint.term == context.term:
+            self._voter.last_progress_s = context.last_append_s
+            self._vetoes.reset_timeouts()
+            self._supported_candidates.clear()
+            self._failed_kind, self._has_abandoned_campaign = None, False
+
+    def cancel_campaign(self) -> None:
+        """Ignore further replies to the current campaign."""
+        self._campaign = None
+
+    def accept_later_term(self, sender: int, term: int) -> bool:
+        """Return whether this leader must be elected again, so that `sender` can follow it."""
+        self._terms.record_term(sender, term)
+        now_s = self._context.clock.get_time_s()
+        earliest_s, interval_s = self._reelection_limits_s.get(sender, (-inf, REPLY_TIMEOUT_S))
+        # The voters apply the same rate limit to this server as it does.
+        if now_s < earliest_s or not self._voter.has_vote_budget(self._context.server_index):
+            return False
+        next_interval_s = min(2 * interval_s, MAX_REELECTION_INTERVAL_S)
+        self._reelection_limits_s[sender] = (now_s + interval_s, next_interval_s)
+        return True
+
+    def start_pre_vote(self, is_overdue: bool) -> None:
+        """Ask every server for its status."""
+        context = self._context
+        campaign = self._create_campaign(None, REPLY_TIMEOUT_S)
+        campaign.is_overdue, self._has_abandoned_campaign = is_overdue, False
+        context.runtime.broadcast(
+            context.peers, PreVoteRequest(campaign.request_id, campaign.status)
+        )
+        own_reply = VoteReply(campaign.request_id, campaign.status)
+        self.handle_vote_reply(context.server_index, own_reply)
+
+    def handle_pre_vote_request(self, sender: int, request: PreVoteRequest) -> None:
+        """Report this server's status, and defer to a better candidate."""
+        context = self._context
+        self._terms.record_term(sender, request.status.term)
+        if sender == context.term_owner and request.status.term >= context.term:
+            context.has_leader = False  # The leader stepped down or restarted.
+        reply = self._voter.answer_pre_vote(request)
+        context.runtime.send(sender, reply)
+        if not reply.status.has_leader and self._should_defer(sender, request.status, reply.status):
+            self._has_abandoned_campaign |= self._campaign is not None
+            self._campaign = None
+            self._deferred_until_s = self._compute_next_turn_s()
+
+    def handle_vote_request(self, sender: int, request: VoteRequest) -> None:
+        """Vote if possible. Only a candidate's first attempt postpones this server's own."""
+        if self._voter.grant_vote(sender, request) and sender not in self._supported_candidates:
+            self._supported_candidates.add(sender)
+            self._next_campaign_s = self._compute_next_turn_s()
+
+    def handle_vote_reply(self, sender: int, reply: VoteReply) -> None:
+        """Count a reply, and advance the campaign if it completes a quorum."""
+        context, campaign = self._context, self._campaign
+        has_leader = self._voter.has_recent_leader()
+        if campaign is None or reply.request_id != campaign.request_id or has_leader:
+            return
+        self._terms.record_term(sender, reply.status.term)
+        status = self._demote_superseded(sender, reply.status, campaign.status)
+        campaign.add_reply(context.manifest, sender, replace(reply, status=status))
+        if len(campaign.replies) < context.manifest.majority:
+            return
+        if campaign.kind is None:
+            self._try_vote(campaign, len(campaign.replies) == context.manifest.server_count)
+        elif self._can_win(campaign, campaign.kind):
+            self._campaign = None
+            self._on_elected(campaign.build_mandate(context, campaign.kind))
+
+    def _demote_superseded(
+        self, server: int, status: VoterStatus, candidate: VoterStatus
+    ) -> VoterStatus:
+        """Return `status`, as that of a non-member if a later incarnation is in the log."""
+        if status.log_position > candidate.log_position:
+            return status  # Never counted, and this server's log may lack its Rejoined entry.
+        if self._context.log.incarnations.is_current(server, status.nonce):
+            return status
+        return replace(status, is_member=False)
+
+    def _should_defer(self, sender: int, other: VoterStatus, own: VoterStatus) -> bool:
+        if other.log_position < own.log_position or own.is_member > other.is_member:
+            return False
+        if self._campaign is None:
+            return True
+        if self._campaign.kind is not None or self._campaign.is_overdue:
+            return False
+        # Of two concurrent candidates with equal logs, exactly one must continue.
+        return other.log_position > own.log_position or sender < self._context.server_index
+
+    def _can_win(self, campaign: Campaign, kind: ElectionKind) -> bool:
+        if not has_quorum(self._context.manifest, kind, campaign.status, campaign.list_voters()):
+            return False
+        return kind is ElectionKind.MEMBERS or not self._vetoes.is_vetoed(
+            campaign.status, campaign.replies
+        )
+
+    def _expire_campaign(self, campaign: Campaign) -> None:
+        self._campaign = None
+        if campaign.kind is None:
+            self.last_voters = campaign.list_voters()
+            self._try_vote(campaign, is_complete=True)
+
+    def _try_vote(self, pre_vote: Campaign, is_complete: bool) -> None:
+        """Start a vote that can win. `is_complete` if every reachable server could have vetoed."""
+        # A voter may promise a quorum of one kind and then withhold its vote or its signatures.
+        for kind in sorted(ElectionKind, key=lambda kind: kind is self._failed_kind):
+            if kind is not ElectionKind.MEMBERS and not is_complete:
+                return
+            if self._can_win(pre_vote, kind):
+                self._start_vote(kind)
+                return
+
+    def _start_vote(self, kind: ElectionKind) -> None:
+        context = self._context
+        context.observe_term(self._terms.choose_next_term())
+        self._failed_kind = kind
+        if self._voter.has_vote_budget(context.server_index):
+            self._voter.use_vote_budget(context.server_index)
+        campaign = self._create_campaign(kind, VOTE_TIMEOUT_S)
+
+        def build_request(server: int) -> VoteRequest:
+            nonce = context.log.incarnations.get_nonce(server)
+            return VoteRequest(campaign.request_id, campaign.status, kind, nonce)
+
+        def send_requests() -> None:
+            for peer in context.peers:
+                context.runtime.send(peer, build_request(peer))
+            own_vote = self._voter.sign_vote(build_request(context.server_index))
+            self.handle_vote_reply(context.server_index, own_vote)
+
+        context.call_when_durable(send_requests)
+
+    def _create_campaign(self, kind: ElectionKind | None, timeout_s: float) -> Campaign:
+        request_id = self._context.runtime.rng.getrandbits(63)
+        deadline_s = self._context.clock.get_time_s() + timeout_s
+        self._next_campaign_s = None
+        self._campaign = Campaign(kind, request_id, deadline_s, self._voter.build_status())
+        return self._campaign
+
+    def _compute_next_turn_s(self) -> float:
+        return self._context.clock.get_time_s() + ELECTION_TIMEOUT_S + self._compute_rank_delay_s()
+
+    def _compute_rank_delay_s(self) -> float:
+        """Return this server's delay in an order of succession that all servers compute alike.
+
+        Live servers come first. Regions alternate, with the last leader's at the end of each
+        cycle, since it may have failed as a whole.
+        """
+        context = self._context
+        live_servers = set(context.live_servers)
+        leader_region = context.get_region(context.term_owner)
+        counts: Counter[tuple[bool, int]] = Counter()
+        keys = []
+        for index, server in enumerate(context.manifest.servers):
+            is_suspect = index not in live_servers
+            counts[is_suspect, server.region] += 1
+            cycle = counts[is_suspect, server.region]
+            keys.append((is_suspect, cycle, server.region == leader_region, index))
+        rank = sorted(keys).index(keys[context.server_index])
+        return RANK_STEP_S * log2(1 + rank)

@@ -1,0 +1,106 @@
+"""The leader's failure detector."""
+
+from collections.abc import Collection
+from math import ceil, inf
+
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.messages import Acknowledgement
+from ruvera.election.limits import compute_closing_quorum
+
+LIVE_TIMEOUT_S = 1.5
+QUORUM_TIMEOUT_S = 2.5
+# A server that acknowledges rounds older than this is behind, and so not live.
+MAX_LAG_S = 3.0
+# Above any round trip between regions. Later acknowledgements have waited in a queue.
+CONGESTED_LAG_S = 0.7
+# How long a report of a slow disk is listed without a further acknowledgement.
+SLOW_DISK_TIMEOUT_S = 30.0
+# After this time without an acknowledgement, a server is also sent heartbeats directly.
+SILENCE_TIMEOUT_S = 0.5
+# How long a server that was live under the previous leader stays so without any reply.
+NEW_TERM_GRACE_S = 0.4
+# The share of all servers that signs each round beyond a majority, so that no one server delays it.
+SPARE_SIGNER_SHARE = 0.1
+
+
+class FailureDetector:
+    """Tracks the acknowledgements of one term."""
+
+    def __init__(self, context: ReplicaContext, voters: Collection[int]) -> None:
+        self._context = context
+        server_count = context.manifest.server_count
+        now_s = context.clock.get_time_s()
+        # The send time of the latest round that each server acknowledged.
+        self._last_round_s = [now_s if i in voters else -inf for i in range(server_count)]
+        # The same, but earlier for a slow disk. The servers with the latest time become relays.
+        self.relay_ranks_s = list(self._last_round_s)
+        self._last_contact_s = [now_s] * server_count
+        self._live_until_s = [-inf] * server_count
+        self._lag_s = [0.0] * server_count
+        self._slow_disk_servers: set[int] = set()
+        for server in context.live_servers:
+            timeout_s = LIVE_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
+            self._live_until_s[server] = now_s + timeout_s
+
+    def record_acknowledgement(self, item: Acknowledgement, now_s: float) -> None:
+        """Record that `item` arrived at `now_s`."""
+        self._last_contact_s[item.server] = now_s
+        if item.sent_at_s > self._last_round_s[item.server]:
+            self._last_round_s[item.server] = self.relay_ranks_s[item.server] = item.sent_at_s
+            self._lag_s[item.server] = now_s - item.sent_at_s
+            if item.has_slow_disk:
+                self._slow_disk_servers.add(item.server)
+                self.relay_ranks_s[item.server] -= MAX_LAG_S
+            else:
+                self._slow_disk_servers.discard(item.server)
+        if item.is_member and now_s - item.sent_at_s < MAX_LAG_S:
+            self._live_until_s[item.server] = now_s + LIVE_TIMEOUT_S
+
+    def evict_server(self, server: int) -> None:
+        """Remove `server` from the live servers."""
+        self._live_until_s[server] = -inf
+
+    def list_live_servers(self, now_s: float) -> tuple[int, ...]:
+        """Return the members that are caught up and acknowledged recently, in order.
+
+        Those with a slow disk would delay the clusters that they serve, and are omitted unless
+        the election cannot close without them.
+        """
+        servers = [index for index, end_s in enumerate(self._live_until_s) if now_s < end_s]
+        fast_servers = [index for index in servers if index not in self._slow_disk_servers]
+        has_enough = len(fast_servers) >= compute_closing_quorum(self._context.manifest)
+        return tuple(fast_servers if has_enough else servers)
+
+    def list_lagging_servers(self, live_servers: Collection[int], now_s: float) -> tuple[int, ...]:
+        """Return the servers with a slow disk, and the live ones that acknowledge late."""
+        oldest_s = now_s - SLOW_DISK_TIMEOUT_S
+        servers = {i for i in self._slow_disk_servers if self._last_contact_s[i] > oldest_s}
+        servers.update(i for i in live_servers if self._lag_s[i] > CONGESTED_LAG_S)
+        return tuple(sorted(servers))
+
+    def list_passive_servers(self, silent_servers: Collection[int]) -> tuple[int, ...]:
+        """Return the live servers whose signatures arrive too late for a checkpoint."""
+        manifest = self._context.manifest
+        signer_count = manifest.majority + ceil(SPARE_SIGNER_SHARE * manifest.server_count)
+        servers = [server for server in self._context.live_servers if server not in silent_servers]
+        return tuple(sorted(servers, key=self._lag_s.__getitem__)[signer_count:])
+
+    def list_silent_servers(self, now_s: float) -> list[int]:
+        """Return the peers that have not acknowledged for SILENCE_TIMEOUT_S."""
+        oldest_s = now_s - SILENCE_TIMEOUT_S
+        return [peer for peer in self._context.peers if self._last_contact_s[peer] < oldest_s]
+
+    def has_quorum(self, now_s: float) -> bool:
+        """Return whether a majority, this server included, acknowledged recently."""
+        oldest_s = now_s - QUORUM_TIMEOUT_S
+        if self._last_contact_s[self._context.server_index] <= oldest_s:
+            return False  # The leader's own disk has stalled, so it is not live for its duties.
+        live_servers = self._context.live_servers
+        if (
+            self._context.disk_monitor.is_slow
+            and self._context.server_index not in live_servers
+            and len(live_servers) >= compute_closing_quorum(self._context.manifest)
+        ):
+            return False
+        contact_count = sum(contact_s > oldest_s for contact_s in self._last_contact_s)
+        return contact_count >= self._context.manifest.majority

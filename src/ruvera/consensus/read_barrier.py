@@ -1,0 +1,103 @@
+"""Confirms, without an entry and without trusting the leader, that no commit is unknown here.
+
+A quorum locked every commit before it was made, so any quorum's replies include such a lock.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from math import inf
+
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.messages import Nonce
+from ruvera.serialization import Index, Record
+
+# All callers of one interval share a barrier, which costs two messages for each server.
+BARRIER_INTERVAL_S = 1.0
+# Until a lock commits, a leader election may intervene.
+BARRIER_TIMEOUT_S = 2.0
+
+
+class BarrierRequest(Record, frozen=True, tag="ledger.barrier"):
+    """Asks a member for the rank of its lock."""
+
+    request_id: int
+
+
+class BarrierReply(Record, frozen=True, tag="ledger.barrier_reply"):
+    """The rank of the sender's lock when the request arrived."""
+
+    request_id: int
+    nonce: Nonce
+    term: Index
+    size: Index
+
+
+@dataclass(slots=True)
+class _Barrier:
+    callbacks: list[Callable[[bool], None]]
+    replies: dict[int, BarrierReply] = field(default_factory=dict)
+
+
+class ReadBarrier:
+    """Both sides of the exchange."""
+
+    def __init__(self, context: ReplicaContext) -> None:
+        self._context = context
+        self._next_callbacks: list[Callable[[bool], None]] = []
+        self._barriers: dict[int, _Barrier] = {}
+        self._next_start_s = -inf
+
+    def add_callback(self, callback: Callable[[bool], None]) -> None:
+        """Pass `callback` the result of a barrier that starts after this call."""
+        runtime = self._context.runtime
+        if not self._next_callbacks:
+            delay_s = max(0.0, self._next_start_s - runtime.get_monotonic_s())
+            runtime.call_later(delay_s, self._start_barrier)
+        self._next_callbacks.append(callback)
+
+    def handle_request(self, sender: int, request: BarrierRequest) -> None:
+        """Reply as a member. Another process may have lost its lock."""
+        context = self._context
+        if context.is_member:
+            reply = BarrierReply(request.request_id, context.nonce, *context.log.position)
+            context.runtime.send(sender, reply)
+
+    def handle_reply(self, sender: int, reply: BarrierReply) -> None:
+        """Count `reply`."""
+        barrier = self._barriers.get(reply.request_id)
+        if barrier is not None:
+            barrier.replies[sender] = reply
+            if len(barrier.replies) == self._context.manifest.quorum:
+                self.handle_tick()
+
+    def handle_tick(self) -> None:
+        """Pass each barrier in which a quorum's locks are committed here."""
+        for request_id, barrier in list(self._barriers.items()):
+            if self._has_passed(barrier):
+                self._finish_barrier(request_id, has_passed=True)
+
+    def _has_passed(self, barrier: _Barrier) -> bool:
+        log = self._context.log
+        committed_rank = (log.checkpoint.term, log.checkpoint.size) if log.checkpoint else (0, 0)
+        reply_count = sum(
+            (reply.term, reply.size) <= committed_rank
+            and log.incarnations.is_current(server, reply.nonce)
+            for server, reply in barrier.replies.items()
+        )
+        return reply_count >= self._context.manifest.quorum
+
+    def _start_barrier(self) -> None:
+        context, runtime = self._context, self._context.runtime
+        request_id = runtime.rng.getrandbits(63)
+        self._barriers[request_id] = _Barrier(self._next_callbacks)
+        self._next_callbacks = []
+        self._next_start_s = runtime.get_monotonic_s() + BARRIER_INTERVAL_S
+        runtime.broadcast(range(context.manifest.server_count), BarrierRequest(request_id))
+        runtime.call_later(
+            BARRIER_TIMEOUT_S, lambda: self._finish_barrier(request_id, has_passed=False)
+        )
+
+    def _finish_barrier(self, request_id: int, *, has_passed: bool) -> None:
+        barrier = self._barriers.pop(request_id, None)
+        for callback in barrier.callbacks if barrier else ():
+            callback(has_passed)

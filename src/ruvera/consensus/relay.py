@@ -1,0 +1,133 @@
+"""Fan-out through rotating relays (PigPaxos): the leader's side and the relay's side."""
+
+from collections.abc import Collection, Sequence
+
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.messages import (
+    Acknowledgement,
+    AcknowledgementBatch,
+    Append,
+    Commit,
+    RelayGroup,
+    RelayRequest,
+)
+from ruvera.consensus.submissions import verify_deferred_payloads
+from ruvera.errors import VerificationError
+
+# A group size of 1 is direct fan-out. It saves two hops inside a region but costs the leader
+# three messages a round for each follower; see journal/ledger-fan-out.md.
+RELAY_GROUP_SIZE = 17
+# Smaller groups save the leader too little to justify the additional hops.
+MIN_RELAY_GROUP_SIZE = 4
+# The time for which a slow or failed server delays the acknowledgements of its group.
+FLUSH_DELAY_S = 0.005
+# Followers finish a large round at more different times, which would split it into many batches.
+FLUSH_DELAY_PER_ENTRY_S = 0.001
+MAX_FLUSH_DELAY_S = 0.1
+# Keeps a batch, with its deferred payloads, within one peer frame.
+MAX_BATCH_ITEMS = 50
+
+
+class FanOut:
+    """Sends the leader's messages to all followers: once to each region, then through relays."""
+
+    def __init__(self, context: ReplicaContext, max_group_size: int) -> None:
+        self._runtime = context.runtime
+        self._groups_by_region: list[list[tuple[int, ...]]] = []
+        self._direct_followers: list[int] = []
+        regions: dict[int, list[int]] = {}
+        for peer in context.peers:
+            regions.setdefault(context.get_region(peer), []).append(peer)
+        for servers in regions.values():
+            group_count = -(-len(servers) // max_group_size)
+            if len(servers) // group_count < MIN_RELAY_GROUP_SIZE:
+                self._direct_followers += servers
+            else:
+                groups = [tuple(servers[i::group_count]) for i in range(group_count)]
+                self._groups_by_region.append(groups)
+
+    def send_message(
+        self, message: Append | Commit, last_round_s: Sequence[float], silent: Collection[int]
+    ) -> None:
+        """Send `message`, by way of servers that acknowledged their group's latest round."""
+        rng = self._runtime.rng
+        if isinstance(message, Append):
+            silent = {*silent, *message.passive_servers}
+        for region in self._groups_by_region:
+            groups = []
+            for servers in region:
+                latest_s = max([last_round_s[server] for server in servers])
+                relay = rng.choice(
+                    [server for server in servers if last_round_s[server] == latest_s]
+                )
+                reply_count = sum([server not in silent for server in servers])
+                groups.append(RelayGroup(relay, servers, reply_count))
+            groups.sort(key=lambda group: (-last_round_s[group.relay], rng.random()))
+            self._runtime.send(groups[0].relay, RelayRequest(groups[0], tuple(groups[1:]), message))
+        if self._direct_followers:
+            self._runtime.broadcast(self._direct_followers, message)
+
+    def send_probe(self, heartbeat: Append, silent: Collection[int]) -> None:
+        """Send `heartbeat` directly to the `silent` servers that their relays may not reach."""
+        receivers = [server for server in sorted(silent) if server not in self._direct_followers]
+        self._runtime.broadcast(receivers, heartbeat)
+
+
+class Relay:
+    """Forwards the leader's messages to a group, and batches the group's acknowledgements."""
+
+    def __init__(self, context: ReplicaContext) -> None:
+        self._context = context
+        self._batch: list[Acknowledgement] = []
+        self._payloads: list[bytes] = []
+        self._missing_reply_count = 0
+        self._flush_delay_s = FLUSH_DELAY_S
+
+    def forward_request(self, request: RelayRequest) -> None:
+        """Send the message of `request` to the other servers of its group."""
+        context = self._context
+        groups = (request.group, *request.other_groups)
+        servers = [server for group in groups for server in group.servers]
+        if (
+            any(group.relay not in group.servers for group in groups)
+            or len(set(servers)) < len(servers)
+            or max(servers) >= context.manifest.server_count
+        ):
+            raise VerificationError("relay groups must be disjoint sets of servers with a relay")
+        for group in request.other_groups:
+            context.runtime.send(group.relay, RelayRequest(group, (), request.message))
+        receivers = [server for server in request.group.servers if server != context.server_index]
+        context.runtime.broadcast(receivers, request.message)
+        if isinstance(request.message, Append):
+            self._missing_reply_count = request.group.expected_reply_count
+            entry_count = len(request.message.payloads)
+            self._flush_delay_s = FLUSH_DELAY_S + FLUSH_DELAY_PER_ENTRY_S * entry_count
+
+    def add_acknowledgement(self, sender: int, message: AcknowledgementBatch) -> None:
+        """Queue the acknowledgement of `sender`, of the current term, for the leader."""
+        if [item.server for item in message.items] != [sender]:
+            raise VerificationError(
+                f"server {sender} may send a relay only its own acknowledgement"
+            )
+        verify_deferred_payloads(message.payloads)
+        batch = self._batch
+        is_first = not batch
+        batch += message.items
+        self._payloads += message.payloads
+        self._missing_reply_count -= 1
+        if self._missing_reply_count == 0 or len(batch) >= MAX_BATCH_ITEMS:
+            self._flush_batch(batch)
+        elif is_first:
+            self._context.runtime.call_later(
+                min(self._flush_delay_s, MAX_FLUSH_DELAY_S), lambda: self._flush_batch(batch)
+            )
+
+    def discard_batch(self) -> None:
+        """Drop the queued acknowledgements and payloads."""
+        self._batch, self._payloads = [], []
+
+    def _flush_batch(self, batch: list[Acknowledgement]) -> None:
+        if batch and batch is self._batch:
+            message = AcknowledgementBatch(self._context.term, tuple(batch), tuple(self._payloads))
+            self.discard_batch()
+            self._context.runtime.send(self._context.term_owner, message)

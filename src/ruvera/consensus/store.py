@@ -1,0 +1,209 @@
+"""The ledger's format on disk: checksummed metadata, log records and checkpoints."""
+
+import zlib
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+from ruvera.consensus.errors import CorruptLedgerError, LedgerError
+from ruvera.consensus.messages import LogRecord
+from ruvera.election.checkpoint import Checkpoint
+from ruvera.election.manifest import Manifest
+from ruvera.errors import InputError, VerificationError
+from ruvera.runtime import DeleteRange, Put, Storage, Table
+from ruvera.serialization import Bytes32, Decoder, Index, Record, encode
+
+T = TypeVar("T")
+
+STORE_VERSION = 1
+_METADATA_KEY = b"ledger/metadata"
+_CHECKPOINT_PREFIX = b"ledger/checkpoint/"
+_LATEST_CHECKPOINT_KEY = b"ledger/latest-checkpoint"
+_RIVAL_CHECKPOINT_KEY = b"ledger/rival-checkpoint"
+_INDEX_SIZE = 8
+_CHECKSUM_SIZE = 4
+
+
+class Metadata(Record, frozen=True):
+    """`has_data` is false from the loss of a disk until the server has rejoined.
+
+    `has_recovery_consent` is true from `ruvera recover` until the server has rejoined.
+    """
+
+    manifest_digest: Bytes32
+    term: Index
+    has_data: bool
+    has_recovery_consent: bool = False
+
+
+_METADATA_DECODER = Decoder[Metadata](Metadata, "ledger metadata")
+_RECORD_DECODER = Decoder[LogRecord](LogRecord, "log record")
+_CHECKPOINT_DECODER = Decoder[Checkpoint](Checkpoint, "checkpoint")
+
+
+def initialize_storage(
+    storage: Storage, manifest: Manifest, on_durable: Callable[[], None] | None = None
+) -> None:
+    """Declare that the empty log is complete, as it is only before an election's first start."""
+    if storage.get(Table.METADATA, _METADATA_KEY) is not None or storage.scan(Table.LOG, b"", 1):
+        raise InputError("the data directory is already initialized; it was left unchanged")
+    metadata = Metadata(manifest.digest, term=0, has_data=True)
+    storage.write([_encode_row(Table.METADATA, _METADATA_KEY, metadata)], on_durable)
+
+
+class LedgerStore:
+    """Reads and writes the ledger's rows, and tells when the writes so far are durable."""
+
+    def __init__(self, storage: Storage) -> None:
+        self._storage = storage
+        self._issued_write_count = 0
+        self._durable_write_count = 0
+        self._deferred_operations: list[Put | DeleteRange] = []
+        self._deferred_callbacks: list[Callable[[], None]] = []
+        self._callbacks: deque[tuple[int, Callable[[], None]]] = deque()
+
+    @property
+    def pending_callback_count(self) -> int:
+        """The number of callbacks that wait for an fsync."""
+        return len(self._callbacks)
+
+    def call_when_durable(self, callback: Callable[[], None]) -> None:
+        """Run `callback` once every earlier write is durable, which may be at once."""
+        if self._deferred_operations:
+            self._write([])
+        self.call_after_issued_writes(callback)
+
+    def call_after_issued_writes(self, callback: Callable[[], None]) -> None:
+        """Run `callback` once every earlier write that is not deferred is durable."""
+        if self._durable_write_count == self._issued_write_count:
+            callback()
+        else:
+            self._callbacks.append((self._issued_write_count, callback))
+
+    def read_metadata(self, manifest: Manifest) -> Metadata:
+        """Return the stored metadata, or that of an empty disk."""
+        value = self._storage.get(Table.METADATA, _METADATA_KEY)
+        if value is None:
+            if self._storage.scan(Table.LOG, b"", 1):
+                raise CorruptLedgerError("it has log records but no metadata")
+            return Metadata(manifest.digest, term=0, has_data=False)
+        metadata = _decode_row(_METADATA_DECODER, _METADATA_KEY, value, "the metadata")
+        if metadata.manifest_digest != manifest.digest:
+            raise LedgerError(
+                f"the data directory belongs to another election: its manifest digest is "
+                f"{metadata.manifest_digest.hex()}, expected {manifest.digest.hex()}"
+            )
+        return metadata
+
+    def write_metadata(self, metadata: Metadata) -> None:
+        """Replace the stored metadata."""
+        self._write([_encode_row(Table.METADATA, _METADATA_KEY, metadata)])
+
+    def read_records(self, first_index: int, limit: int) -> list[LogRecord]:
+        """Return up to `limit` consecutive durable records from `first_index` on."""
+        records = []
+        rows = self._storage.scan(Table.LOG, _encode_index(first_index), limit)
+        for index, (key, value) in enumerate(rows, first_index):
+            if key != _encode_index(index):
+                raise CorruptLedgerError(f"entry {index} is missing")
+            records.append(_decode_row(_RECORD_DECODER, key, value, f"entry {index}"))
+        return records
+
+    def defer_records(
+        self, first_index: int, records: Sequence[LogRecord], on_durable: Callable[[], None]
+    ) -> None:
+        """Store `records` from `first_index` on, as part of the next write that is issued."""
+        self._deferred_operations += _encode_records(first_index, records)
+        self._deferred_callbacks.append(on_durable)
+
+    def write_records(self, first_index: int, records: Sequence[LogRecord]) -> None:
+        """Store `records` from `first_index` on."""
+        self._write(_encode_records(first_index, records))
+
+    def truncate_records(self, size: int) -> None:
+        """Delete every record from index `size` on."""
+        self._write([DeleteRange(Table.LOG, _encode_index(size), b"\xff" * _INDEX_SIZE)])
+
+    def read_checkpoint(self, sequence_number: int) -> Checkpoint | None:
+        """Return the stored checkpoint with `sequence_number`, counted from 0, or None."""
+        key = _CHECKPOINT_PREFIX + _encode_index(sequence_number)
+        return self._read_checkpoint_row(key, f"checkpoint {sequence_number}")
+
+    def write_checkpoint(self, sequence_number: int, checkpoint: Checkpoint) -> None:
+        """Store `checkpoint` under `sequence_number`."""
+        key = _CHECKPOINT_PREFIX + _encode_index(sequence_number)
+        self._write([_encode_row(Table.METADATA, key, checkpoint)])
+
+    def read_latest_checkpoint(self) -> Checkpoint | None:
+        """Return the checkpoint of the last `write_latest_checkpoint`, or None."""
+        return self._read_checkpoint_row(_LATEST_CHECKPOINT_KEY, "the latest checkpoint")
+
+    def write_latest_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Replace the one stored checkpoint that has no sequence number."""
+        self._write([_encode_row(Table.METADATA, _LATEST_CHECKPOINT_KEY, checkpoint)])
+
+    def read_rival_checkpoint(self) -> Checkpoint | None:
+        """Return the checkpoint of the last `write_rival_checkpoint`, or None."""
+        return self._read_checkpoint_row(_RIVAL_CHECKPOINT_KEY, "the rival checkpoint")
+
+    def write_rival_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Replace the stored checkpoint of the winning branch of a fork."""
+        self._write([_encode_row(Table.METADATA, _RIVAL_CHECKPOINT_KEY, checkpoint)])
+
+    def truncate_checkpoints(self, checkpoint_count: int) -> None:
+        """Delete every checkpoint but the first `checkpoint_count` numbered ones."""
+        first_key = _CHECKPOINT_PREFIX + _encode_index(checkpoint_count)
+        self._write(
+            [
+                DeleteRange(Table.METADATA, first_key, _CHECKPOINT_PREFIX + b"\xff" * _INDEX_SIZE),
+                DeleteRange(Table.METADATA, _LATEST_CHECKPOINT_KEY, _LATEST_CHECKPOINT_KEY),
+            ]
+        )
+
+    def _read_checkpoint_row(self, key: bytes, description: str) -> Checkpoint | None:
+        value = self._storage.get(Table.METADATA, key)
+        return None if value is None else _decode_row(_CHECKPOINT_DECODER, key, value, description)
+
+    def _write(self, operations: Sequence[Put | DeleteRange]) -> None:
+        self._issued_write_count += 1
+        operations = [*self._deferred_operations, *operations]
+        self._callbacks += [(self._issued_write_count, item) for item in self._deferred_callbacks]
+        self._deferred_operations, self._deferred_callbacks = [], []
+        self._storage.write(operations, self._handle_durable_write)
+
+    def _handle_durable_write(self) -> None:
+        self._durable_write_count += 1
+        while self._callbacks and self._callbacks[0][0] <= self._durable_write_count:
+            self._callbacks.popleft()[1]()
+
+
+def _encode_index(index: int) -> bytes:
+    return index.to_bytes(_INDEX_SIZE, "big")
+
+
+def _compute_checksum(key: bytes, body: bytes) -> bytes:
+    return zlib.crc32(body, zlib.crc32(key)).to_bytes(_CHECKSUM_SIZE, "big")
+
+
+def _encode_row(table: Table, key: bytes, value: Record) -> Put:
+    body = bytes([STORE_VERSION]) + encode(value)
+    return Put(table, key, _compute_checksum(key, body) + body)
+
+
+def _encode_records(first_index: int, records: Sequence[LogRecord]) -> list[Put]:
+    return [
+        _encode_row(Table.LOG, _encode_index(index), record)
+        for index, record in enumerate(records, first_index)
+    ]
+
+
+def _decode_row(decoder: Decoder[T], key: bytes, value: bytes, description: str) -> T:
+    body = value[_CHECKSUM_SIZE:]
+    if not body or value[:_CHECKSUM_SIZE] != _compute_checksum(key, body):
+        raise CorruptLedgerError(f"{description} fails its checksum")
+    if body[0] != STORE_VERSION:
+        raise LedgerError(f"unsupported ledger storage version {body[0]}; expected {STORE_VERSION}")
+    try:
+        return decoder.decode(body[1:])
+    except VerificationError as error:
+        raise CorruptLedgerError(f"{description}: {error}") from error

@@ -1,0 +1,133 @@
+"""The voter's role in a leader election."""
+
+from math import inf
+
+from ruvera.consensus.authentication import compute_vote_digest
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.messages import (
+    ElectionKind,
+    PreVoteRequest,
+    Vote,
+    VoteReply,
+    VoteRequest,
+    VoterStatus,
+)
+from ruvera.consensus.quorum import COLD_START_DELAY_S
+from ruvera.consensus.terms import ReportedTerms
+from ruvera.election.entries import compute_recovery_digest
+
+ELECTION_TIMEOUT_S = 1.2
+# A server supports no other candidate while it has heard from a leader within its lease. Large
+# rounds show a load under which a working leader and its relays stall for longer.
+MIN_LEADER_LEASE_S = 0.4
+LEADER_LEASE_PER_ENTRY_S = 0.004
+MAX_LEADER_LEASE_S = 0.8
+# Times f, the least mean time between two votes for one candidate. Each vote ends all campaigns in
+# earlier terms, so f malicious candidates must leave time for an honest one.
+VOTE_INTERVAL_S = 2 * ELECTION_TIMEOUT_S
+VOTE_BURST_COUNT = 3
+
+
+def compute_consent_digest(manifest_digest: bytes, candidate: VoterStatus) -> bytes:
+    """Return the digest of the Recovered entry that follows the TermStarted of `candidate`."""
+    return compute_recovery_digest(manifest_digest, candidate.term, candidate.size + 1)
+
+
+class Voter:
+    """Reports this server's status, and signs its votes."""
+
+    def __init__(self, context: ReplicaContext, terms: ReportedTerms) -> None:
+        # The start of this process, or the last round of a leader that had a checkpoint.
+        self.last_progress_s = 0.0
+        self._context = context
+        self._terms = terms
+        self._next_vote_s = [-inf] * context.manifest.server_count
+
+    def has_recent_leader(self, lease_count: float = 1.0) -> bool:
+        """Return whether this server has heard from its leader within `lease_count` leases."""
+        context = self._context
+        lease_s = MIN_LEADER_LEASE_S + LEADER_LEASE_PER_ENTRY_S * context.peak_round_entry_count
+        silence_s = context.clock.get_time_s() - context.last_append_s
+        return context.has_leader and silence_s < lease_count * min(lease_s, MAX_LEADER_LEASE_S)
+
+    def build_status(self) -> VoterStatus:
+        """Return this server's current status."""
+        context = self._context
+        now_s = context.clock.get_time_s()
+        last_term, size = context.log.position
+        return VoterStatus(
+            term=context.term,
+            last_term=last_term,
+            size=size,
+            nonce=context.nonce,
+            is_member=context.is_member,
+            has_data=context.has_data,
+            has_leader=self.has_recent_leader(),
+            has_cold_start_delay_elapsed=now_s - self.last_progress_s >= COLD_START_DELAY_S,
+            has_recovery_consent=context.has_recovery_consent,
+        )
+
+    def answer_pre_vote(self, request: PreVoteRequest) -> VoteReply:
+        """Return this server's status, with its checkpoint if the candidate's log ends before."""
+        checkpoint = self._context.log.verified_checkpoint
+        if checkpoint and (checkpoint.term, checkpoint.size) <= request.status.log_position:
+            checkpoint = None
+        return VoteReply(request.request_id, self.build_status(), checkpoint=checkpoint)
+
+    def has_vote_budget(self, candidate: int) -> bool:
+        """Return whether the rate limit allows another vote for `candidate`."""
+        return self._context.clock.get_time_s() >= self._next_vote_s[candidate]
+
+    def use_vote_budget(self, candidate: int) -> None:
+        """Count a vote for `candidate` against its rate limit."""
+        interval_s = VOTE_INTERVAL_S * self._context.manifest.fault_limit
+        oldest_s = self._context.clock.get_time_s() - (VOTE_BURST_COUNT - 1) * interval_s
+        self._next_vote_s[candidate] = max(self._next_vote_s[candidate], oldest_s) + interval_s
+
+    def grant_vote(self, sender: int, request: VoteRequest) -> bool:
+        """Return whether `sender` gets this server's vote, which is sent once it is durable."""
+        context, term = self._context, request.status.term
+        if not self._may_vote(sender, request):
+            return False
+        self.use_vote_budget(sender)
+        # A term that is too far ahead is approached in steps, since its candidate may be honest.
+        context.observe_term(min(term, self._terms.compute_vote_limit()))
+        if context.term != term:
+            return False
+        reply = self.sign_vote(request)
+        context.call_when_durable(lambda: context.runtime.send(sender, reply))
+        return True
+
+    def sign_vote(self, request: VoteRequest) -> VoteReply:
+        """Return the vote for `request`, whose term this server has entered."""
+        context, kind = self._context, request.kind
+        context.vote_kind = kind
+        signature = context.signing_key.sign(
+            compute_vote_digest(context.manifest, context.term, kind)
+        )
+        rejoin_signature = recovery_signature = None
+        if kind is not ElectionKind.MEMBERS:
+            rejoin_signature = context.sign_rejoin(request.voter_nonce)
+        if kind is ElectionKind.RECOVERY:
+            digest = compute_consent_digest(context.manifest.digest, request.status)
+            recovery_signature = context.signing_key.sign(digest)
+        vote = Vote(signature, rejoin_signature, recovery_signature)
+        return VoteReply(request.request_id, self.build_status(), vote)
+
+    def _may_vote(self, sender: int, request: VoteRequest) -> bool:
+        context, own, candidate = self._context, self.build_status(), request.status
+        is_entitled = {
+            ElectionKind.MEMBERS: own.is_member,
+            ElectionKind.COLD_START: True,
+            ElectionKind.RECOVERY: own.has_recovery_consent,
+        }[request.kind]
+        return (
+            is_entitled
+            and candidate.term > own.term
+            and candidate.term % context.manifest.server_count == sender
+            and candidate.log_position >= own.log_position
+            and (not own.has_leader or sender == context.term_owner)
+            and not context.log.is_backlogged
+            and not context.suspicions.is_banned(sender)
+            and self.has_vote_budget(sender)
+        )

@@ -1,0 +1,125 @@
+"""Followers depose a leader that ignores their submissions, and no other."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.consensus.leader import MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_ENTRIES
+from ruvera.consensus.messages import AcknowledgementBatch, Complaint, FetchReply, Submit
+from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
+from ruvera.consensus.submissions import CENSORSHIP_AGE_S, COMPLAINT_AGE_S, RESEND_AGE_S
+from ruvera.election.entries import TermStarted, encode_entry
+from tests.consensus.test_authority import request_vote
+from tests.consensus.test_heavy_load import deliver_large_round
+from tests.support.malicious_replica import Attack
+from tests.support.replicas import start_cluster, start_cluster_with_malicious_leader
+
+
+@pytest.mark.parametrize("server_count", [5, 25])
+def test_leader_that_ignores_one_follower_is_deposed_by_all(server_count):
+    cluster = start_cluster_with_malicious_leader(server_count)
+    leader, victim = cluster.find_leader(), cluster.list_followers()[0]
+    cluster.attacks[leader].add(Attack.CENSOR)
+    for _ in range(int(CENSORSHIP_AGE_S) + 3):
+        cluster.get_replica(victim).submit(b"censored")
+        cluster.world.run_for(1)
+    assert b"censored" in cluster.committed_indexes
+    assert cluster.find_leader() != leader
+    cluster.world.isolate_servers([victim])
+    cluster.world.run_for(10)
+    assert not request_vote(cluster, leader, victim)
+
+
+def test_ignored_time_adds_up_over_the_terms_of_a_leader():
+    cluster = start_cluster_with_malicious_leader(5)
+    leader, victim = cluster.find_leader(), cluster.list_followers()[0]
+    cluster.attacks[leader].add(Attack.CENSOR)
+    for _ in range(3):
+        cluster.world.heal_partitions()
+        cluster.wait_until_live(timeout_s=1)
+        cluster.get_replica(victim).submit(b"censored")
+        cluster.world.run_for(CENSORSHIP_AGE_S / 3)
+        cluster.world.isolate_servers([victim])
+        cluster.world.run_for(RESEND_AGE_S + 1)
+    assert not request_vote(cluster, leader, victim)
+
+
+def test_false_complaints_depose_nobody_and_are_bounded():
+    cluster = start_cluster(5)
+    liar, *victims = cluster.list_followers()
+    term, size = cluster.get_replica(0).term, len(cluster.committed)
+    payloads = [encode_entry(TermStarted(1, 1)), b"first", b"second"]
+    for victim in victims:
+        for payload in payloads:
+            cluster.deliver_message(liar, victim, Complaint(payload))
+    cluster.world.run_for(2 * CENSORSHIP_AGE_S)
+    assert {replica.term for replica in cluster.list_replicas()} == {term}
+    assert {payload for payload, _ in cluster.committed[size:]} == {b"first"}
+
+
+def test_peers_submit_the_entry_of_a_follower_that_cannot_reach_the_leader():
+    cluster = start_cluster(5)
+    leader, follower = cluster.find_leader(), cluster.list_followers()[0]
+    cluster.world.block_links([follower], [leader])
+    cluster.get_replica(follower).submit(b"entry")
+    cluster.world.run_for(COMPLAINT_AGE_S + 3)
+    assert b"entry" in cluster.committed_indexes
+    cluster.world.run_for(CENSORSHIP_AGE_S)
+    assert cluster.find_leader() == leader
+
+
+def test_entry_that_relays_drop_is_sent_to_the_leader_directly():
+    cluster = start_cluster(25)
+    follower = cluster.list_followers()[0]
+    cluster.rewrite_messages(AcknowledgementBatch, lambda _, batch: replace(batch, payloads=()))
+    deliver_large_round(cluster, follower)
+    cluster.get_replica(follower).submit(b"entry")
+    cluster.world.run_for(RESEND_AGE_S + 1)
+    assert b"entry" in cluster.committed_indexes
+
+
+def test_entry_from_before_a_long_partition_is_not_sent_again():
+    cluster = start_cluster(5)
+    follower = cluster.list_followers()[0]
+    cluster.world.isolate_servers([follower])
+    cluster.get_replica(follower).submit(b"outdated")
+    cluster.world.run_for(60)
+    cluster.world.heal_partitions()
+    cluster.wait_until_live(timeout_s=1)
+    cluster.world.run_for(CENSORSHIP_AGE_S)
+    assert b"outdated" not in cluster.committed_indexes
+
+
+@pytest.mark.parametrize(
+    ("payload_count", "payload_size"),
+    [(MAX_UNCOMMITTED_ENTRIES, 1), (MAX_UNCOMMITTED_BYTES // MAX_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES)],
+)
+def test_one_server_cannot_fill_the_queue_of_the_leader(payload_count, payload_size):
+    cluster = start_cluster(5)
+    leader, liar = cluster.find_leader(), cluster.list_followers()[0]
+    for _ in range(payload_count):
+        cluster.deliver_message(liar, leader, Submit(cluster.create_payload().ljust(payload_size)))
+    cluster.commit_payloads()
+
+
+def test_leader_is_deposed_only_if_a_majority_suspects_it():
+    cluster = start_cluster(5)
+    leader, followers = cluster.find_leader(), cluster.list_followers()
+    for suspecting_count in (2, 3):
+        assert cluster.find_leader() == leader
+        for follower in followers[:suspecting_count]:
+            cluster.get_replica(follower).suspect_leader("test")
+        cluster.world.run_for(7)
+        cluster.wait_until_live(timeout_s=0)
+    assert cluster.find_leader() != leader
+
+
+def test_complaint_does_not_interrupt_a_long_catch_up():
+    cluster = start_cluster(5)
+    leader, (liar, victim, *_) = cluster.find_leader(), cluster.list_followers()
+    cluster.world.message_filters.append(lambda _, __, message: not isinstance(message, FetchReply))
+    cluster.hosts[victim].wipe_disk()
+    cluster.start_servers([victim])
+    cluster.world.run_for(1)
+    cluster.deliver_message(liar, victim, Complaint(b"entry"))
+    cluster.world.run_for(CENSORSHIP_AGE_S - COMPLAINT_AGE_S + 1)
+    assert cluster.get_replica(victim).leader_index == leader

@@ -1,0 +1,132 @@
+"""A server trusts neither the entries, the verdicts nor the checkpoints that it fetches."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.consensus.catch_up import MIN_PROVED_VERDICTS
+from ruvera.consensus.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
+from ruvera.consensus.tree import LogTree
+from tests.support.malicious_replica import sign_checkpoint
+from tests.support.replicas import Server, start_cluster
+
+
+def wipe_follower(cluster):
+    host = cluster.hosts[cluster.list_followers()[0]]
+    host.wipe_disk()
+    host.start()
+    return host.program
+
+
+@pytest.mark.parametrize("checkpoint_kind", ["none", "unsigned", "other_root"])
+def test_false_verdict_in_the_log_of_the_leader_is_never_adopted(checkpoint_kind):
+    cluster = start_cluster(5)
+    context, followers = cluster.get_context(cluster.find_leader()), cluster.list_followers()
+    log = context.log
+    log._machine.append = lambda payload, known_verdict: b"false"
+    log.append_records([LogRecord(context.term, b"entry", b"false")])
+    context.matched_size = log.size
+    checkpoint = {
+        "none": None,
+        "unsigned": sign_checkpoint(context, log.size, log.get_root(log.size), {}).checkpoint,
+        "other_root": log.checkpoint,
+    }[checkpoint_kind]
+    cluster.rewrite_messages(
+        FetchReply,
+        lambda _, reply: replace(
+            reply, verdict_proof=checkpoint and VerdictProof(checkpoint, reply.proof)
+        ),
+    )
+    replies = cluster.record_messages(FetchReply)
+    cluster.world.run_for(1)
+    assert any(reply.records for _, _, reply in replies)
+    for follower in followers:
+        assert (b"entry", b"false") not in cluster.hosts[follower].program.entries
+
+
+def test_verdicts_under_a_checkpoint_are_not_computed_again(monkeypatch):
+    cluster = start_cluster(3)
+    payloads = cluster.commit_payloads(MIN_PROVED_VERDICTS)
+    cluster.world.run_for(1)
+    judged_payloads, append = set(), Server.append
+
+    def record_judgement(server, payload, known_verdict=None):
+        if known_verdict is None:
+            judged_payloads.add(payload)
+        return append(server, payload, known_verdict)
+
+    monkeypatch.setattr(Server, "append", record_judgement)
+    wipe_follower(cluster)
+    cluster.wait_until_converged()
+    assert judged_payloads.isdisjoint(payloads)
+
+
+def test_slice_that_is_not_in_the_log_of_the_leader_is_refused():
+    cluster = start_cluster(3)
+    forged_record = LogRecord(1, b"forged", b"accepted")
+    cluster.rewrite_messages(
+        FetchReply, lambda _, reply: replace(reply, records=(*reply.records[:-1], forged_record))
+    )
+    server = wipe_follower(cluster)
+    cluster.world.run_for(3)
+    assert server.entries == []
+    cluster.world.message_filters.pop()
+    cluster.wait_until_converged()
+
+
+def test_false_terms_of_fetched_records_do_not_advance_the_log():
+    cluster = start_cluster(3)
+    cluster.rewrite_messages(
+        FetchReply,
+        lambda _, reply: replace(reply, records=tuple(replace(r, term=999) for r in reply.records)),
+    )
+    server = wipe_follower(cluster)
+    cluster.wait_until_converged()
+    assert cluster.get_context(server.index).log.position[0] == server.replica.term
+
+
+def test_fetched_checkpoint_without_a_majority_commits_nothing():
+    cluster = start_cluster(3)
+
+    def remove_signatures(_, reply):
+        return replace(
+            reply, checkpoint=reply.checkpoint and replace(reply.checkpoint, signatures=b"")
+        )
+
+    cluster.rewrite_messages(FetchReply, remove_signatures)
+    server = wipe_follower(cluster)
+    cluster.world.run_until(lambda: server.entries, 3, poll_interval_s=0.001)
+    assert server.committed_size == 0
+
+
+@pytest.mark.parametrize(("first_index", "end_index"), [(0, 1000), (1000, 1000), (3, 1)])
+def test_request_outside_the_log_gets_an_empty_reply(first_index, end_index):
+    cluster = start_cluster(3)
+    replies = cluster.record_messages(FetchReply)
+    request = FetchRequest(cluster.get_replica(0).term, first_index, end_index, 0)
+    cluster.deliver_message(1, 0, request)
+    assert replies == [(0, 1, FetchReply(request))]
+
+
+def test_slice_connects_exactly_if_the_prefixes_are_equal():
+    size, leaves = 13, [bytes([index]) * 32 for index in range(13)]
+    tree = LogTree(leaves)
+    for changed_index in range(size):
+        other = LogTree([*leaves[:changed_index], b"x" * 32, *leaves[changed_index + 1 :]])
+        shorter = LogTree(leaves[:changed_index])
+        for first_index in range(size):
+            for end_index in range(first_index + 1, size + 1):
+                proof = tree.prove_slice(first_index, end_index, size)
+                arguments = (leaves[first_index:end_index], size, proof, tree.get_root(size))
+                for receiver in (other, shorter):
+                    shared_size = receiver.verify_slice(first_index, *arguments)
+                    assert shared_size <= changed_index
+                    assert (shared_size == first_index) == (first_index <= changed_index)
+
+
+def test_fetched_checkpoint_of_another_branch_commits_nothing():
+    cluster, other_checkpoint = start_cluster(3), start_cluster(3, seed=1).get_replica(0).checkpoint
+    cluster.rewrite_messages(
+        FetchReply, lambda _, reply: replace(reply, checkpoint=other_checkpoint)
+    )
+    wipe_follower(cluster)
+    cluster.wait_until_converged()

@@ -1,0 +1,100 @@
+"""Rounds that only the fastest servers write and acknowledge at once."""
+
+from msgspec.structs import replace
+
+from ruvera.consensus.authentication import sign_leader_message
+from ruvera.consensus.leader import CHECKPOINT_WAIT_S
+from ruvera.consensus.log import MAX_DEFERRED_ENTRIES
+from ruvera.consensus.messages import AcknowledgementBatch, Append
+from ruvera.consensus.store import LedgerStore
+from tests.support.replicas import start_cluster
+
+SUBMISSION_INTERVAL_S = 0.02
+
+
+def run_steady_load(cluster, duration_s):
+    leader = cluster.get_replica(cluster.find_leader())
+    for _ in range(round(duration_s / SUBMISSION_INTERVAL_S)):
+        leader.submit(cluster.create_payload())
+        cluster.world.run_for(SUBMISSION_INTERVAL_S)
+
+
+def start_cluster_with_slow_followers():
+    """Return 10 servers, of which 7 sign each round, and the 3 that are slower."""
+    cluster = start_cluster(10)
+    slow_servers = cluster.list_followers()[-3:]
+    for server in slow_servers:
+        cluster.hosts[server].extra_fsync_s = 0.1
+    run_steady_load(cluster, 1)
+    return cluster, slow_servers
+
+
+def make_always_passive(cluster, server):
+    context = cluster.get_context(cluster.find_leader())
+    cluster.rewrite_messages(
+        Append,
+        lambda _, append: sign_leader_message(
+            cluster.manifest, context.signing_key, replace(append, passive_servers=(server,))
+        ),
+    )
+
+
+def count_durable_entries(cluster, server):
+    return len(LedgerStore(cluster.hosts[server].disk).read_records(0, 10_000))
+
+
+def test_slow_followers_acknowledge_few_rounds_and_stay_live_and_current():
+    cluster, slow_servers = start_cluster_with_slow_followers()
+    batches = cluster.record_messages(AcknowledgementBatch)
+    run_steady_load(cluster, 4)
+    senders = [sender for sender, _, _ in batches]
+    for server in slow_servers:
+        assert 3 * senders.count(server) < senders.count(cluster.list_followers()[0])
+        assert cluster.get_replica(server).is_live
+        assert cluster.get_replica(server).committed_size >= len(cluster.committed) - 5
+    cluster.world.run_for(0.6)
+    for server in cluster.indexes:
+        assert count_durable_entries(cluster, server) == len(cluster.committed)
+
+
+def test_passive_servers_sign_as_soon_as_a_checkpoint_is_overdue():
+    cluster, _ = start_cluster_with_slow_followers()
+    rounds = cluster.record_messages(Append)
+    while not rounds or rounds[-1][2].passive_servers:
+        run_steady_load(cluster, SUBMISSION_INTERVAL_S)
+    cluster.crash_servers(cluster.list_followers()[:4])
+    size = cluster.get_context(cluster.find_leader()).log.size
+    run_steady_load(cluster, CHECKPOINT_WAIT_S + 0.2)
+    assert len(cluster.committed) > size
+
+
+def test_leader_cannot_make_a_server_defer_writes_without_bound():
+    cluster = start_cluster(5)
+    follower = cluster.list_followers()[0]
+    make_always_passive(cluster, follower)
+    for _ in range(5):
+        cluster.commit_payloads(100)
+    cluster.world.run_for(0.1)
+    deferred_count = len(cluster.committed) - count_durable_entries(cluster, follower)
+    assert 0 < deferred_count <= MAX_DEFERRED_ENTRIES
+
+
+def test_passive_server_acknowledges_to_deliver_its_deferred_submissions():
+    cluster = start_cluster(5)
+    follower = cluster.list_followers()[0]
+    make_always_passive(cluster, follower)
+    cluster.commit_payloads(100)
+    cluster.get_replica(follower).submit(b"deferred")
+    assert cluster.get_context(follower).deferred_payloads == [b"deferred"]
+    cluster.world.run_for(0.5)
+    assert b"deferred" in cluster.committed_indexes
+
+
+def test_silent_signers_are_replaced_before_they_leave_the_live_servers():
+    cluster, _ = start_cluster_with_slow_followers()
+    cluster.crash_servers(cluster.list_followers()[:1])
+    run_steady_load(cluster, 0.7)
+    rounds = cluster.record_messages(Append)
+    run_steady_load(cluster, 0.6)
+    assert {len(append.live_servers) for _, _, append in rounds} == {10}
+    assert {len(append.passive_servers) for _, _, append in rounds} == {0, 2}

@@ -1,0 +1,63 @@
+"""The quorum rules of 8 servers, at their boundaries."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.consensus.messages import ElectionKind, VoterStatus
+from ruvera.consensus.quorum import count_required_servers, describe_missing_quorum, has_quorum
+from tests.support.replicas import get_election
+
+MEMBER = VoterStatus(
+    term=1,
+    last_term=1,
+    size=9,
+    nonce=b"",
+    is_member=True,
+    has_data=True,
+    has_leader=False,
+    has_cold_start_delay_elapsed=True,
+    has_recovery_consent=True,
+)
+RESTARTED = replace(MEMBER, is_member=False)
+EMPTY = replace(RESTARTED, has_data=False)
+
+
+@pytest.mark.parametrize(
+    ("kind", "voter_count", "voter_fields", "candidate_fields"),
+    [
+        (ElectionKind.MEMBERS, 5, ["is_member"], ["is_member"]),
+        (ElectionKind.COLD_START, 6, ["has_data", "has_cold_start_delay_elapsed"], []),
+        (
+            ElectionKind.RECOVERY,
+            5,
+            ["has_recovery_consent", "has_cold_start_delay_elapsed"],
+            ["has_recovery_consent", "has_data"],
+        ),
+    ],
+)
+def test_smallest_quorum_needs_every_condition(kind, voter_count, voter_fields, candidate_fields):
+    manifest, others = get_election(8).manifest, [MEMBER] * (voter_count - 1)
+    assert has_quorum(manifest, kind, MEMBER, [*others, MEMBER])
+    changes = [{"has_leader": True}, {"size": 10}, {"last_term": 2, "size": 1}]
+    for change in changes + [{name: False} for name in voter_fields]:
+        assert not has_quorum(manifest, kind, MEMBER, [*others, replace(MEMBER, **change)])
+    for name in candidate_fields:
+        assert not has_quorum(manifest, kind, replace(MEMBER, **{name: False}), [*others, MEMBER])
+
+
+@pytest.mark.parametrize(
+    ("voters", "required_count", "message_start"),
+    [
+        ([], 5, "no leader"),
+        ([MEMBER] * 5, 5, "no leader"),
+        ([MEMBER] * 4, 5, "no majority"),
+        ([MEMBER, *[RESTARTED] * 3], 6, "no majority"),
+        ([*[MEMBER] * 4, RESTARTED], 6, "cold start needs"),
+        ([*[MEMBER] * 4, EMPTY], 7, "cold start needs"),
+    ],
+)
+def test_status_states_the_missing_quorum(voters, required_count, message_start):
+    manifest = get_election(8).manifest
+    voters = [replace(voter, has_recovery_consent=False) for voter in voters]
+    assert count_required_servers(manifest, voters) == required_count
+    assert describe_missing_quorum(manifest, voters).startswith(message_start)

@@ -1,0 +1,74 @@
+"""Initialization, replay, and the detection of an unusable data directory."""
+
+import pytest
+
+from ruvera.consensus import store
+from ruvera.consensus.errors import CorruptLedgerError, LedgerError
+from ruvera.consensus.log import CHECKPOINT_INTERVAL_ENTRIES
+from ruvera.consensus.messages import LogRecord
+from ruvera.consensus.store import LedgerStore, initialize_storage
+from ruvera.errors import InputError
+from ruvera.runtime import DeleteRange, Put, Table
+from tests.support.replicas import get_election, start_cluster
+
+
+@pytest.fixture
+def cluster():
+    """One stopped server with a stored checkpoint and further entries."""
+    cluster = start_cluster(1)
+    cluster.commit_payloads(CHECKPOINT_INTERVAL_ENTRIES)
+    cluster.commit_payloads(10)
+    cluster.crash_servers([0])
+    return cluster
+
+
+def restart_server(cluster):
+    cluster.start_servers([0])
+    cluster.wait_until_converged()
+
+
+def test_second_initialization_is_refused_and_changes_nothing(cluster):
+    with pytest.raises(InputError, match="already initialized"):
+        initialize_storage(cluster.hosts[0].disk, cluster.manifest)
+    restart_server(cluster)
+
+
+@pytest.mark.parametrize("row_index", [0, -1])
+@pytest.mark.parametrize("table", [Table.LOG, Table.METADATA])
+def test_flipped_bit_stops_the_server(cluster, table, row_index):
+    disk = cluster.hosts[0].disk
+    key, value = disk.scan(table, b"", 10_000)[row_index]
+    disk.write([Put(table, key, value[:-1] + bytes([value[-1] ^ 1]))])
+    with pytest.raises(CorruptLedgerError, match="fails its checksum"):
+        restart_server(cluster)
+
+
+def test_missing_entry_stops_the_server(cluster):
+    disk = cluster.hosts[0].disk
+    key, _ = disk.scan(Table.LOG, b"", 8)[7]
+    disk.write([DeleteRange(Table.LOG, key, key)])
+    with pytest.raises(CorruptLedgerError, match="entry 7 is missing"):
+        restart_server(cluster)
+
+
+def test_log_shorter_than_its_checkpoint_stops_the_server(cluster):
+    LedgerStore(cluster.hosts[0].disk).truncate_records(500)
+    with pytest.raises(CorruptLedgerError, match="it has 500 entries"):
+        restart_server(cluster)
+
+
+def test_replaced_entry_with_a_valid_checksum_stops_the_server(cluster):
+    LedgerStore(cluster.hosts[0].disk).write_records(7, [LogRecord(1, b"other", b"accepted")])
+    with pytest.raises(CorruptLedgerError, match="differ from those that a majority signed"):
+        restart_server(cluster)
+
+
+def test_data_of_another_election_is_refused(cluster):
+    with pytest.raises(LedgerError, match="another election"):
+        LedgerStore(cluster.hosts[0].disk).read_metadata(get_election(3).manifest)
+
+
+def test_unknown_storage_version_is_refused(cluster, monkeypatch):
+    monkeypatch.setattr(store, "STORE_VERSION", 2)
+    with pytest.raises(LedgerError, match="storage version 1; expected 2"):
+        restart_server(cluster)
