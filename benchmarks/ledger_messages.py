@@ -18,7 +18,7 @@ from unittest.mock import patch
 
 import click
 
-from benchmarks.virtual_latency import REGION_ROUND_TRIPS_MS
+from benchmarks.virtual_replay import REGION_ROUND_TRIPS_MS
 from ruvera.serialization import Record, encode
 from tests.simulation.world import Disk
 from tests.support.replicas import Server, start_cluster

@@ -48,3 +48,14 @@ def test_virtual_latency_serves_every_device(tmp_path):
     )
     summary = json.loads(output)
     assert (summary["devices"], summary["without_receipt"]) == (50, 0)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "cut"])
+def test_virtual_latency_serves_every_device_through_a_fault(tmp_path, fault):
+    run_ruvera(tmp_path, "trace --step 1200:6 --dropouts 0 --output trace.csv")
+    options = f"--servers 8 --fault {fault} --fault-s 2 --leader-region 0 --loss-share 0.01"
+    output = run_module("benchmarks.virtual_latency", tmp_path / "trace.csv", *options.split())
+    summary = json.loads(output)
+    assert summary["devices"] > 100
+    assert summary["without_receipt"] == 0
+    assert summary["before_fault_s"] and summary["during_fault_s"]
