@@ -135,10 +135,10 @@ async def test_devices_at_every_stage_resume_and_the_upgraded_election_closes(
 
 def test_old_manifest_starts_no_new_election(release, tmp_path):
     extract_election(release, "open", tmp_path)
-    if load_manifest(tmp_path / "election").version > 1:
-        pytest.skip("the release has the current manifest version")
+    version = load_manifest(tmp_path / "election").version
     arguments = "init --election election --keys test-keys/north --data new-data"
-    assert "the manifest has version 1" in run_ruvera(tmp_path, arguments, expected_exit_code=1)
+    output = run_ruvera(tmp_path, arguments, expected_exit_code=1)
+    assert f"the manifest has version {version}" in output
 
 
 def test_keys_are_erased_with_the_proof_of_an_old_record(release, tmp_path):
