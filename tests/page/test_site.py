@@ -52,6 +52,8 @@ def test_page_pins_the_manifest_the_servers_and_its_assets(tmp_path):
         for pattern in ("https://{}/v1/", "wss://{}/v1/vote")
         for index in range(3)
     ]
+    assert sources["worker-src"] == sources["child-src"] == ["blob:"]
+    assert sources["frame-src"] == ["'none'"]
     for tag in ("script", "style"):
         digest = sha256(re.search(f"<{tag}>(.*?)</{tag}>", page, re.DOTALL)[1].encode()).digest()
         assert sources[f"{tag}-src"] == [f"'sha256-{b64encode(digest).decode()}'"]
@@ -106,13 +108,22 @@ def test_translation_may_start_with_a_byte_order_mark(tmp_path):
     assert run_build(tmp_path, "--translation", path).exit_code == 0
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
-def test_earlier_translation_keeps_its_messages_and_gets_new_ones_in_english(tmp_path, release):
-    fixture_path = Path(__file__).parents[1] / f"fixtures/release-{release}/translation.json"
+@pytest.mark.parametrize(
+    ("fixture", "new_key"),
+    [
+        ("release-0.1.0", "advice.outage"),
+        ("release-0.2.0", "advice.outage"),
+        ("version-2", "owner.title"),
+    ],
+)
+def test_earlier_translation_keeps_its_messages_and_gets_new_ones_in_english(
+    tmp_path, fixture, new_key
+):
+    fixture_path = Path(__file__).parents[1] / f"fixtures/{fixture}/translation.json"
     path = tmp_path / "earlier.json"
     path.write_text(fixture_path.read_text().replace("Cast my ballot", "Votar"))
     warning = run_build(tmp_path, "--translation", path).stderr
-    assert "advice.outage" in warning
+    assert new_key in warning
     assert "review.submit" not in warning
     [translation] = extract_site_data((tmp_path / "site/index.html").read_text())["translations"]
     assert translation["messages"]["review.submit"] == "Votar"
@@ -135,7 +146,7 @@ def test_first_translation_is_the_default(tmp_path):
 @pytest.mark.parametrize(
     ("changes", "expected_error"),
     [
-        ({"version": 3}, "has version 3"),
+        ({"version": 4}, "has version 4"),
         ({"language": "en_US"}, "$.language"),
         ({"messages": {"code.title": None}}, "lacks the messages ['code.title']"),
         ({"messages": {"code.titel": "x"}}, "unknown messages ['code.titel']"),

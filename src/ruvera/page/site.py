@@ -132,6 +132,8 @@ def _build_policy(server_urls: Sequence[str], script: str, style: str) -> str:
             sources.update([f"{url}/v1/", f"wss{url.removeprefix('https')}/v1/vote"])
     return (
         f"default-src 'none'; script-src {_build_hash_source(script)}; "
-        f"style-src {_build_hash_source(style)}; img-src 'self'; worker-src blob:; "
+        f"style-src {_build_hash_source(style)}; img-src 'self'; "
+        # Safari before 15.5 ignores worker-src, and applies child-src to workers.
+        "worker-src blob:; child-src blob:; frame-src 'none'; "
         f"base-uri 'none'; form-action 'none'; connect-src {' '.join(sorted(sources))}"
     )

@@ -10,10 +10,11 @@ import msgspec
 from ruvera.election.files import decode_versioned_json, read_bounded_file
 from ruvera.errors import InputError
 
-TRANSLATION_VERSION = 2
+TRANSLATION_VERSION = 3
 ENGLISH_FILE = files("ruvera.page") / "english.json"
 
-_VERSION_1_ONLY_KEYS = {
+# Keys of earlier versions. A message whose meaning changes gets a new key.
+_RETIRED_KEYS = {
     "ballot.early",
     "ballot.late",
     "casting.few_voters",
@@ -58,7 +59,7 @@ def load_translation(path: Path) -> Translation:
     )
     messages, english_messages = translation.messages, load_english().messages
     if translation.version < TRANSLATION_VERSION:
-        for key in _VERSION_1_ONLY_KEYS:
+        for key in _RETIRED_KEYS:
             messages.pop(key, None)
     elif missing_keys := list_missing_keys(translation):
         raise InputError(f"{description} lacks the messages {missing_keys}")

@@ -1,20 +1,28 @@
 import { useLayoutEffect, useState } from "preact/hooks";
+import type { SessionView } from "../worker/views.ts";
 import { BallotScreen } from "./ballot-screen.tsx";
 import { CastingScreen, LoadingScreen, OtherTabScreen } from "./casting-screen.tsx";
 import { CodeScreen } from "./code-screen.tsx";
 import { FailureScreen } from "./failure-screen.tsx";
+import { OwnerScreen } from "./owner-screen.tsx";
 import { ReceiptScreen } from "./receipt-screen.tsx";
 import { INITIAL_CONTEXT, SessionContext } from "./screen.tsx";
 import { saveTab, setCurrentMember, type TabContent } from "./tab-storage.ts";
+import { useInactivityTimeout } from "./use-inactivity-timeout.ts";
 import { useSession } from "./use-session.ts";
+
+/** The views that neither show an outcome nor let anyone cast. */
+const PROGRESS_VIEWS: SessionView["kind"][] = ["loading", "casting", "other_tab"];
 
 interface VoterAppProps {
   content: TabContent | null;
+  /** Whether `content` is from an earlier page load, and so may belong to another member. */
+  isRestored: boolean;
   wasSuperseded: boolean;
   onCleared: () => void;
 }
 
-export function VoterApp({ content, wasSuperseded, onCleared }: VoterAppProps) {
+export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: VoterAppProps) {
   const [code, setCode] = useState(content && "code" in content ? content.code : "");
   const { state, updateState, isSupported, callSession } = useSession(
     content && "finalState" in content
@@ -22,6 +30,10 @@ export function VoterApp({ content, wasSuperseded, onCleared }: VoterAppProps) {
       : { ...INITIAL_CONTEXT, view: { kind: code ? "loading" : "code" } },
   );
   const { view, member } = state;
+  const [isOwnerConfirmed, setIsOwnerConfirmed] = useState(!isRestored);
+  useInactivityTimeout(view.kind, () => {
+    if (member) setIsOwnerConfirmed(false);
+  });
   const openCode = (newCode: string) => {
     setCode(newCode);
     void callSession((session) => session.open(newCode));
@@ -49,6 +61,18 @@ export function VoterApp({ content, wasSuperseded, onCleared }: VoterAppProps) {
 
   const renderScreen = () => {
     if (!isSupported) return <FailureScreen reason="unsupported" />;
+    // A cast continues without the answer, since its cluster cannot wait for one.
+    if (!isOwnerConfirmed && member && !PROGRESS_VIEWS.includes(view.kind)) {
+      return (
+        <OwnerScreen
+          codeSuffix={member.codeSuffix}
+          onConfirm={() => {
+            setIsOwnerConfirmed(true);
+          }}
+          onDeny={finishSession}
+        />
+      );
+    }
     switch (view.kind) {
       case "code":
         return (

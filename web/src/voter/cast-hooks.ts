@@ -5,8 +5,10 @@ import { useLayoutEffect } from "preact/hooks";
 /** Asks the member before the page closes, while the component is mounted. */
 export function useUnloadConfirmation(): void {
   useLayoutEffect(() => {
-    const confirmUnload = (event: Event) => {
+    const confirmUnload = (event: BeforeUnloadEvent) => {
       event.preventDefault();
+      // eslint-disable-next-line @typescript-eslint/no-deprecated -- Chrome before 119 requires it.
+      event.returnValue = true;
     };
     addEventListener("beforeunload", confirmUnload);
     return () => {

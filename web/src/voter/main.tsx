@@ -13,16 +13,28 @@ import {
 
 let mountCount = 0;
 
-function mountApp(content: TabContent | null, wasSuperseded = false): void {
+function mountApp(
+  content: TabContent | null,
+  { isRestored = false, wasSuperseded = false } = {},
+): void {
   renderPage(
     "vote",
-    <VoterApp key={++mountCount} {...{ content, wasSuperseded }} onCleared={resetApp} />,
+    <VoterApp
+      key={++mountCount}
+      {...{ content, isRestored, wasSuperseded }}
+      onCleared={resetApp}
+    />,
   );
 }
 
 function resetApp(wasSuperseded = false): void {
   clearTab();
-  mountApp(null, wasSuperseded);
+  mountApp(null, { wasSuperseded });
+}
+
+function restoreApp(isReload: boolean): void {
+  const content = restoreTab(isReload);
+  mountApp(content, { isRestored: content !== null });
 }
 
 function resetIfSuperseded(): void {
@@ -45,12 +57,16 @@ addEventListener("pagehide", () => {
   renderPage("vote", null);
 });
 addEventListener("pageshow", (event) => {
-  if (event.persisted) mountApp(restoreTab(false));
+  if (event.persisted) restoreApp(false);
 });
 addEventListener("storage", resetIfSuperseded);
 // A frozen tab may miss the storage event.
 document.addEventListener("visibilitychange", resetIfSuperseded);
 
 const linkCode = takeLinkCode();
-if (linkCode !== null) clearTab();
-mountApp(linkCode === null ? restoreTab(isReload()) : { code: linkCode, isCasting: false });
+if (linkCode === null) {
+  restoreApp(isReload());
+} else {
+  clearTab();
+  mountApp({ code: linkCode, isCasting: false });
+}

@@ -35,6 +35,8 @@ test.for(OTHER_BROWSERS)(
     await tab.reload();
     await waitForText("[aria-current=step]", "Waiting for other voters");
     await election.castPythonBallots();
+    await waitForText("h1", "Is this your voting code?");
+    await clickElement(".actions button");
     await waitForText("h1", "Your ballot is saved");
     expect(await election.countBallots(voter.index)).toBe(1);
 

@@ -168,6 +168,17 @@ describe("voter page", () => {
     expect(urls.filter((url) => !/^blob:|icon\.svg$|\/v1\/vote\?/.test(url))).toEqual([]);
   });
 
+  test("a cast sets returnValue, without which Chrome before 119 shows no unload prompt", async () => {
+    const page = await openDevice(browser);
+    await joinLobby(page, election.allocateVoter().link);
+    const returnValue = await page.evaluate(`{
+      const event = Object.defineProperty(new Event("beforeunload"), "returnValue", { value: "", writable: true });
+      dispatchEvent(event);
+      event.returnValue;
+    }`);
+    expect(returnValue).toBe(true);
+  });
+
   test("a queued voter is told so", async () => {
     await election.callController("replace_frames", {
       waiting: ["waiting", 2000, false, "queued"],

@@ -5,6 +5,7 @@ import { afterEach, expect, test } from "vitest";
 import {
   checkScreen,
   clickButton,
+  confirmOwner,
   joinLobby,
   openDevice,
   reviewChoice,
@@ -33,8 +34,10 @@ test("a reload in the lobby resumes the cast", async () => {
   const { page, voter } = await startCast();
   await Promise.all([waitForGateway(page), page.reload()]);
   await election.castPythonBallots();
+  await confirmOwner(page);
   await expectCountedOnce(page, voter.index);
   await page.reload();
+  await confirmOwner(page);
   await waitForHeading(page, "Your ballot is saved");
 });
 
@@ -47,6 +50,7 @@ test.for([
   await Promise.all([election.castPythonBallots(), waitForPhase(page, phase)]);
   await waitForHeading(page, "Your ballot is not saved yet");
   await page.reload();
+  await confirmOwner(page);
   await expectCountedOnce(page, voter.index);
 });
 

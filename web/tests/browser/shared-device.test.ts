@@ -4,8 +4,10 @@ import { encode } from "@msgpack/msgpack";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import {
+  abandonCast,
   checkScreen,
   clickButton,
+  confirmOwner,
   joinLobby,
   openDevice,
   readStoredStates,
@@ -44,6 +46,7 @@ test("no history entry shows anything of a member who has finished", async () =>
   await reviewChoice(page, firstVoter.link, 1);
   await followLink(page, "Status");
   await followLink(page, "Vote");
+  await confirmOwner(page);
   await page.getByRole("radio").last().check();
   await clickButton(page, "Review my choice");
   await clickButton(page, "Cast my ballot");
@@ -84,6 +87,78 @@ test("the next member who taps Vote sees no receipt, even if the first did not f
   await waitForHeading(page, "Enter your voting code");
 });
 
+const EARLIER_STATES = {
+  "the review": (page: Page, link: string) => reviewChoice(page, link, 1),
+  "vote again": abandonCast,
+  "the receipt": async (page: Page, link: string) => {
+    await joinLobby(page, link);
+    await completeCast(page);
+  },
+};
+
+async function expectOwnerQuestion(page: Page, code: string): Promise<void> {
+  await waitForHeading(page, "Is this your voting code?");
+  expect(await page.getByRole("button").allTextContents()).toEqual([
+    `Yes, my code ends in ${code.slice(-4)}`,
+    "No, enter my own code",
+  ]);
+  expect(await page.locator("main").innerText()).not.toMatch(/saved|receipt|choice/i);
+}
+
+// Chrome reports a reload if the address of the current page is entered again.
+test.for([
+  ["the review", "navigation"],
+  ["the review", "reload"],
+  ["vote again", "navigation"],
+  ["the receipt", "reload"],
+] as const)(
+  "after a member left at %s, a %s asks the next member whose code this is",
+  async ([stateName, action]) => {
+    const { page, firstVoter, secondVoter } = await openSite();
+    await EARLIER_STATES[stateName](page, firstVoter.link);
+    await (action === "reload" ? page.reload() : page.goto(`${page.url()}index.html`));
+    await expectOwnerQuestion(page, firstVoter.code);
+    await checkScreen(page, "owner");
+    await clickButton(page, "No, enter my own code");
+    await waitForHeading(page, "Enter your voting code");
+    expect(await page.getByLabel("Voting code").inputValue()).toBe("");
+    expect(await page.evaluate("sessionStorage.length + localStorage.length")).toBe(0);
+    await page.getByLabel("Voting code").fill(secondVoter.code);
+    await clickButton(page, "Continue");
+    await waitForHeading(page, QUESTION);
+    await page.getByText(`Code ending in ${secondVoter.code.slice(-4)}`).waitFor();
+  },
+);
+
+test("a restored cast finishes without an answer, and its outcome waits for one", async () => {
+  const { page, firstVoter } = await openSite();
+  await joinLobby(page, firstVoter.link);
+  await page.goto(`${page.url()}index.html`);
+  await waitForPhase(page, "Waiting for other voters");
+  await election.castPythonBallots();
+  await expectOwnerQuestion(page, firstVoter.code);
+  expect(await election.countBallots(firstVoter.index)).toBe(1);
+  await confirmOwner(page);
+  await waitForHeading(page, "Your ballot is saved");
+});
+
+test("an unattended review asks whose code this is, and forgets the choice", async () => {
+  const { page, firstVoter } = await openSite();
+  const advanceClock = (minutes: number) =>
+    page.evaluate(`Date.now = () => new Date().getTime() + ${minutes * 60_000}; null`);
+  await reviewChoice(page, firstVoter.link, 1);
+  for (const minutes of [9, 18]) {
+    await advanceClock(minutes);
+    await page.keyboard.press("Shift");
+    expect(await page.locator("h1").textContent()).toBe("Review your choice");
+  }
+  await advanceClock(29);
+  await expectOwnerQuestion(page, firstVoter.code);
+  await confirmOwner(page);
+  await waitForHeading(page, QUESTION);
+  expect(await page.getByRole("radio", { checked: true }).count()).toBe(0);
+});
+
 test("finishing clears the choice and the code in other tabs", async () => {
   const { page, firstVoter } = await openSite();
   const [reviewTab, statusTab] = [await page.context().newPage(), await page.context().newPage()];
@@ -122,7 +197,9 @@ test("the next member's code leaves a running cast alone", async () => {
   await waitForHeading(secondTab, "Enter your voting code");
   await page.reload();
   await waitForPhase(page, "Waiting for other voters");
-  await completeCast(page);
+  await election.castPythonBallots();
+  await confirmOwner(page);
+  await waitForHeading(page, "Your ballot is saved");
 });
 
 test("an uncounted member's exposure count survives the next member", async () => {

@@ -72,6 +72,11 @@ export async function clickButton(page: Page, name: string): Promise<void> {
   await page.getByRole("button", { name }).click();
 }
 
+/** Answers the question that a page asks before it shows a code of an earlier page load. */
+export async function confirmOwner(page: Page): Promise<void> {
+  await clickButton(page, "Yes, my code ends in");
+}
+
 /** Opens a personal link and stops at the review of option `choice`. */
 export async function reviewChoice(page: Page, link: string, choice: number): Promise<void> {
   await page.goto(link);
@@ -103,6 +108,7 @@ export async function abandonCast(page: Page, link: string): Promise<void> {
   await joinLobby(page, link);
   await prependWorkerSource(page, "Date.now = () => new Date().getTime() + 600_000;");
   await page.reload();
+  await confirmOwner(page);
   await waitForHeading(page, "No receipt: please vote again");
 }
 
