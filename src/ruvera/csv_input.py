@@ -5,15 +5,22 @@ import re
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
+from pathlib import Path
 from typing import TextIO
 
 from ruvera.errors import InputError
 
+MAX_FILE_BYTES = 4 * 2**30
 MAX_LINE_LENGTH = 65_536
-_MAX_HEADER_LINE_NUMBER = 50
+MAX_HEADER_LINE_NUMBER = 50
+_WORKBOOK_SUFFIXES = (".xlsx", ".xls", ".ods", ".numbers")
 _DELIMITERS = ",;\t|"
 _EMPTY: Mapping[str, str] = {}
 _PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
+
+
+class MissingHeaderError(InputError):
+    """None of the first lines has the required column."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,6 +31,14 @@ class Header:
     delimiter: str
     columns: list[str]
     cells: list[str]
+
+
+def check_csv_file(path: Path) -> None:
+    """Raise InputError if `path` is a workbook, or is larger than MAX_FILE_BYTES."""
+    if path.suffix.lower() in _WORKBOOK_SUFFIXES:
+        raise InputError(f'{path} is a spreadsheet workbook; save it as "CSV UTF-8"')
+    if (size := path.stat().st_size) > MAX_FILE_BYTES:
+        raise InputError(f"{path} has {size} bytes, expected at most {MAX_FILE_BYTES}")
 
 
 def read_bounded_lines(stream: TextIO) -> Iterator[str]:
@@ -52,7 +67,7 @@ def find_header(
         own_pattern = _normalize_name(name)
         patterns.setdefault(name, [own_pattern, spellings.get(name, own_pattern)])
     first_pattern = "|".join(patterns[column_names[0]])
-    for line_number, line in enumerate(islice(lines, _MAX_HEADER_LINE_NUMBER), 1):
+    for line_number, line in enumerate(islice(lines, MAX_HEADER_LINE_NUMBER), 1):
         candidates = {}
         for delimiter in _DELIMITERS:
             cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
@@ -63,9 +78,9 @@ def find_header(
             return Header(
                 line_number, delimiter, _name_columns(line_number, cells, patterns), cells
             )
-    raise InputError(
+    raise MissingHeaderError(
         f"no header with a {chosen_names.get(column_names[0], column_names[0])} column in the "
-        f"first {_MAX_HEADER_LINE_NUMBER} lines; expected a row such as {','.join(column_names)}"
+        f"first {MAX_HEADER_LINE_NUMBER} lines; expected a row such as {','.join(column_names)}"
     )
 
 

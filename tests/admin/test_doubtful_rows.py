@@ -47,27 +47,11 @@ def test_doubtful_row_needs_a_decision(run_command, row, kind):
 
 
 @pytest.mark.parametrize(
-    ("column", "usual_value", "value"),
-    [
-        ("is_active", "1", "0"),
-        ("IsActive", "TRUE", ""),
-        ("Member status", "Active", "Left"),
-        ("deceased", "", "yes"),
-        ("vote_weight", "1.0", "40"),
-    ],
-)
-def test_eligibility_column_needs_a_decision(run_command, column, usual_value, value):
-    write_members(f"2001,Ann,,{value}", column, usual_value)
-    assert f"line 12: [{column}={value}]".lower() in run_command(CHECK_COMMAND, 1).stderr
-    assert run_command(f"{CHECK_COMMAND} --skip '{column}={value}'").stdout.startswith("10 members")
-    assert run_command(f"{CHECK_COMMAND} --keep '{column}'").stdout.startswith("11 members")
-
-
-@pytest.mark.parametrize(
     "text",
     [
         "member_id,email\n1,a@example.org\n2,\nboard,b@example.org\n",
         "member_id\nann\nbo\ncy\n",
+        "member_id\n#1\n#A2\nNancy3\n",
         "member_id,name\nM 1-23,Ann Berg\nM 12-3,Ann Berg\nM 100,Cy\n",
         "member_id,name,email\n1,Ann,home@example.org\n2,Bo,home@example.org\n10,Cy,ö@bücher.se\n",
         "member_id,name,language\n1,Ann,sv\n2,Ann,sv\n3,Ann,sv\n",
@@ -93,9 +77,17 @@ def test_missing_and_shared_addresses_are_reported(run_command):
 
 def test_member_keeps_one_vote_if_the_first_of_its_rows_is_skipped(run_command):
     write_members("2001,Ann,,0\n02001,Ann,,1\n002001,Ann,,1\n", "is_active", "1")
-    error = run_command(f"{CHECK_COMMAND} --skip is_active", 1).stderr
+    error = run_command(f"{CHECK_COMMAND} --eligible is_active=1", 1).stderr
     assert "line 14: [duplicate]" in error and "line 13:" not in error
-    result = run_command(f"{CHECK_COMMAND} --skip is_active --skip duplicate")
+    result = run_command(f"{CHECK_COMMAND} --eligible is_active=1 --skip duplicate")
+    assert result.stdout.startswith("11 members")
+
+
+def test_duplicate_of_a_skipped_row_replaces_it(run_command):
+    write_members("2001,Ann,x\n02001,Ann,\n002001,Ann,\n")
+    error = run_command(f"{CHECK_COMMAND} --skip email", 1).stderr
+    assert "line 14: [duplicate]" in error and "line 13:" not in error
+    result = run_command(f"{CHECK_COMMAND} --skip email --skip duplicate")
     assert result.stdout.startswith("11 members")
 
 
@@ -106,17 +98,20 @@ def test_decision_on_a_line_overrides_one_on_a_kind(run_command):
     assert "line 5, which is not doubtful" in run_command(f"{CHECK_COMMAND} --skip 5", 1).stderr
 
 
-def test_completed_report_applies_after_the_lines_have_moved(run_command):
-    write_members("2001,Ann,x\n2002,Bo,y\n")
+@pytest.mark.parametrize(
+    ("encoding", "delimiter"), [("utf-8", ";"), ("cp1252", ";"), ("utf-16", "\t")]
+)
+def test_completed_report_applies_after_the_lines_have_moved(run_command, encoding, delimiter):
+    write_members("2001,Ann,x\n2002,Bö,y\n")
     run_command(f"{CHECK_COMMAND} --report report.csv", 1)
     rows = list(csv.reader(Path("report.csv").read_text(encoding="utf-8-sig").splitlines()))
     rows[1][0], rows[2][0] = "Skip", "keep "
-    with Path("report.csv").open("w", newline="") as stream:
-        csv.writer(stream, delimiter=";").writerows(rows)
-    write_members("2002,Bo,y\n2001,Ann,x\n")
+    with Path("report.csv").open("w", encoding=encoding, newline="") as stream:
+        csv.writer(stream, delimiter=delimiter).writerows(rows)
+    write_members("2002,Bö,y\n2001,Ann,x\n")
     run_command("roll import members.csv --election e --codes codes.csv --decisions report.csv")
     codes = Path("codes.csv").read_text()
-    assert "2002,Bo" in codes and "2001,Ann" not in codes
+    assert "2002,Bö" in codes and "2001,Ann" not in codes
 
 
 @pytest.mark.parametrize(
@@ -126,6 +121,10 @@ def test_completed_report_applies_after_the_lines_have_moved(run_command):
         (HEADER, "non-member"),
         (",Total: 10,", "no-id"),
         ("Printed on 1 May", "no-id"),
+        *[
+            (f"{value},Ann,ann@example.org", "no-id")
+            for value in ("#N/A", "#DIV/0!", "#WERT!", "#¡REF!", "Err:502", "NULL", "\\N", "nan")
+        ],
         ("1001,Person 1001,p1001@example.org", "duplicate"),
     ],
 )
@@ -143,5 +142,18 @@ def test_member_in_three_rows_keeps_one_vote(run_command, member_ids, first_stat
     write_members(
         f"{{}},Ann,,{first_status}\n{{}},Ann,,1\n{{}},Ann,,1".format(*member_ids), "active", "1"
     )
-    result = run_command(f"{CHECK_COMMAND} --skip active=0 --skip duplicate")
+    result = run_command(f"{CHECK_COMMAND} --eligible active=1 --skip duplicate")
     assert result.stdout.startswith("11 members")
+
+
+@pytest.mark.parametrize(
+    ("file_name", "text", "message"),
+    [
+        ("report.xlsx", "PK", "is a spreadsheet workbook"),
+        ("report.csv", "row_key\nrow-0123456789abcdef\n", "has no column 'decision'"),
+        ("report.csv", "decision,row_key\nskip,12\n", "line 2: decision is 'skip' and row_key"),
+    ],
+)
+def test_unusable_report_is_refused(run_command, file_name, text, message):
+    Path(file_name).write_text(text)
+    assert message in run_command(f"{CHECK_COMMAND} --decisions {file_name}", 1).stderr

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from ruvera.csv_input import MAX_FILE_BYTES
 from ruvera.election.credentials import parse_code
 from ruvera.election.roll import Roll
 
@@ -49,14 +50,13 @@ def test_formatting_does_not_change_the_members(run_command, text):
     write_members(MEMBERS)
     expected_output = run_command("roll check members.csv").stdout
     write_members(text)
-    assert run_command("roll check members.csv").stdout == expected_output
+    assert run_command("roll check members.csv").stdout.startswith(expected_output)
 
 
 def test_skipped_content_is_reported(run_command):
     write_members('Title\nmember_id,name,flat\n\nA1,Ann,"Elm Road 1,\nFlat 3"\n')
-    assert run_command("roll check members.csv").stderr.splitlines() == [
+    assert run_command("roll check members.csv --eligible all").stderr.splitlines() == [
         "Note: lines skipped above the header: 1",
-        "Note: column copied to the codes file: 'flat'",
         "Note: blank rows skipped: 1, the first on line 3",
         "Note: too few members for an election, which needs 10",
     ]
@@ -102,6 +102,28 @@ def test_invalid_member_list_is_refused_without_output(run_command, text, messag
     assert not Path("election").exists() and not Path("codes.csv").exists()
 
 
+@pytest.mark.parametrize("header", ["email\n", "Members\nE-Mail\n", ""])
+def test_email_is_the_id_in_a_list_without_ids(run_command, header):
+    write_members(header + "ann@example.org\nbo@example.org\nANN@example.org\n")
+    line_number = header.count("\n") + 3
+    assert f"line {line_number}: [duplicate]" in run_command(IMPORT_COMMAND, 1).stderr
+    run_command(f"{IMPORT_COMMAND} --skip duplicate")
+    assert [(row["member_id"], row["email"]) for row in read_codes()] == [
+        ("ann@example.org", "ann@example.org"),
+        ("bo@example.org", "bo@example.org"),
+    ]
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    ["check large.csv", "check members.csv --decisions large.csv", "lookup 1 --codes large.csv"],
+)
+def test_file_over_the_size_limit_is_refused(run_command, arguments):
+    with Path("large.csv").open("wb") as stream:
+        stream.truncate(MAX_FILE_BYTES + 1)
+    assert f"expected at most {MAX_FILE_BYTES}" in run_command(f"roll {arguments}", 1).stderr
+
+
 def test_latin_1_needs_the_encoding_option(run_command):
     write_members(MEMBERS, "latin-1")
     assert "--encoding cp1252 for Latin-1" in run_command(IMPORT_COMMAND, 1).stderr
@@ -144,7 +166,7 @@ def test_formulas_stay_text_and_can_be_looked_up(run_command):
 @pytest.mark.parametrize("delimiter", ",;")
 def test_no_cell_is_a_formula_with_either_separator(run_command, delimiter):
     write_members('member_id,name,email,=note\n1,Ann;=1+1;x,+ann@example.org,"a, b; ""@c"\n')
-    run_command(IMPORT_COMMAND)
+    run_command(f"{IMPORT_COMMAND} --eligible all")
     lines = Path("codes.csv").read_text(encoding="utf-8-sig").splitlines()
     cells = [cell.lstrip(' "') for row in csv.reader(lines, delimiter=delimiter) for cell in row]
     assert {cell for cell in cells if cell.startswith(tuple("=+-@"))} <= {"+ann@example.org"}
@@ -154,7 +176,7 @@ def test_no_cell_is_a_formula_with_either_separator(run_command, delimiter):
 
 def test_codes_file_keeps_all_input_columns(run_command):
     write_members("member_id;First name;last_name;Code;\n1;Ann;Berg;0123;x\n")
-    run_command(IMPORT_COMMAND)
+    run_command(f"{IMPORT_COMMAND} --eligible all")
     (row,) = read_codes()
     assert parse_code(row.pop("code")).voter_index == 0
     assert row == {

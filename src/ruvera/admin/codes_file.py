@@ -13,6 +13,7 @@ from msgspec.structs import astuple
 from ruvera.admin import csv_output
 from ruvera.admin.csv_output import escape_cell, unescape_cell
 from ruvera.admin.member import Member, normalize_text
+from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.credentials import (
     Credential,
     format_code,
@@ -170,9 +171,10 @@ class CodesFile:
 
 def _read_csv(path: Path) -> Iterator[list[str]]:
     """Yield the header, and then each row."""
+    check_csv_file(path)
     try:
         with path.open(encoding="utf-8-sig", newline="") as stream:
-            reader = csv.reader(stream)
+            reader = csv.reader(read_bounded_lines(stream))
             header = next(reader, [])
             if tuple(header[: len(FIXED_COLUMNS)]) != FIXED_COLUMNS:
                 raise csv.Error(f"expected the header {','.join(FIXED_COLUMNS)}")
@@ -181,7 +183,7 @@ def _read_csv(path: Path) -> Iterator[list[str]]:
                 if len(cells) != len(header):
                     raise csv.Error(f"line {reader.line_num} has {len(cells)} cells")
                 yield cells
-    except (csv.Error, UnicodeError) as error:
+    except (csv.Error, UnicodeError, InputError) as error:
         raise InputError(
             f"{path} is not an unmodified codes file of `ruvera roll import`: {error}"
         ) from error

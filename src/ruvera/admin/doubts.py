@@ -1,20 +1,24 @@
 """Doubtful rows of a member list, and the officer's decisions on them."""
 
 import csv
+import json
 import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from io import TextIOWrapper
 from pathlib import Path
 from typing import NamedTuple
 
 from ruvera.admin.csv_output import escape_cell, format_rows, write_csv_parts
-from ruvera.csv_input import find_header, read_bounded_lines
+from ruvera.csv_input import check_csv_file, find_header, read_bounded_lines
 from ruvera.errors import InputError
 
 MAX_LISTED_ROWS = 100
+_KINDS = ("non-member", "no-id", "duplicate", "quotes", "email")
 _DECISIONS = {"keep": True, "skip": False}
 _LINE_LIST_PATTERN = re.compile(r"[0-9]{1,10}(, ?[0-9]{1,10})*")
+_ROW_KEY_PATTERN = re.compile(r"row-[0-9a-f]{16}")
 _REPORT_COLUMNS = ("decision", "line", "member_id", "name", "email", "doubt", "row_key")
 
 
@@ -76,32 +80,35 @@ class Decisions:
     _is_kept: dict[int | str, bool] = field(default_factory=dict)
 
     def add_selectors(self, selectors: Iterable[str], *, is_kept: bool) -> None:
-        """Add a decision for each selector: a kind, a row key, or line numbers such as "7,12"."""
+        """Add a decision for each selector: a kind, or line numbers such as "7,12"."""
         for selector in selectors:
             keys: Sequence[int | str] = [selector.casefold()]
             if _LINE_LIST_PATTERN.fullmatch(selector):
                 keys = [int(number) for number in selector.split(",")]
+            elif selector.casefold() not in _KINDS:
+                raise InputError(
+                    f"--keep or --skip is {selector!r}, expected line numbers or one of "
+                    f"{list(_KINDS)}; --eligible selects members by a column"
+                )
             for key in keys:
-                if self._is_kept.setdefault(key, is_kept) != is_kept:
-                    raise InputError(f"the decision for {key!r} is both keep and skip")
+                self._add_decision(key, is_kept)
 
     def add_report(self, path: Path) -> None:
         """Add the decisions of a completed report, which a spreadsheet may have saved."""
-        # Only the two ASCII columns are read, so the spreadsheet's encoding is irrelevant.
-        with path.open(encoding="utf-8-sig", errors="replace", newline="") as stream:
-            lines = read_bounded_lines(stream)
+        check_csv_file(path)
+        with path.open("rb") as data:
+            # Only two ASCII columns are read, so all encodings but UTF-16 give the same result.
+            encoding = json.detect_encoding(data.peek(4))
+            lines = read_bounded_lines(TextIOWrapper(data, encoding, "replace", newline=""))
             try:
                 header = find_header(lines, ("row_key", "decision"))
-                reader = csv.DictReader(lines, header.columns, delimiter=header.delimiter)
+                if "decision" not in header.columns:
+                    raise InputError(f"line {header.line_number} has no column 'decision'")
+                reader = csv.DictReader(
+                    lines, header.columns, delimiter=header.delimiter, skipinitialspace=True
+                )
                 for row in reader:
-                    decision = (row.get("decision") or "").strip().casefold()
-                    if decision in _DECISIONS:
-                        self.add_selectors([row["row_key"] or ""], is_kept=_DECISIONS[decision])
-                    elif decision:
-                        raise InputError(
-                            f"line {header.line_number + reader.line_num}: decision is "
-                            f"{decision!r}, expected keep or skip"
-                        )
+                    self._add_report_row(header.line_number + reader.line_num, row)
             except (csv.Error, InputError) as error:
                 raise InputError(f"{path}: {error}") from error
 
@@ -113,18 +120,28 @@ class Decisions:
 
     def decide_row(self, row: DoubtfulRow) -> bool | None:
         """Return whether to keep `row`, or None. A decision on the row overrides one on a kind."""
-        is_kept = self._find_decision(row.line_number, row.row_key)
+        is_kept = self._is_kept.get(row.line_number, self._is_kept.get(row.row_key))
         if is_kept is not None:
             return None if is_kept and not row.can_be_kept else is_kept
-        results = {
-            self._find_decision(doubt.kind, doubt.kind.partition("=")[0]) for doubt in row.doubts
-        }
+        results = {self._is_kept.get(doubt.kind) for doubt in row.doubts}
         if False in results:
             return False
         return None if None in results or not row.can_be_kept else True
 
-    def _find_decision(self, key: int | str, fallback_key: str) -> bool | None:
-        return self._is_kept.get(key, self._is_kept.get(fallback_key))
+    def _add_report_row(self, line_number: int, row: dict[str, str | None]) -> None:
+        decision, key = ((row[name] or "").strip().casefold() for name in ("decision", "row_key"))
+        if not decision:
+            return
+        if decision not in _DECISIONS or not _ROW_KEY_PATTERN.fullmatch(key):
+            raise InputError(
+                f"line {line_number}: decision is {decision!r} and row_key is {key!r}, expected "
+                "keep or skip, and the report's unchanged row_key"
+            )
+        self._add_decision(key, _DECISIONS[decision])
+
+    def _add_decision(self, key: int | str, is_kept: bool) -> None:
+        if self._is_kept.setdefault(key, is_kept) != is_kept:
+            raise InputError(f"the decision for {key!r} is both keep and skip")
 
 
 def write_report(path: Path, rows: Iterable[DoubtfulRow]) -> list[Path]:

@@ -4,26 +4,31 @@ import csv
 import re
 from array import array
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
 
 from ruvera.admin.doubts import MAX_LISTED_ROWS, Decisions, Doubt, UndecidedRowsError
+from ruvera.admin.eligibility import EligibilityFilter, ValueCounts
 from ruvera.admin.member import Member, is_email_address, validate_member
-from ruvera.admin.member_columns import MemberColumns
+from ruvera.admin.member_columns import MemberColumns, read_columns
 from ruvera.admin.member_table import MemberTable
-from ruvera.csv_input import read_bounded_lines
+from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.errors import InputError
 
 DEFAULT_ENCODING = "utf-8-sig"
-_WORKBOOK_SUFFIXES = (".xlsx", ".xls", ".ods", ".numbers")
 # Excel saves a long numeric ID as 1.23457E+11, which `roll lookup` then cannot find.
 _ROUNDED_ID_PATTERN = re.compile(r"\d[.,]\d+E\+\d+")
 # A repeated header, or a total, comment or separator row, would otherwise receive a voting code.
 _NON_MEMBER_ID_PATTERN = re.compile(
     r"member.?id$|(grand |sub)?totals?($|[ :])|#( |$)|[\W_]+$", re.I
+)
+# A spreadsheet's error in any language, such as #N/A or #DIV/0!, or a database export's null.
+_MISSING_VALUE_PATTERN = re.compile(
+    r"#[¡¿]?[^\W\d]\D*(0!)?|err:\d+|\\N|[(<\[]?(null|nil|none|nan|n/?a|undefined|blank)[)>\]]?",
+    re.I,
 )
 
 
@@ -35,6 +40,8 @@ class ReadOptions:
     case_sensitive_ids: bool = False
     column_names: Mapping[str, str] = field(default_factory=dict)
     decisions: Decisions = field(default_factory=Decisions)
+    eligibility_statements: Sequence[str] = ()
+    date_format: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,11 +49,14 @@ class MemberList:
     """The members in file order, encoded to save memory, and notes on what was skipped.
 
     In `encoded_other_cells`, a line feed precedes the cell of each of `other_columns`.
+    `column_summaries` describe the columns that may bear on eligibility.
     """
 
     encoded_members: list[bytes]
     other_columns: list[str]
     encoded_other_cells: list[bytes]
+    column_summaries: list[str]
+    exclusions: list[str]
     notes: list[str]
 
     def __len__(self) -> int:
@@ -62,13 +72,12 @@ class MemberList:
 
 def read_member_list(path: Path, options: ReadOptions) -> MemberList:
     """Return the members in `path`, or raise an InputError that lists faulty or doubtful lines."""
-    if path.suffix.lower() in _WORKBOOK_SUFFIXES:
-        raise InputError(f'{path} is a spreadsheet workbook; save it as "CSV UTF-8"')
+    check_csv_file(path)
     encoding = options.encoding
     try:
         with path.open(encoding=encoding, newline="") as stream:
-            lines = read_bounded_lines(stream)
-            parser = _RowParser(MemberColumns.read_header(lines, options.column_names), options)
+            columns, lines = read_columns(read_bounded_lines(stream), options.column_names)
+            parser = _RowParser(columns, options)
             parser.parse_rows(lines)
         skipped_indexes, undecided_rows = parser.table.apply_decisions(options.decisions)
     except UnicodeError as error:
@@ -85,7 +94,7 @@ def read_member_list(path: Path, options: ReadOptions) -> MemberList:
         raise UndecidedRowsError(path, undecided_rows)
     members = parser.build_member_list(skipped_indexes)
     if not members:
-        raise InputError(f"{path}: no members below the header")
+        raise InputError(f"{path}: no members below the header, or none is eligible")
     return members
 
 
@@ -96,6 +105,10 @@ class _RowParser:
         self.table = MemberTable(case_sensitive_ids=options.case_sensitive_ids)
         self._columns = columns
         self._header = columns.header
+        self._filter = EligibilityFilter(
+            options.eligibility_statements, columns.other_names, options.date_format
+        )
+        self._value_counts = {index: ValueCounts() for index in columns.unknown_indexes}
         self._errors: list[str] = []
         self._line_numbers_by_note: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))
 
@@ -110,6 +123,7 @@ class _RowParser:
                     break
         if self._errors:
             raise InputError("\n  ".join(["correct these rows:", *self._errors]))
+        self._filter.check_values_were_seen()
 
     def build_member_list(self, skipped_indexes: list[int]) -> MemberList:
         table, skipped = self.table, set(skipped_indexes)
@@ -120,9 +134,10 @@ class _RowParser:
         notes = []
         if self._header.line_number > 1:
             notes.append(f"lines skipped above the header: {self._header.line_number - 1}")
-        notes += [
-            f"column copied to the codes file: {name!r}" for name in self._columns.other_names
-        ]
+        if self._columns.is_email_the_id:
+            notes.append(
+                "the email address is the member_id; --column member_id=NAME names another"
+            )
         for description, line_numbers in (
             *self._line_numbers_by_note.items(),
             ("members with the email address of an earlier one", table.shared_email_line_numbers),
@@ -133,7 +148,14 @@ class _RowParser:
                 notes.append(f"{description}: {count}, the first on line {line_numbers[0]}")
         if len(members) < MIN_SET_SIZE:
             notes.append(f"too few members for an election, which needs {MIN_SET_SIZE}")
-        return MemberList(members, self._columns.other_names, other_cells, notes)
+        names = self._columns.other_names
+        summaries = [
+            f"Column {names[index]!r} ({counts.describe_values()})"
+            for index, counts in self._value_counts.items()
+            if counts.has_values
+        ]
+        exclusions = self._filter.describe_exclusions()
+        return MemberList(members, names, other_cells, summaries, exclusions, notes)
 
     def _read_rows(self, lines: Iterator[str]) -> Iterator[tuple[int, int, list[str]]]:
         """Yield the first line number, the last line number and the cells of each filled row."""
@@ -163,10 +185,16 @@ class _RowParser:
             self.table.add_row(line_number, member, other_cells, [doubt])
             return
         validate_member(member, "".join(other_cells))
-        doubts = list(self._columns.find_eligibility_doubts(other_cells))
+        doubts, is_eligible = [], self._filter.is_eligible(other_cells)
         if last_line_number > line_number and self._has_merged_rows(cells):
             description = f"quotation marks merge lines {line_number} to {last_line_number}"
-            doubts.append(Doubt("quotes", f"{description} into one member; remove stray ones"))
+            description += " into one member; remove stray ones"
+            # An ineligible row is still reported, because the merged rows may be eligible.
+            doubts.append(Doubt("quotes", description, is_certain=not is_eligible))
+        elif not is_eligible:
+            return
+        for index, counts in self._value_counts.items():
+            counts.add_value(other_cells[index])
         if member.email and not is_email_address(member.email):
             doubts.append(Doubt("email", f"{member.email!r} is not one email address"))
         notes = self._line_numbers_by_note
@@ -182,6 +210,8 @@ class _RowParser:
         description = f"{member_id!r} is not a member_id"
         if not member_id:
             return Doubt("no-id", "member_id is empty", is_certain=True)
+        if _MISSING_VALUE_PATTERN.fullmatch(member_id):
+            return Doubt("no-id", f"{member_id!r} is an error or null value", is_certain=True)
         if _NON_MEMBER_ID_PATTERN.match(member_id):
             return Doubt("non-member", description, is_certain=True)
         if cell_count == 1 < len(header.columns) and re.search(r"[ ,;|]", member_id):

@@ -12,10 +12,18 @@ from ruvera.admin.codes import check_output_paths, issue_codes, validate_page_ur
 from ruvera.admin.codes_file import MEMBER_COLUMNS, CodesFile
 from ruvera.admin.doubts import Decisions, UndecidedRowsError, write_report
 from ruvera.admin.member_list import DEFAULT_ENCODING, MemberList, ReadOptions, read_member_list
+from ruvera.cli.client_support import print_line
 from ruvera.cli.officer_support import FILE, codes_option, parse_assignments, print_fields
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.roll import ROLL_FILE
+from ruvera.errors import InputError
+
+_STATEMENT_REQUEST = (
+    "the columns above may bear on the right to vote, so the import needs your statement of who "
+    "is eligible. Pass --eligible all if every row has exactly one vote, or conditions such as "
+    "--eligible 'COLUMN=VALUE', 'COLUMN!=VALUE', 'COLUMN=' (empty) or 'COLUMN>=2030-03-01'"
+)
 
 
 def _add_member_list_parameters(command: Callable[..., None]) -> Callable[..., None]:
@@ -34,6 +42,14 @@ def _add_member_list_parameters(command: Callable[..., None]) -> Callable[..., N
         metavar="FIELD=NAME",
         help="The column of FILE that holds member_id, name or email, such as email=Courriel.",
     )
+    @click.option(
+        "--eligible",
+        multiple=True,
+        metavar="all|CONDITION",
+        help="Who may vote: all, or a condition on a column, such as 'status=active', "
+        "'status!=left', 'ended=' (empty) or 'ended>=2030-03-01'. May be repeated.",
+    )
+    @click.option("--date-format", help="Format of the dates in FILE, such as %d.%m.%Y.")
     @click.option("--keep", multiple=True, metavar="LINES|KIND", help="Doubtful rows that vote.")
     @click.option("--skip", multiple=True, metavar="LINES|KIND", help="Doubtful rows to omit.")
     @click.option(
@@ -51,6 +67,8 @@ def _add_member_list_parameters(command: Callable[..., None]) -> Callable[..., N
             parameters.pop("case_sensitive_ids"),
             parse_assignments(parameters.pop("column"), MEMBER_COLUMNS),
             decisions,
+            parameters.pop("eligible"),
+            parameters.pop("date_format"),
         )
         command(read_options=read_options, **parameters)
 
@@ -70,15 +88,18 @@ def roll_group() -> None:
 def check_roll(members_path: Path, read_options: ReadOptions, report_path: Path | None) -> None:
     """Check a member CSV without issuing codes.
 
-    FILE has the column member_id, and optionally name, email and others.
+    FILE has the column member_id or email, and optionally name and others.
     """
     try:
-        _print_summary(read_member_list(members_path, read_options))
+        members = read_member_list(members_path, read_options)
     except UndecidedRowsError as error:
         if report_path is not None:
             for path in write_report(report_path, error.rows):
                 click.echo(f"Enter keep or skip in each row of {path}, and pass --decisions {path}")
         raise
+    _print_summary(members)
+    if _needs_statement(members, read_options):
+        click.echo(f"Note: {_STATEMENT_REQUEST}", err=True)
 
 
 @roll_group.command("import")
@@ -111,6 +132,8 @@ def import_roll(
     check_output_paths(election_directory, codes_path)
     members = read_member_list(members_path, read_options)
     _print_summary(members)
+    if _needs_statement(members, read_options):
+        raise InputError(f"no code was issued: {_STATEMENT_REQUEST}")
     interrupt_on_termination()
     roll, paths = issue_codes(members, election_directory, codes_path, page_url, SystemRandom())
     click.echo(f"Roll fingerprint: {roll.root.hex()}")
@@ -127,8 +150,14 @@ def look_up_code(member_id: str, codes: CodesFile) -> None:
     print_fields(codes.columns, codes.find_members([member_id])[0].cells)
 
 
+def _needs_statement(members: MemberList, read_options: ReadOptions) -> bool:
+    return bool(members.column_summaries) and not read_options.eligibility_statements
+
+
 def _print_summary(members: MemberList) -> None:
     click.echo(f"{len(members)} members")
     click.echo(f"Member list digest: {members.compute_digest().hex()}")
+    for line in (*members.exclusions, *members.column_summaries):
+        print_line(line)
     for note in members.notes:
         click.echo(f"Note: {note}", err=True)
