@@ -48,3 +48,32 @@ One server's CPU with a manifest of 200 servers, three runs on a shared 32-core 
 | The 200 reports of one outage | 19,700 | 47 to 70 ms |
 
 Nothing is added to a ballot's path. Each server writes its live time once a second.
+
+## Lasting evidence
+
+Release 0.3.0 published a result before the closing time when three of five clocks were an hour fast
+for 2 s each, in turn. A statement rested on the server's own clock, and the collector added up the
+statements of the last 5 s. A malicious leader could have kept them for ever.
+
+| Option | Verdict |
+| --- | --- |
+| The own clock, for longer than a statement lasts | A statement carries no time, so a leader can still collect them one by one |
+| Poll every peer each second near a transition | 80,000 messages a second at 200 servers, and a second polling mode |
+| The lowest of each clock's last four readings | Chosen: no more messages after the first 4 s |
+
+Each clock is read once in `n` seconds, so any servers' last four readings share at least `2n` seconds.
+A steady clock delays nothing, because the readings are offsets. The price is that a majority's step
+forward takes up to `4n` seconds to count.
+
+My first version required four readings of each clock. A server that was lost in the first 3 s then
+never counted, and one slow clock among the rest prolonged the grace by a day. A follower that
+restarted behind a cut link also had no majority to read, so time messages now go through the leader.
+
+## An empty disk's downtime
+
+"Reports nothing" was wrong: in a recovery by a bare quorum with one empty disk, the reports were one
+short of a majority, and the grace ended at once. The server now reports the time since the ledger's last
+evidence of progress. That evidence is the end of the latest reported downtime before the process
+started, or the opening. Wiped servers therefore do not add up with earlier downtimes, which was the
+reason for the old rule. A subtotal's time would be tighter, but it is one coordinator's clock, and a
+fast one would shorten the pause. An overstated downtime can only lengthen it.

@@ -4,15 +4,17 @@ import math
 
 import pytest
 
+from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.amendments import AmendmentKind, sign_amendment
-from ruvera.election.entries import GraceStarted
+from ruvera.election.entries import GraceEnded, GraceStarted
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.clock import Period
 from ruvera.node.lifecycle.downtime import DowntimeReporter
-from ruvera.node.lifecycle.majority_time import TimeReply
+from ruvera.node.lifecycle.majority_time import LASTING_READING_COUNT, TimeReply
 from ruvera.serialization import Decoder, encode
 from tests.node.ceremony import Ceremony
+from tests.simulation.election import SimulatedElection
 from tests.simulation.world import START_WALL_TIME_S
 from tests.support.elections import OFFICER_KEY
 
@@ -78,18 +80,26 @@ def drop_time_replies(host, receivers):
 
 
 @pytest.mark.parametrize("clock_offset_s", [-86_400, 86_400])
-def test_followers_that_read_only_the_leader_keep_the_time(ceremony, clock_offset_s):
-    _, *followers = ceremony.list_hosts_from_leader()
-    followers[0].clock_offset_s = clock_offset_s
-    for host in followers:
-        drop_time_replies(host, [item.index for item in followers])
-    for host in followers:
-        host.crash()
-        host.start()
-        drop_time_replies(host, [item.index for item in followers])
-        ceremony.wait_until_ready()
-    check_transition(ceremony, CLOSE_S, Period.OPEN, Period.GRACE)
-    check_transition(ceremony, GRACE_END_S, Period.GRACE, Period.CLOSED)
+def test_followers_that_reach_only_the_leader_keep_the_time(clock_offset_s):
+    with SimulatedElection(seed=0, server_count=5, grace_s=GRACE_S) as election:
+        election.wait_until_open()
+        world, leader_index = election.world, election.find_leader()
+        followers = [host for host in world.hosts if host.index != leader_index]
+        followers[0].clock_offset_s = clock_offset_s
+        world.block_links(*2 * [[host.index for host in followers]])
+        for host in followers:
+            election.crash_server(host.index)
+            host.start()
+            election.wait_until_open()
+        election.schedule_close(delay_s=CLOSE_S)
+        for duration_s, period in [
+            (CLOSE_S - 1.5, Period.OPEN),
+            (3, Period.GRACE),
+            (GRACE_S - 3, Period.GRACE),
+            (3, Period.CLOSED),
+        ]:
+            world.run_for(duration_s)
+            assert {node.clock.period for node in world.list_programs()} == {period}
 
 
 def test_clocks_that_are_wrong_at_different_times_do_not_start_the_grace(ceremony):
@@ -100,6 +110,31 @@ def test_clocks_that_are_wrong_at_different_times_do_not_start_the_grace(ceremon
     assert not ceremony.list_entries(GraceStarted)
 
 
+@pytest.mark.parametrize("duration_s", [1, 2, 4, 6])
+@pytest.mark.parametrize("start_s", [OPEN_S, CLOSE_S + 5])
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+def test_briefly_fast_clocks_of_a_majority_move_no_transition(
+    ceremony, start_s, duration_s, is_simultaneous
+):
+    ceremony.run_until_time(start_s)
+    fast_hosts = ceremony.hosts[:3]
+    for hosts in 2 * [[host] for host in fast_hosts] if not is_simultaneous else [fast_hosts]:
+        for host in hosts:
+            host.clock_offset_s = 3600
+        ceremony.world.run_for(duration_s)
+        for host in hosts:
+            host.clock_offset_s = 0
+    assert not ceremony.list_entries(GraceStarted if start_s < CLOSE_S else GraceEnded)
+    check_transition(ceremony, GRACE_END_S, Period.GRACE, Period.CLOSED)
+
+
+def test_one_fast_clock_yields_no_statement_that_a_leader_could_keep(ceremony):
+    ceremony.hosts[1].clock_offset_s = 3600
+    while ceremony.world.now_s < CLOSE_S - 1:
+        assert not any(item.clock.is_transition_due() for item in ceremony.world.list_programs())
+        ceremony.world.run_for(0.5)
+
+
 @pytest.mark.parametrize("age_s", [100, -100, math.nan])
 def test_reply_to_no_recent_request_is_ignored(ceremony, age_s):
     host, *peers = ceremony.hosts
@@ -107,6 +142,28 @@ def test_reply_to_no_recent_request_is_ignored(ceremony, age_s):
         peer.runtime.send(0, TimeReply(host.runtime.get_monotonic_s() - age_s, 0.0))
     ceremony.world.run_for(0.1)
     assert abs(host.program.clock.get_time_s() - host.runtime.get_wall_time_s()) < 0.1
+
+
+def test_clocks_that_are_fast_for_two_seconds_after_a_restart_yield_no_statement(ceremony):
+    host = ceremony.list_hosts_from_leader()[1]
+    host.crash()
+    for item in ceremony.hosts:
+        item.clock_offset_s = 3600
+    host.start()
+    for _ in range(20):
+        ceremony.world.run_for(0.1)
+        assert not host.program.clock.is_transition_due()
+
+
+def test_repeated_reply_is_one_reading(ceremony):
+    ceremony.run_until_time(OPEN_S + 0.5)
+    host, *peers = ceremony.hosts
+    reply = TimeReply(host.runtime.get_monotonic_s(), START_WALL_TIME_S + 3600)
+    for peer in peers * LASTING_READING_COUNT:
+        peer.runtime.send(0, reply)
+    for _ in range(50):
+        ceremony.world.run_for(0.1)
+        assert not host.program.clock.is_transition_due()
 
 
 @pytest.mark.parametrize("wall_time_s", [math.nan, math.inf, -1.0])
@@ -180,6 +237,24 @@ def test_grace_stays_paused_while_the_last_report_is_delayed(ceremony, monkeypat
     monkeypatch.undo()
     ceremony.world.run_for(2)
     assert ceremony.get_distinct_periods() == {Period.GRACE}
+
+
+@pytest.mark.parametrize("empty_count", [1, 2])
+def test_recovery_by_a_bare_quorum_with_empty_disks_pauses_the_grace(empty_count):
+    ceremony = Ceremony(8, open_s=OPEN_S, close_s=CLOSE_S, grace_s=GRACE_S)
+    ceremony.run_until_time(CLOSE_S - 8)
+    for host in ceremony.hosts:
+        host.crash()
+    ceremony.run_until_time(200)
+    for host in ceremony.hosts[:empty_count]:
+        host.wipe_disk()
+    for host in ceremony.hosts[:5]:
+        record_recovery_consent(host.disk, ceremony.election.manifest)
+        host.start()
+    ceremony.wait_until_ready()
+    check_transition(ceremony, ceremony.world.now_s + GRACE_S, Period.GRACE, Period.CLOSED, 4)
+    [outage] = ceremony.wait_for_leader().state.outages
+    assert outage.started_at_s - START_WALL_TIME_S == pytest.approx(CLOSE_S - 8, abs=2)
 
 
 def test_later_restarts_and_lost_disks_neither_lose_nor_prolong_a_pause(ceremony):

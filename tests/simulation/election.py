@@ -232,8 +232,12 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.close_s -= step_s
         # A server reads one peer's clock a second, so its earlier readings need the same step.
         for time in (host.program.clock._time for host in self.world.hosts if host.program):
-            for server, offset in list(time._offsets.items()):
-                time._record_offset(server, offset._make(bound_s + step_s for bound_s in offset))
+            for server, readings in time._readings.items():
+                for _ in range(len(readings)):
+                    item = readings.popleft()
+                    time._record_reading(
+                        server, item._replace(wall_time_s=item.wall_time_s + step_s)
+                    )
 
     def wait_until(self, predicate: Callable[[], object], timeout_s: float, goal: str) -> None:
         """Run until `predicate()` is true, or report that `goal` was not reached."""

@@ -11,6 +11,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator import messages as coordinator_messages
 from ruvera.node.evidence import messages as evidence_messages
+from ruvera.node.lifecycle import majority_time
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.lobby import messages as lobby_messages
 from ruvera.runtime import MessageT, Runtime
@@ -30,6 +31,8 @@ RoutedMessage = (
     | evidence_messages.EvidenceStored
     | evidence_messages.EvidenceRequest
     | evidence_messages.EvidenceResponse
+    | majority_time.TimeRequest
+    | majority_time.TimeReply
 )
 
 _decode_message = Decoder[RoutedMessage](RoutedMessage, "routed message").decode

@@ -65,9 +65,7 @@ class ElectionClock:
             and self._downtime.get_recent_downtime()
         ):
             return False
-        # A majority's statements imply a majority's clocks in either case.
-        has_own_clock_passed = self._context.runtime.get_wall_time_s() >= self._get_transition_s()
-        return has_own_clock_passed or self.is_transition_overdue(0.0)
+        return self.is_transition_overdue(0.0)
 
     def is_transition_overdue(self, delay_s: float) -> bool:
         """Return whether a majority's clocks are `delay_s` past the grace's start or end."""

@@ -8,6 +8,7 @@ from ruvera.election.entries import (
     encode_entry,
 )
 from ruvera.ledger.outages import Outage
+from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.majority_time import MajorityTime
@@ -24,7 +25,8 @@ STORAGE_KEY = b"live_time/1"
 class DowntimeReporter:
     """Stores the time up to which it has nothing to report, so a restart loses no downtime.
 
-    A server with an empty disk reports nothing: it can only rejoin a majority that has the data.
+    A server with an empty disk uses the ledger's last evidence of progress instead: the opening
+    time, or the end of the latest reported downtime before this process started.
     """
 
     def __init__(self, context: NodeContext, time: MajorityTime) -> None:
@@ -34,6 +36,8 @@ class DowntimeReporter:
         self._stored_time_s = int.from_bytes(
             context.storage.get(Table.METADATA, STORAGE_KEY) or b""
         )
+        self._start_monotonic_s = context.runtime.get_monotonic_s()
+        self._progress_time_s = context.manifest.opens_at_s
         self._live_monotonic_s: float | None = None
         self._downtime: Outage | None = None
         self._is_reported = False
@@ -46,15 +50,24 @@ class DowntimeReporter:
     def get_recent_downtime(self) -> Outage | None:
         """Return this server's latest downtime, as long as the ledger may lack reports of it."""
         now_s = self._time.get_time_s()
-        if self._live_monotonic_s is None:
-            live_at_s = self._stored_time_s or now_s
-        else:
-            live_at_s = now_s - (self._context.runtime.get_monotonic_s() - self._live_monotonic_s)
+        live_at_s = self._find_live_time_s(now_s)
         if now_s - live_at_s < MIN_DOWNTIME_S:
             return self._downtime
         if self._downtime is not None and not self._is_reported:
             live_at_s = min(live_at_s, self._downtime.started_at_s)
         return Outage(max(live_at_s, 0), now_s)
+
+    def _find_live_time_s(self, now_s: float) -> float:
+        """Return the last Unix time at which this server knows that the ledger was live."""
+        if self._live_monotonic_s is not None:
+            return self._convert_to_unix_time_s(self._live_monotonic_s)
+        if self._stored_time_s:
+            return self._stored_time_s
+        is_first_start = self._context.state.phase is Phase.KEY_GENERATION
+        return now_s if is_first_start else self._progress_time_s
+
+    def _convert_to_unix_time_s(self, monotonic_s: float) -> float:
+        return self._time.get_time_s() - (self._context.runtime.get_monotonic_s() - monotonic_s)
 
     def _handle_tick(self) -> None:
         if self._context.replica.is_live:
@@ -70,13 +83,18 @@ class DowntimeReporter:
         if downtime != self._downtime:
             self._downtime, self._is_reported = downtime, False
         if downtime is not None and not self._is_reported:
+            if not self._stored_time_s:
+                self._store_time(downtime.started_at_s)
             self._submitter.submit_if_due(encode_entry(self._create_report(downtime)))
             return
         if downtime is not None and abs(now_s - downtime.ended_at_s) >= MIN_DOWNTIME_S:
             self._downtime = None
-        if int(now_s) != self._stored_time_s:
-            self._stored_time_s = int(now_s)
-            context.storage.write([Put(Table.METADATA, STORAGE_KEY, int(now_s).to_bytes(8))])
+        self._store_time(now_s)
+
+    def _store_time(self, time_s: float) -> None:
+        if int(time_s) != self._stored_time_s:
+            self._stored_time_s = int(time_s)
+            self._context.storage.write([Put(Table.METADATA, STORAGE_KEY, int(time_s).to_bytes(8))])
 
     def _create_report(self, downtime: Outage) -> DowntimeReported:
         context, server = self._context, self._context.runtime.server_index
@@ -85,13 +103,18 @@ class DowntimeReporter:
         return sign_entry(context, DowntimeReported(server, sequence, started_at_ms, ended_at_ms))
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if isinstance(entry, DowntimeReported) and verdict.is_accepted:
+            self._handle_report(entry)
         if not self._stored_time_s and self._context.replica.is_ready:
             self._record_live_ledger()  # The election may open before the first tick.
+
+    def _handle_report(self, report: DowntimeReported) -> None:
+        ended_at_s = report.ended_at_ms / 1000
+        if ended_at_s < self._convert_to_unix_time_s(self._start_monotonic_s):
+            self._progress_time_s = max(self._progress_time_s, ended_at_s)
         if (
             self._downtime is not None
-            and isinstance(entry, DowntimeReported)
-            and verdict.is_accepted
-            and entry.server == self._context.runtime.server_index
-            and entry.ended_at_ms == convert_to_ms(self._downtime.ended_at_s)
+            and report.server == self._context.runtime.server_index
+            and report.ended_at_ms == convert_to_ms(self._downtime.ended_at_s)
         ):
             self._is_reported = True

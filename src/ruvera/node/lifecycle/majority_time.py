@@ -1,5 +1,6 @@
 """The Unix time of a majority of the servers, so that a minority's wrong clocks have no effect."""
 
+from collections import defaultdict, deque
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -12,6 +13,11 @@ from ruvera.serialization import Record
 POLL_INTERVAL_S = timing.PEER_TIMEOUT_S
 # A later reply has waited in a queue, and bounds the sender's clock too loosely.
 MAX_ROUND_TRIP_S = 2 * timing.PEER_TIMEOUT_S
+# A clock has passed a time once this many consecutive readings imply it. They span three turns of
+# the poll, so the readings of different clocks overlap in time.
+LASTING_READING_COUNT = 4
+# After a start, every peer is read at each poll. One that falls silent counts after this time.
+MIN_READING_AGE_S = (LASTING_READING_COUNT - 1) * POLL_INTERVAL_S
 
 
 class TimeRequest(Record, frozen=True, tag="time_request"):
@@ -27,15 +33,24 @@ class TimeReply(Record, frozen=True, tag="time_reply"):
     wall_time_s: Annotated[float, msgspec.Meta(ge=0, le=2**40)]
 
 
-class _Offset(NamedTuple):
-    """Bounds on one server's Unix time minus this server's monotonic time."""
+class _Reading(NamedTuple):
+    """One server's `wall_time_s`, read between two monotonic times of this server."""
 
-    min_s: float
-    max_s: float
+    sent_at_s: float
+    received_at_s: float
+    wall_time_s: float
+
+    @property
+    def min_offset_s(self) -> float:
+        return self.wall_time_s - self.received_at_s
+
+    @property
+    def max_offset_s(self) -> float:
+        return self.wall_time_s - self.sent_at_s
 
 
 class MajorityTime:
-    """Reads the peers' clocks directly and in turn, so a server can misstate only its own.
+    """Reads the peers' clocks in turn, so a server can misstate only its own.
 
     A reading never expires: the clock of a server that is down still counts.
     """
@@ -43,7 +58,13 @@ class MajorityTime:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._runtime = context.runtime
-        self._offsets: dict[int, _Offset] = {}
+        self._readings: defaultdict[int, deque[_Reading]] = defaultdict(
+            lambda: deque(maxlen=LASTING_READING_COUNT)
+        )
+        # Each clock minus this server's monotonic time: the latest upper bound, and the lowest
+        # lower bound in `_readings`.
+        self._max_offsets_s: dict[int, float] = {}
+        self._min_offsets_s: dict[int, float] = {}
         self._median_offset_s = 0.0
         self._polled_server = context.runtime.server_index
         self._read_own_clock()
@@ -62,39 +83,55 @@ class MajorityTime:
     def is_majority_before(self, time_s: float) -> bool:
         """Return whether a majority of all clocks is known to be before `time_s`."""
         offset_s = time_s - self._runtime.get_monotonic_s()
-        server_count = sum(item.max_s < offset_s for item in self._offsets.values())
+        server_count = sum(item < offset_s for item in self._max_offsets_s.values())
         return server_count >= self._context.manifest.majority
 
     def is_majority_past(self, time_s: float) -> bool:
-        """Return whether a majority of all clocks is known to have reached `time_s`."""
-        offset_s = time_s - self._runtime.get_monotonic_s()
-        server_count = sum(item.min_s >= offset_s for item in self._offsets.values())
+        """Return whether every recent reading of a majority of all clocks implies `time_s`."""
+        now_s = self._runtime.get_monotonic_s()
+        server_count = sum(
+            now_s + offset_s >= time_s
+            and now_s - self._readings[server][0].sent_at_s >= MIN_READING_AGE_S
+            for server, offset_s in self._min_offsets_s.items()
+        )
         return server_count >= self._context.manifest.majority
 
     def _poll_peers(self) -> None:
         self._read_own_clock()
-        server_count = self._context.manifest.server_count
+        context, server_count = self._context, self._context.manifest.server_count
         self._polled_server = (self._polled_server + 1) % server_count
-        servers = set(self._context.replica.live_servers or range(server_count))
-        receivers = servers.difference(self._offsets) | {self._polled_server}
+        # A failed probe routes the requests through the leader.
+        for server in set(context.replica.live_servers).difference(self._max_offsets_s):
+            context.liveness.probe_server(server)
+        servers = context.replica.live_servers or range(server_count)
+        receivers = {item for item in servers if len(self._readings[item]) < LASTING_READING_COUNT}
+        receivers.add(self._polled_server)
         self._runtime.broadcast(sorted(receivers), TimeRequest(self._runtime.get_monotonic_s()))
 
     def _read_own_clock(self) -> None:
         offset_s = self._runtime.get_wall_time_s() - self._runtime.get_monotonic_s()
-        self._record_offset(self._runtime.server_index, _Offset(offset_s, offset_s))
+        self._update_median(self._runtime.server_index, offset_s)
 
     def _handle_request(self, sender: int, request: TimeRequest) -> None:
         self._runtime.send(sender, TimeReply(request.sent_at_s, self._runtime.get_wall_time_s()))
 
     def _handle_reply(self, sender: int, reply: TimeReply) -> None:
-        now_s, time_s = self._runtime.get_monotonic_s(), reply.wall_time_s
-        if 0 <= now_s - reply.sent_at_s <= MAX_ROUND_TRIP_S:
-            self._record_offset(sender, _Offset(time_s - now_s, time_s - reply.sent_at_s))
+        now_s, readings = self._runtime.get_monotonic_s(), self._readings[sender]
+        # The server that routes a reply can repeat it.
+        is_new = not readings or reply.sent_at_s > readings[-1].sent_at_s
+        if is_new and 0 <= now_s - reply.sent_at_s <= MAX_ROUND_TRIP_S:
+            self._record_reading(sender, _Reading(reply.sent_at_s, now_s, reply.wall_time_s))
 
-    def _record_offset(self, server: int, offset: _Offset) -> None:
-        self._offsets[server] = offset
-        offsets_s = sorted(item.max_s for item in self._offsets.values())
+    def _record_reading(self, server: int, reading: _Reading) -> None:
+        readings = self._readings[server]
+        readings.append(reading)
+        self._min_offsets_s[server] = min(item.min_offset_s for item in readings)
+        self._update_median(server, reading.max_offset_s)
+
+    def _update_median(self, server: int, max_offset_s: float) -> None:
+        self._max_offsets_s[server] = max_offset_s
+        offsets_s = sorted(self._max_offsets_s.values())
         # An even count has no median. The peers decide, as when only the leader is reachable.
         if len(offsets_s) % 2 == 0:
-            offsets_s.remove(self._offsets[self._runtime.server_index].max_s)
+            offsets_s.remove(self._max_offsets_s[self._runtime.server_index])
         self._median_offset_s = offsets_s[len(offsets_s) // 2]

@@ -18,7 +18,7 @@ from ruvera.serialization import Bytes32, Record, Signature
 
 RESEND_INTERVAL_S = timing.PEER_TIMEOUT_S
 TICK_INTERVAL_S = RESEND_INTERVAL_S / 4
-# A statement expires unless repeated, so clocks that were wrong at different times do not add up.
+# A statement expires unless repeated, so those that were made at different times do not add up.
 STATEMENT_TIMEOUT_S = 5 * RESEND_INTERVAL_S
 MAX_REQUEST_INTERVAL_S = timing.ROUND_TIMEOUT_S
 MAX_PROPOSAL_COUNT = 256
