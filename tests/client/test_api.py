@@ -3,13 +3,16 @@
 import asyncio
 import socket
 import ssl
+from base64 import b64encode
 from io import BytesIO
 
 import msgspec
 import pytest
 from aiohttp import web
+from click.testing import CliRunner
 from msgspec.structs import replace
 
+from ruvera.cli.main import main
 from ruvera.client import api as api_module
 from ruvera.client.api import ApiClient, ApiError, UnreachableError
 from ruvera.client.transport import open_websocket
@@ -50,6 +53,23 @@ async def test_unready_server_and_forged_key_cause_failover(ledger, responses):
     async with ApiClient(ledger.manifest) as api:
         assert await api.get_election_key() == ledger.state.election_key
     assert not responses
+
+
+async def test_page_build_pins_only_a_proven_key(ledger, responses, tmp_path):
+    entry = ledger.prove_entry(ledger.state.opened_index)
+    forged_entry = replace(entry, checkpoint=ledger.create_checkpoint([0]))
+    ledger.election.write(tmp_path / "election")
+    arguments = ["page", "build", "--with-key", "--server-url", "https://{name}.example.org"]
+    arguments += ["--election", str(tmp_path / "election"), "--output", str(tmp_path / "site")]
+
+    responses += [(200, forged_entry)] * ledger.manifest.server_count
+    assert (await asyncio.to_thread(CliRunner().invoke, main, arguments)).exit_code == 1
+    assert not (tmp_path / "site").exists()
+
+    responses.append((200, entry))
+    assert (await asyncio.to_thread(CliRunner().invoke, main, arguments)).exit_code == 0
+    encoded_key = b64encode(ledger.state.election_key.encode()).decode()
+    assert f'"electionKey": "{encoded_key}"' in (tmp_path / "site/index.html").read_text()
 
 
 async def test_receipt_is_verified_and_must_be_the_voters_own(ledger, responses):

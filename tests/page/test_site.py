@@ -59,6 +59,12 @@ def test_page_pins_the_manifest_the_servers_and_its_assets(tmp_path):
         assert sources[f"{tag}-src"] == [f"'sha256-{b64encode(digest).decode()}'"]
 
 
+def test_page_has_no_election_key_unless_it_is_requested(tmp_path):
+    assert "build again with --with-key" in run_build(tmp_path).stdout
+    page = (tmp_path / "site/index.html").read_text()
+    assert extract_site_data(page)["manifest"]["electionKey"] is None
+
+
 def test_voter_page_of_200_servers_is_under_150_kb():
     manifest = create_test_election(200, 10).manifest
     site = build_site(manifest, expand_server_urls(manifest, URL_TEMPLATE))

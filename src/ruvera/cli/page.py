@@ -8,8 +8,10 @@ from urllib.parse import urlsplit
 
 import click
 
+from ruvera.cli.api_query import query_api
 from ruvera.cli.client_support import manifest_option
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
+from ruvera.client.api import ApiClient
 from ruvera.election.files import encode_json_document, stage_directory
 from ruvera.election.manifest import Manifest
 from ruvera.page.local_server import serve_local_site
@@ -63,13 +65,25 @@ def page_group() -> None:
 @click.option(
     "--output", "output_directory", required=True, type=DIRECTORY, help="New or empty directory."
 )
+@click.option(
+    "--with-key",
+    "should_pin_key",
+    is_flag=True,
+    help="Fetch the election key from the running servers, verify its certificate, and pin it. "
+    "Devices then neither download nor verify that certificate.",
+)
 @_translation_option
 def write_site(
-    manifest: Manifest, url_template: str, output_directory: Path, translations: list[Translation]
+    manifest: Manifest,
+    url_template: str,
+    output_directory: Path,
+    should_pin_key: bool,
+    translations: list[Translation],
 ) -> None:
     """Write the static site, pinned to the election's manifest."""
     server_urls = expand_server_urls(manifest, url_template)
-    site = build_site(manifest, server_urls, translations)
+    election_key = query_api(manifest, None, ApiClient.get_election_key) if should_pin_key else None
+    site = build_site(manifest, server_urls, translations, election_key)
     with stage_directory(output_directory) as staging_directory:
         for name, content in site.items():
             (staging_directory / name).write_bytes(content)
@@ -77,6 +91,8 @@ def write_site(
     click.echo(f"Manifest fingerprint: {manifest.digest.hex()}")
     click.echo(f"SHA-256 of {INDEX_FILE}: {sha256(site[INDEX_FILE]).hexdigest()}")
     click.echo("Publish them over HTTPS, on an origin that is not a tally server.")
+    if election_key is None:
+        click.echo("Once the servers have the election key, build again with --with-key.")
     for server, url in zip(manifest.servers, server_urls, strict=True):
         if urlsplit(url).hostname == server.host.lower():
             click.echo(

@@ -11,6 +11,7 @@ from string import Template
 
 import msgspec
 
+from ruvera.crypto.group import Point
 from ruvera.election.manifest import MANIFEST_FILE, MajorityRule, Manifest, Rules, encode_manifest
 from ruvera.errors import InputError
 from ruvera.page.translation import Translation, complete_translation, load_english
@@ -49,12 +50,16 @@ def expand_server_urls(manifest: Manifest, url_template: str) -> list[str]:
 
 
 def build_site(
-    manifest: Manifest, server_urls: Sequence[str], translations: Sequence[Translation] = ()
+    manifest: Manifest,
+    server_urls: Sequence[str],
+    translations: Sequence[Translation] = (),
+    election_key: Point | None = None,
 ) -> dict[str, bytes]:
     """Return the content of each file by name.
 
     Each of `server_urls` is an HTTPS URL or is relative to the site. The first of `translations`
-    is the default language; with none, the site is in English.
+    is the default language; with none, the site is in English. The page trusts `election_key`, so
+    the caller must have verified it. Without one, each device verifies the key of its gateway.
     """
     translations = list(map(complete_translation, translations)) or [load_english()]
     languages = [translation.language for translation in translations]
@@ -62,7 +67,8 @@ def build_site(
         raise InputError(f"translations must have distinct languages, got {languages}")
     site = {path.name: path.read_bytes() for path in (_PACKAGE / "static").iterdir()}
     site[MANIFEST_FILE] = encode_manifest(manifest)
-    data = {"manifest": pin_manifest(manifest, server_urls), "translations": translations}
+    pinned_manifest = pin_manifest(manifest, server_urls, election_key)
+    data = {"manifest": pinned_manifest, "translations": translations}
     # Escaping "<" keeps an officer's text from closing the script element.
     site_json = json.dumps(msgspec.to_builtins(data), ensure_ascii=False).replace("<", "\\u003c")
     template = Template((_PACKAGE / "template.html").read_text(encoding="utf-8"))
@@ -84,7 +90,9 @@ def build_site(
     return site
 
 
-def pin_manifest(manifest: Manifest, server_urls: Sequence[str]) -> dict[str, object]:
+def pin_manifest(
+    manifest: Manifest, server_urls: Sequence[str], election_key: Point | None = None
+) -> dict[str, object]:
     """Return the digest of `manifest` and the fields that web/src/election/manifest.ts reads."""
     return {
         "version": manifest.version,
@@ -97,6 +105,7 @@ def pin_manifest(manifest: Manifest, server_urls: Sequence[str]) -> dict[str, ob
         "rules": _describe_rules(manifest.rules),
         "helpContact": manifest.help_contact,
         "officerKey": manifest.officer_key,
+        "electionKey": election_key and election_key.encode(),
         "rollSize": manifest.roll_size,
         "rollRoot": manifest.roll_root,
         "majority": manifest.majority,

@@ -42,7 +42,7 @@ async def run_device(
     def create_client() -> VoterClient:
         return VoterClient(
             manifest,
-            election_key if row.reading_s is None else None,
+            election_key,
             derive_credential(seed, row.voter_index),
             store,
             region=row.region % len(manifest.region_names),

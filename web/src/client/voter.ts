@@ -1,7 +1,9 @@
 /** Runs one Device from before the cast to its result, as `ruvera.client.voter` does. */
 
+import { decodePoint } from "../crypto/group.ts";
 import type { Credential } from "../election/credentials.ts";
 import { VerificationError } from "../errors.ts";
+import { ElectionContext } from "../protocol/context.ts";
 import {
   CAST_TIMEOUT_MS,
   type CastResult,
@@ -51,7 +53,10 @@ export class VoterClient {
     private readonly lookup: Pick<Lookup, "manifest" | "rotation" | "fetchReceipt">,
     credential: Credential,
   ) {
-    this.device = new Device(lookup.manifest, credential);
+    const { manifest } = lookup;
+    const { electionKey } = manifest;
+    const election = electionKey && new ElectionContext(manifest, decodePoint(electionKey));
+    this.device = new Device(manifest, credential, election);
   }
 
   /** Adopts `storedState` and saves to `store` from now on. Call it after each claim of a store. */

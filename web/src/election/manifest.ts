@@ -35,6 +35,8 @@ export const Manifest = z.object({
   rules: Rules,
   helpContact: z.string(),
   officerKey: z.nullable(Base64Bytes),
+  /** Verified by the page's builder. If it is null, each device verifies its gateway's proof. */
+  electionKey: z.nullable(Base64Bytes),
   rollSize: Index,
   rollRoot: Base64Bytes,
   majority: Index,

@@ -105,6 +105,7 @@ export class Device {
   ) {
     this.#state = createDeviceState(manifest.digest, credential.voterIndex);
     this.#closesAtS = manifest.closesAtS;
+    if (election) this.#pendingGenerators.push(election.electionKey);
   }
 
   get stage(): Stage {

@@ -12,6 +12,7 @@ import { CAST_TIMEOUT_MS, Device } from "../../src/protocol/device.ts";
 import { credential, election, getDeviceVector, manifest, vectors } from "../support/vectors.ts";
 
 const WELCOME = getDeviceVector("welcome").frame;
+const OPENING_ENTRY_INDEX = 8;
 const REFUSAL = getDeviceVector("refusal too_few_voters").frame;
 const options = { signal: new AbortController().signal, onProgress: () => undefined };
 const setRealTimeout = setTimeout;
@@ -77,12 +78,13 @@ afterEach(() => {
   vi.useRealTimers();
 });
 
-async function loadClient(state: Uint8Array | null = null) {
+async function loadClient(state: Uint8Array | null = null, electionKey: Uint8Array | null = null) {
   const save = vi.fn((data: Uint8Array) => {
     savedState = data;
     return Promise.resolve();
   });
-  client = new VoterClient(new Lookup(manifest, new ServerRotation(manifest.servers)), credential);
+  const lookup = new Lookup({ ...manifest, electionKey }, new ServerRotation(manifest.servers));
+  client = new VoterClient(lookup, credential);
   await client.load({ save }, state);
   return save;
 }
@@ -110,6 +112,16 @@ test("casts on the connection that it opened ten minutes earlier, and stores not
     sockets[0]?.deliverFrame(encode(["waiting", 45_000, false, "idle"]));
   }
   expect(save).toHaveBeenCalledOnce();
+  expect(await client.cast(1, options)).toEqual({ reason: "too_few_voters" });
+  expect(listSentTags()).toEqual([["open", "hello"]]);
+});
+
+test("casts with the page's election key, after a Welcome without the key's proof", async () => {
+  const fields = decode(WELCOME) as unknown[];
+  fields[OPENING_ENTRY_INDEX] = null;
+  getReply = (tag) => (tag === "open" ? encode(fields) : REFUSAL);
+  await loadClient(null, base64.decode(vectors.electionKey));
+  expect(await client.open()).toMatchObject({ period: "open", refusal: null });
   expect(await client.cast(1, options)).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"]]);
 });
