@@ -12,6 +12,7 @@ import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
+from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -32,6 +33,7 @@ DURATION_S = 30
 RAMP_S = 20
 STATUS_PAGE_COUNT = 16_000
 STALLED_READER_COUNT = 1000
+POLLER_COUNT = 200
 
 
 async def cast_ballots(manifest, key, credentials, ballots_per_s):
@@ -62,6 +64,16 @@ async def poll_status(session, server):
         except (aiohttp.ClientError, OSError):
             delay_s, backoff_s = backoff_s * random.uniform(1, 2), min(2 * backoff_s, 120.0)
         await asyncio.sleep(delay_s)
+
+
+async def poll_endpoint(path, headers, session, server):
+    """Request `path` again as soon as it has been read."""
+    while True:
+        try:
+            async with session.get(build_url(server, path), headers=headers) as response:
+                await response.read()
+        except (aiohttp.ClientError, OSError):
+            await asyncio.sleep(0.1)
 
 
 async def stall_ledger_request(_session, server):
@@ -102,6 +114,11 @@ SCENARIOS = {
     "none": (poll_status, 0),
     "status-pages": (poll_status, STATUS_PAGE_COUNT),
     "stalled-readers": (stall_ledger_request, STALLED_READER_COUNT),
+    **{
+        f"poll-{path.rpartition('/')[2]}": (partial(poll_endpoint, path, {}), POLLER_COUNT)
+        for path in ("/v1/voted", "/metrics", "/v1/status", "/v1/ledger", "/unknown")
+    },
+    "reconnect": (partial(poll_endpoint, "/healthz", {"Connection": "close"}), POLLER_COUNT),
 }
 
 
@@ -147,7 +164,7 @@ async def run_scenarios(cluster, pool, names):
 @click.argument("names", nargs=-1, type=click.Choice(list(SCENARIOS)))
 def main(names):
     async def run_cluster(directory, pool):
-        async with LocalCluster(Path(directory), server_count=1, roll_size=20_000) as cluster:
+        async with LocalCluster(Path(directory), server_count=1, roll_size=40_000) as cluster:
             await run_scenarios(cluster, pool, names or SCENARIOS)
 
     with (

@@ -3,11 +3,13 @@
 import asyncio
 import heapq
 import socket
+from types import SimpleNamespace
 
 import pytest
 
-from ruvera.server import large_responses, views
+from ruvera.server import cpu_scheduler, reader_budget, views
 from ruvera.server.api_types import MIN_REFRESH_INTERVAL_S
+from ruvera.server.cpu_scheduler import CpuScheduler
 from ruvera.server.status import MAX_REFRESHES_PER_S, RefreshSchedule
 from tests.server.support import wait_until
 
@@ -19,8 +21,8 @@ LEDGER_REQUEST = b"GET /v1/ledger HTTP/1.1\r\nHost: server\r\n\r\n"
 async def test_longest_stalled_reader_is_disconnected_and_delays_nobody(deployment, monkeypatch):
     await deployment.open_election()
     monkeypatch.setattr(views, "build_ledger_page", lambda *_: "x" * PAGE_BYTES)
-    monkeypatch.setattr(large_responses, "MAX_UNSENT_BYTES", 2.5 * PAGE_BYTES)
-    monkeypatch.setattr(large_responses, "MAX_CPU_FRACTION_WHILE_VOTING", 1)
+    monkeypatch.setattr(reader_budget, "MAX_UNSENT_BYTES", 2.5 * PAGE_BYTES)
+    monkeypatch.setattr(cpu_scheduler, "MAX_CPU_SHARE", 1)
     streams = [await deployment.open_stream() for _ in range(2)]
     for reader, writer in streams:
         writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**17)
@@ -34,18 +36,59 @@ async def test_longest_stalled_reader_is_disconnected_and_delays_nobody(deployme
         writer.transport.abort()
 
 
-async def test_pages_wait_for_their_cpu_share_and_status_does_not(deployment, monkeypatch):
+@pytest.mark.parametrize(
+    "path",
+    [
+        *("/healthz", "/readyz", "/metrics", "/unknown", "/v1/status", "/v1/manifest", "/v1/roll"),
+        *("/v1/voted", "/v1/amendments", "/v1/ledger", "/v1/turnout", "/v1/receipts/0"),
+    ],
+)
+async def test_every_endpoint_uses_and_waits_for_the_budget(deployment, monkeypatch, path):
     await deployment.open_election()
+    monkeypatch.setattr(cpu_scheduler, "MAX_CPU_SHARE", 1e-9)
+    reader, writer = await deployment.open_stream()
+    writer.write(f"GET {path} HTTP/1.1\r\nHost: server\r\n\r\n".encode() * 2)
+    await reader.readuntil(b"HTTP/1.1 ")
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(reader.readuntil(b"HTTP/1.1 "), 0.3)
+    writer.transport.abort()
+
+
+async def test_status_overtakes_the_queued_requests_of_another_endpoint(deployment, monkeypatch):
+    await deployment.open_election()
+    streams = [await deployment.open_stream() for _ in range(30)]
     built_pages = []
-    monkeypatch.setattr(views, "build_ledger_page", lambda *_: built_pages.append(None))
-    monkeypatch.setattr(large_responses, "SEND_COST_S_PER_BYTE", 1000)
-    _, writer = await deployment.open_stream()
-    writer.write(LEDGER_REQUEST * 2)
+    monkeypatch.setattr(views, "build_ledger_page", lambda *_: built_pages.append(0) or "x" * 10**6)
+    monkeypatch.setattr(reader_budget, "SEND_COST_S_PER_BYTE", 1e-7)
+    for _, writer in streams:
+        writer.write(LEDGER_REQUEST)
     await wait_until(lambda: built_pages)
     for _ in range(3):
         assert (await deployment.send_request("/v1/status")).status == 200
-    assert len(built_pages) == 1
-    writer.transport.abort()
+    assert len(built_pages) <= 4
+    for _, writer in streams:
+        writer.transport.abort()
+
+
+async def test_cpu_time_after_a_suspension_is_charged_and_cancellation_passes(monkeypatch):
+    scheduler, clock, charges_s = CpuScheduler(lambda: True), [0.0], []
+    monkeypatch.setattr(cpu_scheduler, "time", SimpleNamespace(thread_time=lambda: clock[0]))
+    monkeypatch.setattr(scheduler, "charge_cpu", lambda _, cpu_s: charges_s.append(cpu_s))
+
+    async def handle_request():
+        clock[0] += 1
+        try:
+            await asyncio.Event().wait()
+        finally:
+            clock[0] += 2
+
+    task = asyncio.ensure_future(scheduler.run_metered("route", handle_request()))
+    await wait_until(lambda: charges_s)
+    clock[0] += 100
+    task.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await task
+    assert charges_s == [1, 2]
 
 
 @pytest.mark.parametrize("page_count", [10, 16_000])

@@ -41,33 +41,37 @@ class NodeRecordSource:
         return evidence
 
 
-def create_attachment(file_name: str, content_type: str) -> web.StreamResponse:
-    """Return a response that a browser saves as `file_name`."""
-    response = web.StreamResponse()
-    response.content_type = content_type
-    response.headers["Content-Disposition"] = f'attachment; filename="{file_name}"'
-    return response
+class Download(web.StreamResponse):
+    """A response that a browser saves as `file_name`. ReaderBudget sends its `chunks`."""
+
+    def __init__(
+        self, file_name: str, content_type: str, chunks: AsyncGenerator[bytes, None]
+    ) -> None:
+        super().__init__()
+        self.chunks = chunks
+        self.content_type = content_type
+        self.headers["Content-Disposition"] = f'attachment; filename="{file_name}"'
 
 
-def select_range(
-    request: web.Request, response: web.StreamResponse, data: memoryview
-) -> memoryview:
-    """Return the part of `data` that `request` asks for, and describe it in `response`."""
+def create_range_download(
+    request: web.Request, file_name: str, content_type: str, data: memoryview
+) -> Download:
+    """Return the download of the part of `data` that `request` asks for."""
     try:
         start, end, _ = request.http_range.indices(len(data))
     except ValueError:
         start = end = 0
     if start >= end:
         raise ApiError(416, "bad_range", f"Range must be one range within {len(data)} bytes")
-    response.headers["Accept-Ranges"] = "bytes"
-    response.content_length = end - start
+    download = Download(file_name, content_type, _split_into_chunks(data[start:end]))
+    download.headers["Accept-Ranges"] = "bytes"
+    download.content_length = end - start
     if "Range" in request.headers:
-        response.set_status(206)
-        response.headers["Content-Range"] = f"bytes {start}-{end - 1}/{len(data)}"
-    return data[start:end]
+        download.set_status(206)
+        download.headers["Content-Range"] = f"bytes {start}-{end - 1}/{len(data)}"
+    return download
 
 
-async def split_into_chunks(data: memoryview) -> AsyncGenerator[bytes, None]:
-    """Yield `data` in parts of CHUNK_BYTES."""
+async def _split_into_chunks(data: memoryview) -> AsyncGenerator[bytes, None]:
     for offset in range(0, len(data), CHUNK_BYTES):
         yield bytes(data[offset : offset + CHUNK_BYTES])

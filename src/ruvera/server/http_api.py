@@ -2,7 +2,8 @@
 
 import asyncio
 import re
-from collections.abc import Callable
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
 
 import msgspec
 from aiohttp import web
@@ -25,14 +26,9 @@ from ruvera.server.api_types import (
     ResultResponse,
     RollMembership,
 )
-from ruvera.server.downloads import (
-    NodeRecordSource,
-    create_attachment,
-    select_range,
-    split_into_chunks,
-)
-from ruvera.server.large_responses import LargeResponses
+from ruvera.server.downloads import Download, NodeRecordSource, create_range_download
 from ruvera.server.officer_api import OfficerHandlers
+from ruvera.server.reader_budget import ReaderBudget
 from ruvera.server.responses import (
     ApiError,
     add_common_headers,
@@ -54,7 +50,8 @@ def create_application(
 ) -> web.Application:
     """Return the aiohttp application that serves the API of `node`."""
     handlers = _Handlers(node, status_builder, metrics)
-    application = web.Application(middlewares=[convert_errors])
+    budget = ReaderBudget(lambda: node.context.state.phase is not Phase.DECRYPTED)
+    application = web.Application(middlewares=[budget.serve_request, convert_errors])
     application.on_response_prepare.append(add_common_headers)
     application.add_routes(
         [
@@ -94,7 +91,6 @@ class _Handlers:
         self._source = NodeRecordSource(node)
         self._status_builder = status_builder
         self._refresh_schedule = RefreshSchedule()
-        self._large_responses = LargeResponses(lambda: node.context.state.phase is Phase.OPEN)
         self._record_slots = asyncio.Semaphore(MAX_RECORD_DOWNLOADS)
 
     async def get_health(self, _: web.Request) -> web.Response:
@@ -115,19 +111,16 @@ class _Handlers:
         headers = {"Content-Type": CONTENT_TYPE_LATEST}
         return web.Response(body=generate_latest(self._metrics), headers=headers)
 
-    async def get_manifest(self, request: web.Request) -> web.StreamResponse:
-        body = self._manifest_json
-        return await self._large_responses.send_body(request, "application/json", lambda: body)
+    async def get_manifest(self, _: web.Request) -> web.Response:
+        return web.Response(body=self._manifest_json, content_type="application/json")
 
     async def get_status(self, _: web.Request) -> web.Response:
         delay_s = self._refresh_schedule.assign_delay_s(asyncio.get_running_loop().time())
         status = self._status_builder.build_status()
         return build_json_response(msgspec.structs.replace(status, refresh_after_s=delay_s))
 
-    async def get_roll(self, request: web.Request) -> web.StreamResponse:
-        response = create_attachment(ROLL_FILE, _BINARY_CONTENT_TYPE)
-        chunks = split_into_chunks(select_range(request, response, self._roll.data))
-        return await self._large_responses.send_chunks(request, response, chunks)
+    async def get_roll(self, request: web.Request) -> Download:
+        return create_range_download(request, ROLL_FILE, _BINARY_CONTENT_TYPE, self._roll.data)
 
     async def get_roll_membership(self, request: web.Request) -> web.Response:
         # A server that is behind could miss an amendment and deny a valid code.
@@ -148,16 +141,16 @@ class _Handlers:
     async def get_turnout(self, _: web.Request) -> web.Response:
         return build_json_response(views.build_turnout(self._get_ready_context().state))
 
-    async def get_ledger(self, request: web.Request) -> web.StreamResponse:
-        return await self._send_page(request, views.build_ledger_page)
+    async def get_ledger(self, request: web.Request) -> web.Response:
+        return self._build_page_response(request, views.build_ledger_page)
 
     async def get_checkpoint(self, _: web.Request) -> web.Response:
         return build_json_response(self._get_checkpoint())
 
-    async def get_subtotals(self, request: web.Request) -> web.StreamResponse:
-        return await self._send_page(request, views.build_subtotal_page)
+    async def get_subtotals(self, request: web.Request) -> web.Response:
+        return self._build_page_response(request, views.build_subtotal_page)
 
-    async def get_evidence(self, request: web.Request) -> web.StreamResponse:
+    async def get_evidence(self, request: web.Request) -> web.Response:
         cluster_id = request.match_info["cluster_id"]
         if not _CLUSTER_ID_PATTERN.fullmatch(cluster_id):
             raise ApiError(400, "bad_request", "cluster_id must be 64 hexadecimal digits")
@@ -167,9 +160,7 @@ class _Handlers:
         if entry is None:
             raise ApiError(404, "no_subtotal", f"no subtotal is stored for cluster {cluster_id}")
         evidence = await self._source.fetch_evidence(entry)
-        return await self._large_responses.send_body(
-            request, _BINARY_CONTENT_TYPE, lambda: evidence
-        )
+        return web.Response(body=evidence, content_type=_BINARY_CONTENT_TYPE)
 
     async def get_receipt(self, request: web.Request) -> web.Response:
         voter_index = self._parse_voter_index(request)
@@ -187,26 +178,25 @@ class _Handlers:
         )
         return build_json_response(response)
 
-    async def get_record(self, request: web.Request) -> web.StreamResponse:
+    async def get_record(self, _: web.Request) -> Download:
         counts, checkpoint = self._get_counts(), self._get_checkpoint()
         if self._record_slots.locked():
             raise ApiError(503, "busy", f"{MAX_RECORD_DOWNLOADS} downloads are already running")
         record = generate_record(self._manifest, self._roll, checkpoint, counts, self._source)
-        response = create_attachment("record.zip", "application/zip")
-        async with self._record_slots:
-            return await self._large_responses.send_chunks(
-                request, response, generate_archive(record)
-            )
+        chunks = self._hold_record_slot(generate_archive(record))
+        return Download("record.zip", "application/zip", chunks)
 
-    async def _send_page(
+    async def _hold_record_slot(
+        self, chunks: AsyncGenerator[bytes, None]
+    ) -> AsyncGenerator[bytes, None]:
+        async with self._record_slots, aclosing(chunks):
+            async for chunk in chunks:
+                yield chunk
+
+    def _build_page_response(
         self, request: web.Request, build_page: Callable[[NodeContext, int, int], object]
-    ) -> web.StreamResponse:
-        context, (start, limit) = self._get_ready_context(), _parse_page(request)
-        return await self._large_responses.send_body(
-            request,
-            "application/json",
-            lambda: msgspec.json.encode(build_page(context, start, limit)),
-        )
+    ) -> web.Response:
+        return build_json_response(build_page(self._get_ready_context(), *_parse_page(request)))
 
     def _get_ready_context(self) -> NodeContext:
         if not self._node.context.replica.is_ready:

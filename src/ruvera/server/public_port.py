@@ -124,7 +124,7 @@ async def serve_public_port(
         with readers.mark_busy(request.transport):
             return await handler(request)
 
-    application.middlewares.append(track_request)
+    application.middlewares.insert(0, track_request)
     runner = web.AppRunner(
         application,
         access_log=None,  # It would link a voter's address to the index in a receipt look-up.

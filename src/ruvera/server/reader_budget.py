@@ -1,0 +1,93 @@
+"""The one budget of CPU time and memory that all HTTP requests share, so that voters keep the rest.
+
+It is a middleware, so no route can be outside it. See journal/api-readers.md.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing
+from functools import partial
+from weakref import WeakSet
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from ruvera.server.cpu_scheduler import CpuScheduler
+from ruvera.server.downloads import Download
+from ruvera.server.responses import ApiError
+
+# A write counts once, although the handler and the transport each hold a copy.
+MAX_UNSENT_BYTES = 24 * 2**20
+# Estimates of the CPU time outside the middleware: TLS, the HTTP parser and the kernel.
+HANDSHAKE_COST_S = 1e-3
+REQUEST_COST_S = 1e-4
+SEND_COST_S_PER_BYTE = 4e-9
+
+
+class ReaderBudget:
+    """Gives each route a queue, and disconnects the longest stalled reader.
+
+    A busy route cannot starve another, and a reader that keeps up never waits for a stalled one.
+    """
+
+    def __init__(self, is_limited: Callable[[], bool]) -> None:
+        self._scheduler = CpuScheduler(is_limited)
+        self._known_transports: WeakSet[asyncio.Transport] = WeakSet()
+        self._unsent_sizes: dict[asyncio.Transport, int] = {}
+
+    @web.middleware
+    async def serve_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Run `handler` in its route's turn, and send its response."""
+        resource = request.match_info.route.resource
+        route = "unknown" if resource is None else resource.canonical
+        response = web.StreamResponse()
+        try:
+            transport = await self._wait_for_turn(request, route)
+            self._scheduler.charge_cpu(route, REQUEST_COST_S)
+            if transport not in self._known_transports:
+                self._known_transports.add(transport)
+                self._scheduler.charge_cpu(route, HANDSHAKE_COST_S)
+            response = await self._scheduler.run_metered(route, handler(request))
+            await self._scheduler.run_metered(route, self._send_response(request, route, response))
+        except (ApiError, ConnectionError):
+            # The status is already sent, so only a broken connection can signal the failure.
+            if request.transport is not None:
+                request.transport.abort()
+        return response
+
+    async def _wait_for_turn(self, request: web.Request, route: str) -> asyncio.Transport:
+        await self._scheduler.wait_for_turn(route)
+        return _get_transport(request)
+
+    async def _send_response(
+        self, request: web.Request, route: str, response: web.StreamResponse
+    ) -> None:
+        await response.prepare(request)
+        if not isinstance(response, Download):
+            await self._write_part(request, route, response.content_length or 0, response.write_eof)
+            return
+        async with aclosing(response.chunks) as chunks:
+            async for chunk in chunks:
+                await self._write_part(request, route, len(chunk), partial(response.write, chunk))
+                await self._wait_for_turn(request, route)
+
+    async def _write_part(
+        self, request: web.Request, route: str, size: int, write: Callable[[], Awaitable[None]]
+    ) -> None:
+        transport, sizes = _get_transport(request), self._unsent_sizes
+        self._scheduler.charge_cpu(route, size * SEND_COST_S_PER_BYTE)
+        while sizes and sum(sizes.values()) + size > MAX_UNSENT_BYTES:
+            oldest = next(iter(sizes))
+            del sizes[oldest]
+            oldest.abort()
+        sizes[transport] = size
+        try:
+            await write()
+        finally:
+            sizes.pop(transport, None)
+
+
+def _get_transport(request: web.Request) -> asyncio.Transport:
+    if request.transport is None:
+        raise ConnectionResetError("the reader has disconnected")
+    return request.transport
