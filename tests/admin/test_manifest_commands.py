@@ -9,6 +9,7 @@ import pytest
 from ruvera.admin.officer_key import load_officer_key
 from ruvera.election.identity import find_server_index, load_identity
 from ruvera.election.manifest import MajorityRule, Rules, load_manifest
+from ruvera.election.result import build_result
 from tests.end_to_end.commands import run_ruvera
 
 CREATE_COMMAND = (
@@ -40,14 +41,17 @@ def edit_file(file_name, old, new):
 
 
 def test_manifest_freezes_the_example_files(run_command, key_fingerprints):
-    assert run_command(CREATE_COMMAND).stderr == ""
+    (warning,) = run_command(CREATE_COMMAND).stderr.splitlines()
+    assert "12 members cast fewer than 20 ballots a minute" in warning and "0:00:36" in warning
     manifest = load_manifest(Path("election"))
     assert manifest.options == ("Yes", "No", "Blank vote")
     assert manifest.opens_at_s == datetime(2030, 3, 1, 7, tzinfo=UTC).timestamp()
     assert manifest.rules == Rules(
         majority=MajorityRule.SIMPLE, blank_option=2, quorum_ballot_count=3, quorum_fraction=(1, 5)
     )
-    assert [server.region for server in manifest.servers] == [0, 0, 1, 2, 3]
+    assert manifest.organization == "Example Housing Federation"
+    assert manifest.time_zone == "Europe/Stockholm"
+    assert [server.region for server in manifest.servers] == [0, 0, 1, 1, 2, 2, 3, 3]
     assert find_server_index(manifest, load_identity(Path("east-1"))) == 2
     output = run_command("manifest show --election election").stdout
     assert all(text in output for text in (*key_fingerprints, manifest.digest.hex()))
@@ -62,9 +66,35 @@ def test_motion_option_follows_its_label(run_command):
     assert manifest.options[manifest.rules.blank_option] == "Blank vote"
 
 
-def test_region_with_a_majority_causes_a_warning(run_command):
+def test_tolerated_losses_are_stated(run_command):
     edit_file("inventory.toml", 'region = "east"', 'region = "north"')
-    assert "region 'north' has 3 of 5 servers" in run_command(CREATE_COMMAND).stderr
+    result = run_command(CREATE_COMMAND)
+    assert (
+        "Servers: 8. Voting and the count need 5, so 3 may be lost.\n"
+        "Regions that may be lost: any one of 'south', 'west'\n"
+        "After a restart of most servers, 6 must return.\n"
+    ) in result.stdout
+    assert "region 'north' has 4 of 8 servers" in result.stderr
+
+
+def test_region_is_judged_by_the_quorum_and_not_by_a_majority(run_command):
+    lines = Path("inventory.toml").read_text().splitlines()
+    Path("inventory.toml").write_text("\n".join([*lines[:7], "]"]))
+    result = run_command(CREATE_COMMAND)
+    assert (
+        "need 4, so 1 may be lost.\nRegions that may be lost: any one of 'south'" in result.stdout
+    )
+    assert "region 'north' has 2 of 5" in result.stderr and "two of the 5 servers" in result.stderr
+
+
+def test_electorate_that_fills_its_voting_period_causes_no_warning(run_command):
+    edit_file("election.toml", "03-02T08:00:00", "03-01T08:00:30")
+    assert run_command(CREATE_COMMAND).stderr == ""
+
+
+def test_time_zone_defaults_to_the_offset_of_the_closing_time(run_command):
+    edit_file("election.toml", "time_zone", "# time_zone")
+    assert "Closes: 2030-03-02 08:00:00 UTC+01:00" in run_command(CREATE_COMMAND).stdout
 
 
 @pytest.mark.parametrize(
@@ -75,9 +105,9 @@ def test_region_with_a_majority_causes_a_warning(run_command):
         ("election.toml", "03-02", "02-02", "is not after opens_at"),
         ("election.toml", "2030", "2029", "is in the past"),
         ("election.toml", "2030-03-01", "2029-03-01", "opens_at (2029-03-01 08:00:00+01:00) is in"),
-        ("election.toml", '"No"]', '"No", "Abstain"]', 'set blank_option = "Abstain"'),
-        ("election.toml", '"No"]', '"No", "I abstain."]', "would count as a vote against"),
-        ("election.toml", '"No"]', '"No", "Abstention"]', "would count as a vote against"),
+        ("election.toml", '"No"]', '"No", "Abstain"]', "role of the options ['No', 'Abstain']"),
+        ("election.toml", '"No"]', '"No", "Onthouding"]', "state the role of the options"),
+        ("election.toml", '"No"]', '"No", "Later"]\nagainst_options = ["No"]', "options ['Later']"),
         ("election.toml", '"simple"', '"5/4"', "a fraction over 0 and up to 1"),
         ("election.toml", '"simple"', '"1/0"', "a fraction over 0 and up to 1"),
         ("election.toml", '"simple"', '"fraction"', "a fraction over 0 and up to 1"),
@@ -102,7 +132,16 @@ def test_region_with_a_majority_causes_a_warning(run_command):
         ("election.toml", "question", "version = 2\nquestion", "version is 2"),
         ("election.toml", "question", "Question", "the keys are question, options, opens_at"),
         ("election.toml", "percent = 20", "percent = 5%", "example is quorum_percent = 20"),
-        ("election.toml", "percent = 20", 'percent = "5%"', "example is quorum_percent = 20"),
+        ("election.toml", "percent = 20", "percent = true", "example is quorum_percent = 20"),
+        ("election.toml", "percent = 20", "percent = 33.33", 'write "1/3" if that is meant'),
+        ("election.toml", '"simple"', '"66.67%"', '"2/3" if that is meant, or "6667/10000"'),
+        ("election.toml", '"simple"', '"66,6 % of all members"', 'write "2/3" if'),
+        ("election.toml", '"simple"', '"67%"', '"2/3" if that is meant, or "67/100"'),
+        ("election.toml", '"simple"', '"83.33%"', 'write "5/6" if'),
+        ("election.toml", "Stockholm", "Nowhere", "expected a name such as Europe/Stockholm"),
+        ("election.toml", "2030-03-02", "2030-04-02", "then has the UTC offset +0200"),
+        ("election.toml", "tie =", 'against_options = ["Yes"]\ntie =', "in both motion_option"),
+        ("election.toml", "tie =", 'against_options = ["Nee"]\ntie =', "has 'Nee', expected one"),
         ("election.toml", '"Blank vote"', "true", 'example is blank_option = "Blank vote"'),
         ("election.toml", '"Yes", "No"', "1, 2", "example is options = ["),
         ("election.toml", "closes_at", "# closes_at", "example is closes_at = 2030"),
@@ -111,7 +150,7 @@ def test_region_with_a_majority_causes_a_warning(run_command):
         ("inventory.toml", 'region = "east"', 'region = "North "', "use one spelling"),
         ("inventory.toml", "north-2.example", "north-1.example", "is used by north-1 and"),
         ("inventory.toml", "west-1.example", "west-9.example", "generated for the host"),
-        ("inventory.toml", '"west-1"', '"west-2"', "west-2.json is missing"),
+        ("inventory.toml", '"west-1"', '"west-3"', "west-3.json is missing"),
         ("inventory.toml", '"west-1"', '"../west-1"', "server name '../west-1'"),
         ("public/west-1.json", "BEGIN CERTIFICATE", "BEGIN", "west-1.json"),
     ],
@@ -130,22 +169,45 @@ def test_any_fraction_can_be_the_majority(run_command, text):
 
 
 @pytest.mark.parametrize(
-    ("old", "new"),
+    ("text", "description"),
     [
-        ('"Blank vote"', '"Abstain"'),
-        ('"simple"', '"absolute"'),
-        ('"Abstain"', '"Abstain from the merger"'),
+        ("100%", "unanimous, for 'Yes'; blank ballots count only as turnout"),
+        ("55%", "11/20, for 'Yes'; exactly 11/20 suffices"),
+        ("6667/10000", "6667/10000, for"),
+        ("2/3 of all members", "2/3 of all members, for 'Yes'; exactly 2/3 suffices; a member who"),
+        ("Majority of all members", "more than half of all members, for 'Yes'; on a tie: reject"),
     ],
 )
-def test_intended_abstention_option_is_accepted(run_command, old, new):
-    edit_file("election.toml", '"No"]', '"No", "Abstain"]')
-    edit_file("election.toml", old, new)
-    assert "- Abstain" in run_command(CREATE_COMMAND).stdout
+def test_majority_is_described(run_command, text, description):
+    edit_file("election.toml", '"simple"', f'"{text}"')
+    assert f"Majority: {description}" in run_command(CREATE_COMMAND).stdout
+
+
+@pytest.mark.parametrize(
+    ("statement", "role", "expected_decision"),
+    [
+        ('abstention_options = ["Onthouding"]', "counts only as turnout", "passed"),
+        ('against_options = ["No", "Onthouding"]', "counts against the motion", "rejected"),
+    ],
+)
+def test_stated_role_decides_how_an_option_counts(run_command, statement, role, expected_decision):
+    edit_file("election.toml", '"No"]', f'"No", "Onthouding"]\n{statement}')
+    assert f"- Onthouding ({role})" in run_command(CREATE_COMMAND).stdout
+    result = build_result(load_manifest(Path("election")), (5, 3, 3, 1))
+    assert result.outcome.decision.value == expected_decision
+
+
+def test_abstention_cannot_win_a_plurality_vote(run_command):
+    edit_file("election.toml", '["Yes", "No"]', '["None", "A", "B"]')
+    edit_file("election.toml", 'motion_option = "Yes"', 'abstention_options = ["None"]')
+    edit_file("election.toml", '"simple"\ntie = "reject"', '"plurality"')
+    run_command(CREATE_COMMAND)
+    assert build_result(load_manifest(Path("election")), (7, 2, 3, 0)).outcome.winning_option == 2
 
 
 def test_manifest_has_the_officer_key_member_list_digest_and_settings(run_command):
     edit_file("election.toml", "tie =", "grace_s = 60\nmalicious_server_count = 0\ntie =")
-    assert "legal deadline is 2030-03-02 07:01:00 UTC" in run_command(CREATE_COMMAND).stdout
+    assert "legal deadline is 2030-03-02 08:01:00 UTC+01:00" in run_command(CREATE_COMMAND).stdout
     manifest, key_path = load_manifest(Path("election")), Path("election-officer-key.json")
     assert (manifest.grace_s, manifest.fault_limit) == (60, 0)
     assert manifest.help_contact == "help@example.org"
@@ -180,7 +242,10 @@ def test_public_keys_of_another_server_are_refused(run_command):
     assert "not for the name 'west-1'" in run_command(CREATE_COMMAND, 1).stderr
 
 
-@pytest.mark.parametrize(("percent", "expected_count"), [("7", 70), ("16.1", 161), ("0.01", 1)])
+@pytest.mark.parametrize(
+    ("percent", "expected_count"),
+    [("7", 70), ("16.1", 161), ("0.01", 1), ('"1/3"', 334), ('"5%"', 50)],
+)
 def test_quorum_has_no_floating_point_error(run_command, percent, expected_count):
     edit_file("election.toml", "percent = 20", f"percent = {percent}")
     Path("members.csv").write_text("member_id\n" + "\n".join(map(str, range(1000))))

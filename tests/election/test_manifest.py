@@ -23,6 +23,14 @@ def test_digest_covers_the_rules():
     assert replace(MANIFEST, rules=Rules(quorum_ballot_count=1)).digest != digest
 
 
+@pytest.mark.parametrize("version", [1, 2])
+def test_field_of_version_3_is_refused_in_an_older_file(version):
+    data = encode_manifest(replace(MANIFEST, version=version, organization="A"))
+    assert decode_manifest(data).organization == ""
+    with pytest.raises(InputError, match="edited or reformatted"):
+        decode_manifest(data.replace(b'"region_names"', b'"organization": "A",\n  "region_names"'))
+
+
 def test_majority_of_an_even_server_count_is_more_than_half():
     assert MANIFEST.majority == 3
 

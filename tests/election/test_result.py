@@ -1,7 +1,16 @@
+from fractions import Fraction
+
 import pytest
+from msgspec.structs import replace
 
 from ruvera.election.manifest import MajorityRule, Rules, TieRule
-from ruvera.election.result import DecidingFigure, Decision, build_result
+from ruvera.election.result import (
+    DecidingFigure,
+    Decision,
+    build_result,
+    compute_turnout_percentage,
+    round_percentage,
+)
 from ruvera.errors import VerificationError
 from tests.support.elections import create_test_election
 
@@ -60,6 +69,54 @@ def test_quorum_follows_the_electorate_and_the_deciding_figure_omits_blank_ballo
     assert result.outcome.decision is Decision.PASSED
     assert result.deciding_figure == DecidingFigure((0,), 14, 20, is_tie=False)
     assert build_result(manifest, (14, 6, 10), 61).outcome.decision is Decision.NO_QUORUM
+
+
+@pytest.mark.parametrize(
+    ("fraction", "member_count", "summary"),
+    [
+        (
+            (2, 3),
+            24,
+            'passed: "Option 0" has 16 of 24 members\' votes (2/3 of all members required)',
+        ),
+        ((2, 3), 25, "rejected"),
+        ((1, 2), 31, "passed"),
+        ((1, 2), 32, "rejected"),
+    ],
+)
+def test_majority_of_all_members_follows_the_electorate(fraction, member_count, summary):
+    rules = Rules(
+        majority=MajorityRule.FRACTION, majority_fraction=fraction, is_of_all_members=True
+    )
+    manifest = replace(create_test_election(1, 1).manifest, rules=rules, options=("Option 0", "B"))
+    assert summary in build_result(manifest, (16, 0), member_count).outcome.summary
+
+
+@pytest.mark.parametrize(("version", "rule"), [(2, "1 majority"), (3, "unanimity")])
+def test_summary_of_unanimity_is_unchanged_for_a_stored_election(version, rule):
+    rules = Rules(majority=MajorityRule.FRACTION, majority_fraction=(1, 1))
+    manifest = replace(create_test_election(1, 1).manifest, rules=rules, version=version)
+    assert build_result(manifest, (16, 0)).outcome.summary.endswith(f"({rule} required).")
+
+
+@pytest.mark.parametrize(
+    ("value", "threshold", "expected_text"),
+    [
+        ("16/24", "2/3", "66.67"),
+        ("1/3", "1/3", "33.34"),
+        ("16/24", "6667/10000", "66.667"),
+        ("1333333/2000000", "2/3", "66.66665"),
+        ("1000001/2000000", "1/2", "50.0001"),
+        ("99999/100000", "1", "99.999"),
+    ],
+)
+def test_percentage_stays_on_its_side_of_the_threshold(value, threshold, expected_text):
+    assert str(round_percentage(Fraction(value), Fraction(threshold), 2)) == expected_text
+
+
+def test_turnout_below_the_quorum_is_not_rounded_up_to_it():
+    rules = Rules(quorum_fraction=(1, 5))
+    assert str(compute_turnout_percentage(rules, 399_999, 2_000_000, 2)) == "19.99995"
 
 
 def test_blank_ballots_count_toward_the_quorum():

@@ -1,6 +1,8 @@
 """Assembles the manifest from the election file, the inventory, the public keys and the roll."""
 
 from collections import Counter
+from datetime import timedelta
+from math import ceil
 from pathlib import Path
 
 from ruvera.admin.codes import load_member_list_digest
@@ -10,9 +12,13 @@ from ruvera.admin.toml_file import load_toml
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll, verify_roll
+from ruvera.election.voting_rate import (
+    MIN_CASTS_PER_MINUTE,
+    compute_max_voting_period_s,
+    is_electorate_too_small,
+)
 from ruvera.errors import InputError
 
-RECOMMENDED_SERVER_COUNT = 5
 # This allows an election that opens at once, but no mistake in the date or the UTC offset.
 MAX_OPENING_AGE_S = 15 * 60
 
@@ -51,6 +57,8 @@ def assemble_manifest(
         roll_root=roll.root,
         member_list_digest=load_member_list_digest(election_directory, roll),
         help_contact=election.help_contact.strip(),
+        organization=election.organization.strip(),
+        time_zone=election.time_zone_name,
         region_names=inventory.region_names,
         servers=inventory.load_servers(public_key_directory),
     )
@@ -58,20 +66,48 @@ def assemble_manifest(
     return manifest
 
 
+def describe_tolerated_losses(manifest: Manifest) -> list[str]:
+    """Return the lines that say which losses of servers and regions the election survives."""
+    server_count, quorum = manifest.server_count, manifest.quorum
+    region_sizes = _count_servers_by_region(manifest)
+    names = [repr(name) for name, size in region_sizes.items() if server_count - size >= quorum]
+    regions = f"any one of {', '.join(names)}" if names else "none"
+    return [
+        f"Servers: {server_count}. Voting and the count need {quorum}, so "
+        f"{server_count - quorum} may be lost.",
+        f"Regions that may be lost: {regions}",
+        f"After a restart of most servers, {max(quorum, ceil(3 * server_count / 4))} must return.",
+    ]
+
+
 def list_deployment_warnings(manifest: Manifest) -> list[str]:
-    """Return the weaknesses of the manifest's server layout, and its omissions."""
+    """Return the weaknesses of the manifest's server layout and voting period, and omissions."""
     warnings = []
     if not manifest.help_contact:
         warnings.append("the election file has no help_contact, so the page shows none")
-    if manifest.server_count < RECOMMENDED_SERVER_COUNT:
+    if not manifest.organization:
+        warnings.append("the election file has no organization, so the certificate names none")
+    if manifest.server_count - manifest.quorum < 2:
         warnings.append(
-            f"{manifest.server_count} servers tolerate only one failure; a binding election "
-            f"should have at least {RECOMMENDED_SERVER_COUNT}"
+            f"the loss of two of the {manifest.server_count} servers stops the election; a binding "
+            "election should have eight servers in four regions"
         )
-    for region, server_count in Counter(server.region for server in manifest.servers).items():
-        if manifest.server_count - server_count < manifest.majority:
+    for name, size in _count_servers_by_region(manifest).items():
+        if manifest.server_count - size < manifest.quorum:
             warnings.append(
-                f"region {manifest.region_names[region]!r} has {server_count} of "
-                f"{manifest.server_count} servers, so its loss stops the election"
+                f"region {name!r} has {size} of {manifest.server_count} servers, so its loss stops "
+                "the election"
             )
+    if is_electorate_too_small(manifest.roll_size, manifest.closes_at_s - manifest.opens_at_s):
+        period = timedelta(seconds=round(compute_max_voting_period_s(manifest.roll_size)))
+        warnings.append(
+            f"{manifest.roll_size:,} members cast fewer than {MIN_CASTS_PER_MINUTE} ballots a "
+            f"minute in this voting period. A ballot is saved only with {MIN_SET_SIZE - 1} others, "
+            "so members may wait for minutes and be told to vote again. Shorten the period to "
+            f"{period} (h:mm:ss), or announce times at which to vote"
+        )
     return warnings
+
+
+def _count_servers_by_region(manifest: Manifest) -> Counter[str]:
+    return Counter(manifest.region_names[server.region] for server in manifest.servers)

@@ -2,43 +2,35 @@
 
 import math
 import re
-from datetime import datetime
-from decimal import Decimal
+from datetime import UTC, datetime
 from fractions import Fraction
 
 import msgspec
 
+from ruvera.admin.thresholds import parse_fraction
 from ruvera.election.manifest import (
     DEFAULT_GRACE_S,
     MajorityRule,
     Rules,
     TieRule,
-    normalize_label,
     validate_question,
 )
 from ruvera.errors import InputError
+from ruvera.time_format import load_time_zone
 
 MAX_QUESTION_LENGTH = 5_000
 MAX_OPTION_LENGTH = 500
 MAX_HELP_CONTACT_LENGTH = 500
-_NUMERATORS = ["one", "two", "three", "four", "five", "six", "seven", "eight", "nine"]
-_DENOMINATORS = [
-    "whole",
-    "half",
-    "third",
-    "fourth",
-    "fifth",
-    "sixth",
-    "seventh",
-    "eighth",
-    "ninth",
-    "tenth",
-]
-_NUMERIC_FRACTION_PATTERN = re.compile(r"[0-9]{1,9}/[1-9][0-9]{0,8}|[0-9]{1,3}(\.[0-9]{1,6})?%")
-_ABSTENTION_PATTERN = re.compile(
-    r"\W*(i |vote |voto )?(abst[ae]i?n\w*|(en )?blan(k|kt|c|co|ko)|no opinion|enthaltung|avstår?)"
-    r"( ?(vote|ballot|röst|from voting))?\W*([/(].*)?"
-)
+MAX_ORGANIZATION_LENGTH = 200
+_ALL_MEMBERS_PATTERN = re.compile(r"(.+) of all members")
+_NUMBER_PATTERN = re.compile(r"[0-9.,]+")
+_FRACTION_NAMES = {
+    "majority": "1/2",
+    "simple": "1/2",
+    "absolute": "1/2",
+    "more than half": "1/2",
+    "unanimous": "1/1",
+}
 _YEARS = range(2000, 3000)
 # Control characters other than a tab or line feed, and the overrides that reverse displayed text.
 _FORBIDDEN_CHARACTER_PATTERN = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\u202d\u202e]")
@@ -51,8 +43,12 @@ ELECTION_EXAMPLE_VALUES = {
     "blank_option": '"Blank vote"',
     "majority": '"simple"',
     "motion_option": '"Yes"',
+    "against_options": '["No"]',
+    "abstention_options": '["Abstain"]',
     "tie": '"reject"',
     "quorum_percent": "20",
+    "organization": '"Example Housing Federation"',
+    "time_zone": '"Europe/Stockholm"',
     "help_contact": '"help@example.org, +46 8 123 456"',
     "grace_s": "300",
     "malicious_server_count": "1",
@@ -69,15 +65,19 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     blank_option: str | None = None
     majority: str = MajorityRule.SIMPLE.value
     motion_option: str | None = None
+    against_options: tuple[str, ...] = ()
+    abstention_options: tuple[str, ...] = ()
     tie: str | None = None
-    # A binary float would turn 7% of 100 members into a quorum of 8.
-    quorum_percent: Decimal = Decimal(0)
+    quorum_percent: int | float | str = 0
+    organization: str = ""
+    time_zone: str | None = None
     help_contact: str = ""
     grace_s: int = DEFAULT_GRACE_S
     malicious_server_count: int | None = None
 
     def __post_init__(self) -> None:
         _validate_text("help_contact", self.help_contact, MAX_HELP_CONTACT_LENGTH)
+        _validate_text("organization", self.organization, MAX_ORGANIZATION_LENGTH)
         _validate_text("question", self.question, MAX_QUESTION_LENGTH)
         for number, option in enumerate(self.ballot_options, 1):
             _validate_text(f"option number {number}", option, MAX_OPTION_LENGTH)
@@ -91,24 +91,24 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                     f"{key} has no UTC offset; write, for example, {time.isoformat()}+01:00, "
                     f"or {time.isoformat()}Z for UTC"
                 )
+            self._check_offset(key, time)
         if self.closes_at <= self.opens_at:
             raise InputError(
                 f"closes_at ({self.closes_at}) is not after opens_at ({self.opens_at})"
             )
-        if not (self.quorum_percent.is_finite() and 0 <= self.quorum_percent <= 100):
-            raise InputError(f"quorum_percent is {self.quorum_percent}, expected 0 to 100")
-        if len(set(self.options) - {self.blank_option}) < 2:
-            raise InputError("options needs at least 2 distinct values besides blank_option")
+        if len(set(self.options) - {self.blank_option, *self.abstention_options}) < 2:
+            raise InputError(
+                "options needs at least 2 distinct values besides blank_option and "
+                "abstention_options"
+            )
         rules = self.build_rules(roll_size=0)
         validate_question(self.question, self.ballot_options, rules)
-        for option in self.options:
-            is_counted = option != self.blank_option and rules.majority is not MajorityRule.ABSOLUTE
-            if is_counted and _ABSTENTION_PATTERN.fullmatch(normalize_label(option)):
-                raise InputError(
-                    f"option {option!r} would count as a vote against the other options; set "
-                    f'blank_option = "{option}" to count it only as turnout, or majority = '
-                    '"absolute" if abstentions count against the motion'
-                )
+        self._check_roles()
+
+    @property
+    def time_zone_name(self) -> str:
+        """`time_zone`, or else the UTC offset of `closes_at`."""
+        return self.time_zone or self.closes_at.isoformat()[-len("+00:00") :]
 
     @property
     def ballot_options(self) -> tuple[str, ...]:
@@ -119,9 +119,8 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     def build_rules(self, roll_size: int) -> Rules:
         """Return the rules for a roll of `roll_size` members. The quorum is rounded up."""
-        majority, majority_fraction = _parse_majority(self.majority)
-        # The limit on digits keeps an exponent such as 1e-999999999 from filling the memory.
-        quorum = Fraction(round(self.quorum_percent, 16)) / 100
+        majority, majority_fraction, is_of_all_members = _parse_majority(self.majority)
+        quorum = _parse_quorum(self.quorum_percent)
         tie_rules = [rule.value for rule in TieRule]
         if self.tie not in (None, *tie_rules):
             raise InputError(f"tie is {self.tie!r}, expected one of {tie_rules}")
@@ -133,13 +132,50 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             tie=TieRule(self.tie or TieRule.REJECT),
             majority_fraction=majority_fraction,
             quorum_fraction=quorum.as_integer_ratio() if quorum else None,
+            abstention_options=tuple(
+                index
+                for index, option in enumerate(self.ballot_options)
+                if option in self.abstention_options
+            ),
+            is_of_all_members=is_of_all_members,
         )
+
+    def _check_offset(self, key: str, time: datetime) -> None:
+        local_time = time.astimezone(load_time_zone(self.time_zone or "UTC"))
+        if self.time_zone and time.utcoffset() not in (local_time.utcoffset(), UTC.utcoffset(None)):
+            raise InputError(
+                f"{key} is {time.isoformat()}, but {self.time_zone} then has the UTC offset "
+                f"{local_time:%z}; correct the offset"
+            )
+
+    def _check_roles(self) -> None:
+        """Raise InputError unless each option of a motion has one stated or implied role."""
+        keys_by_option = {self.motion_option: "motion_option", self.blank_option: "blank_option"}
+        for key in ("against_options", "abstention_options"):
+            for option in getattr(self, key):
+                if option not in self.options:
+                    raise InputError(f"{key} has {option!r}, expected one of {list(self.options)}")
+                if keys_by_option.setdefault(option, key) != key:
+                    raise InputError(f"{option!r} is in both {keys_by_option[option]} and {key}")
+        unstated_options = [option for option in self.options if option not in keys_by_option]
+        # A motion has an option against it, so the only candidate needs no statement.
+        implied_count = 0 if self.against_options else 1
+        if self.motion_option is not None and len(unstated_options) > implied_count:
+            raise InputError(
+                f"state the role of the options {unstated_options}: list those that count against "
+                "the motion in against_options = [...], and those that count like a blank vote in "
+                "abstention_options = [...]"
+            )
 
     def _find_motion_option(self, majority: MajorityRule) -> int:
         if majority is MajorityRule.PLURALITY:
-            if self.motion_option is not None or self.tie is not None:
-                raise InputError('motion_option and tie do not apply to majority = "plurality"')
-            return 0
+            if self.motion_option is not None or self.tie is not None or self.against_options:
+                raise InputError(
+                    'motion_option, against_options and tie do not apply to majority = "plurality"'
+                )
+            # The rule ignores this index, but it must not be an abstention's.
+            options = enumerate(self.ballot_options)
+            return next(index for index, item in options if item not in self.abstention_options)
         # A default of the first option would invert the outcome of options = ["No", "Yes"].
         if self.motion_option not in self.options:
             raise InputError(
@@ -156,25 +192,30 @@ def _validate_text(description: str, text: str, max_length: int) -> None:
         raise InputError(f"{description} contains the control character {match.group()!r}")
 
 
-def _parse_majority(text: str) -> tuple[MajorityRule, tuple[int, int] | None]:
+def _parse_majority(text: str) -> tuple[MajorityRule, tuple[int, int] | None, bool]:
+    """Return the rule, its fraction, and whether that is a fraction of all members."""
     names = [rule.value for rule in MajorityRule if rule is not MajorityRule.FRACTION]
     if text in names:
-        return MajorityRule(text), None
-    fraction = _parse_fraction(text.casefold())
+        return MajorityRule(text), None, False
+    match = _ALL_MEMBERS_PATTERN.fullmatch(text.casefold())
+    fraction_text = match[1] if match else text
+    fraction = parse_fraction("majority", _FRACTION_NAMES.get(fraction_text, fraction_text))
     if fraction is None or not 0 < fraction <= 1:
         raise InputError(
             f"majority is {text!r}, expected one of {names}, or a fraction over 0 and up to 1 "
-            'such as "four-fifths", "4/5" or "80%"'
+            'such as "four-fifths", "4/5", "80%" or "2/3 of all members"'
         )
-    return MajorityRule.FRACTION, fraction.as_integer_ratio()
+    return MajorityRule.FRACTION, fraction.as_integer_ratio(), match is not None
 
 
-def _parse_fraction(text: str) -> Fraction | None:
-    number = text.replace(" ", "")
-    if _NUMERIC_FRACTION_PATTERN.fullmatch(number):
-        return Fraction(number[:-1]) / 100 if number.endswith("%") else Fraction(number)
-    numerator, _, denominator = text.replace(" ", "-").replace("quarter", "fourth").partition("-")
-    denominator = denominator.removesuffix("s")
-    if numerator in _NUMERATORS and denominator in _DENOMINATORS:
-        return Fraction(_NUMERATORS.index(numerator) + 1, _DENOMINATORS.index(denominator) + 1)
-    return None
+def _parse_quorum(value: float | str) -> Fraction:
+    # As a binary float, 7% of 100 members would be a quorum of 8.
+    text = str(value)
+    fraction = parse_fraction(
+        "quorum_percent", f"{text}%" if _NUMBER_PATTERN.fullmatch(text) else text
+    )
+    if fraction is None or fraction > 1:
+        raise InputError(
+            f'quorum_percent is {value!r}, expected 0 to 100, or a fraction such as "1/3"'
+        )
+    return fraction

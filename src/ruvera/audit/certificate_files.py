@@ -7,7 +7,7 @@ from string import Template
 
 from ruvera.audit.certificate import ResultCertificate, describe_conduct, describe_fingerprints
 from ruvera.election.files import encode_json_document
-from ruvera.election.result import compute_vote_fractions
+from ruvera.election.result import compute_vote_percentages
 
 CERTIFICATE_PAGE_FILE = "certificate.html"
 
@@ -21,7 +21,7 @@ def write_certificate(certificate: ResultCertificate, directory: Path) -> None:
 def _render_page(certificate: ResultCertificate) -> str:
     result = certificate.result
     outcome = escape(result.outcome.summary)
-    fractions = compute_vote_fractions(certificate.rules, result.counts)
+    fractions = compute_vote_percentages(certificate.rules, result, 2)
     count_rows = []
     for index, (option, count) in enumerate(zip(result.options, result.counts, strict=True)):
         # Without isolation, a right-to-left option reorders the numbers that follow it.
@@ -29,7 +29,7 @@ def _render_page(certificate: ResultCertificate) -> str:
         outcome = outcome.replace(escape(f'"{option}"'), f"<q>{label}</q>")
         if index == certificate.rules.blank_option:
             label += " (blank)"
-        percentage = f"{fractions[index]:.2%}" if index in fractions else ""
+        percentage = f"{fractions[index]}%" if index in fractions else ""
         count_rows.append(
             f'<tr><th scope="row">{label}</th><td>{count:,}</td><td>{percentage}</td></tr>'
         )

@@ -7,7 +7,11 @@ from random import SystemRandom
 import click
 from msgspec.structs import replace
 
-from ruvera.admin.assembly import assemble_manifest, list_deployment_warnings
+from ruvera.admin.assembly import (
+    assemble_manifest,
+    describe_tolerated_losses,
+    list_deployment_warnings,
+)
 from ruvera.admin.codes import check_private_path
 from ruvera.admin.officer_key import get_default_key_path, load_or_create_officer_key
 from ruvera.cli.client_support import format_time, manifest_option, print_line
@@ -15,9 +19,10 @@ from ruvera.cli.officer_support import officer_key_option
 from ruvera.cli.path_types import EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.election.files import write_new_file
 from ruvera.election.identity import compute_key_fingerprint
-from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
+from ruvera.election.manifest import MANIFEST_FILE, Manifest, Rules, encode_manifest
 from ruvera.election.result import describe_majority
 from ruvera.errors import InputError
+from ruvera.time_format import load_time_zone
 
 
 @click.group("manifest")
@@ -87,19 +92,31 @@ def show_manifest(manifest: Manifest) -> None:
     _print_manifest(manifest)
 
 
+def _describe_role(rules: Rules, option: int) -> str:
+    if option in rules.uncounted_options:
+        return "counts only as turnout"
+    if rules.required_fraction is None:
+        return "can win"
+    return "for the motion" if option == rules.motion_option else "counts against the motion"
+
+
 def _print_manifest(manifest: Manifest) -> None:
+    if manifest.organization:
+        print_line(f"Organization: {manifest.organization}")
     print_line(f"Question: {manifest.question}")
     for index, option in enumerate(manifest.options):
-        print_line(f"  - {option}{' (blank vote)' if index == manifest.rules.blank_option else ''}")
-    click.echo(f"Opens:  {format_time(manifest.opens_at_s)}")
-    click.echo(f"Closes: {format_time(manifest.closes_at_s)}")
-    deadline = format_time(manifest.closes_at_s + manifest.grace_s)
+        print_line(f"  - {option} ({_describe_role(manifest.rules, index)})")
+    time_zone = load_time_zone(manifest.time_zone)
+    click.echo(f"Opens:  {format_time(manifest.opens_at_s, time_zone)}")
+    click.echo(f"Closes: {format_time(manifest.closes_at_s, time_zone)}")
+    deadline = format_time(manifest.closes_at_s + manifest.grace_s, time_zone)
     click.echo(f"Grace: {manifest.grace_s:g} s, so the legal deadline is {deadline}")
     print_line(f"Majority: {describe_majority(manifest)}")
     quorum = manifest.rules.quorum_ballot_count
     fraction = quorum / manifest.roll_size
     click.echo(f"Quorum: {quorum:,} ballots of {manifest.roll_size:,} members ({fraction:.1%})")
-    click.echo(f"Servers: {manifest.server_count}, of which {manifest.majority} are a majority")
+    for line in describe_tolerated_losses(manifest):
+        print_line(line)
     for server in manifest.servers:
         print_line(
             f"  {server.name}  {manifest.region_names[server.region]}  {server.host}:{server.port}"

@@ -15,7 +15,7 @@ from ruvera.cli.client_support import (
 )
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.election.manifest import Manifest
-from ruvera.election.result import compute_vote_fractions
+from ruvera.election.result import compute_vote_percentages
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.server.api_types import ResultResponse
 
@@ -39,9 +39,9 @@ def show_result(
         return
     print_line(result.question)
     label_width = max(map(len, result.options))
-    fractions = compute_vote_fractions(manifest.rules, result.counts)
+    percentages = compute_vote_percentages(manifest.rules, result, 1)
     for index, option in enumerate(result.options):
-        percentage = f" {fractions[index]:7.1%}" if index in fractions else ""
+        percentage = f" {percentages[index]:6f}%" if index in percentages else ""
         print_line(f"  {option:{label_width}} {result.counts[index]:10,}{percentage}")
     print_line(f"Turnout: {result.ballot_count:,} of {result.member_count:,}")
     if result.grace_ended_at_s is not None:

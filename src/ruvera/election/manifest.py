@@ -34,6 +34,8 @@ _VERSION_2_FIELDS = (
     "majority_fraction",
     "quorum_fraction",
 )
+# A file omits each of these that is empty or false.
+_VERSION_3_FIELDS = ("organization", "time_zone", "abstention_options", "is_of_all_members")
 _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
 
@@ -67,7 +69,8 @@ class Rules(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """How counts become an outcome. `motion_option` approves the motion; PLURALITY ignores it.
 
     A fraction is (numerator, denominator). Only the rule FRACTION has a `majority_fraction`.
-    `quorum_ballot_count` is the quorum of the unamended roll.
+    `quorum_ballot_count` is the quorum of the unamended roll. `abstention_options` count as
+    `blank_option` does. If `is_of_all_members`, the fraction is of the electorate.
     """
 
     majority: MajorityRule = MajorityRule.PLURALITY
@@ -77,10 +80,14 @@ class Rules(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     tie: TieRule = TieRule.REJECT
     majority_fraction: tuple[int, int] | None = None
     quorum_fraction: tuple[int, int] | None = None
+    abstention_options: tuple[int, ...] = ()
+    is_of_all_members: bool = False
 
     def __post_init__(self) -> None:
         if (self.majority is MajorityRule.FRACTION) != (self.majority_fraction is not None):
             raise InputError('majority_fraction must be set exactly if majority is "fraction"')
+        if self.is_of_all_members and self.majority is not MajorityRule.FRACTION:
+            raise InputError('is_of_all_members needs majority "fraction"')
         for name in ("majority_fraction", "quorum_fraction"):
             numerator, denominator = getattr(self, name) or (1, 1)
             if not 0 < numerator <= denominator <= MAX_DENOMINATOR:
@@ -95,6 +102,18 @@ class Rules(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
         if self.majority_fraction is not None:
             return Fraction(*self.majority_fraction)
         return _NAMED_FRACTIONS.get(self.majority)
+
+    @property
+    def blank_options(self) -> tuple[int, ...]:
+        """The options that are neither for nor against."""
+        blank_options = () if self.blank_option is None else (self.blank_option,)
+        return (*self.abstention_options, *blank_options)
+
+    @property
+    def uncounted_options(self) -> tuple[int, ...]:
+        """The options that count only as turnout."""
+        are_blanks_counted = self.is_of_all_members or self.majority is MajorityRule.ABSOLUTE
+        return () if are_blanks_counted else self.blank_options
 
     def compute_quorum(self, member_count: int) -> int:
         """Return the ballots that a decision needs in an electorate of `member_count`."""
@@ -119,7 +138,8 @@ class ServerInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """Everything that devices, servers and auditors agree on. Times are Unix seconds.
 
-    A version 1 file lacks the fields that version 2 added, which then have their defaults.
+    A file lacks the fields that later versions added, which then have their defaults.
+    `time_zone` is the officer's: an IANA name, or a UTC offset such as "+01:00".
     """
 
     version: int = MANIFEST_VERSION
@@ -135,6 +155,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     member_list_digest: Bytes32 | None = None
     officer_key: Bytes32 | None = None
     help_contact: str = ""
+    organization: str = ""
+    time_zone: str = ""
     region_names: tuple[str, ...]
     servers: tuple[ServerInfo, ...]
 
@@ -193,15 +215,17 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 def encode_manifest(manifest: Manifest) -> bytes:
     """Return the canonical content of the manifest file."""
-    if manifest.version > 1:
-        return encode_json_document(manifest)
-    rules = _select_version_1_fields(manifest.rules)
-    return encode_json_document(_select_version_1_fields(manifest) | {"rules": rules})
+    rules = _select_fields(manifest.rules, manifest.version)
+    return encode_json_document(_select_fields(manifest, manifest.version) | {"rules": rules})
 
 
-def _select_version_1_fields(document: msgspec.Struct) -> dict[str, object]:
-    fields = msgspec.structs.asdict(document)
-    return {name: value for name, value in fields.items() if name not in _VERSION_2_FIELDS}
+def _select_fields(document: msgspec.Struct, version: int) -> dict[str, object]:
+    return {
+        name: value
+        for name, value in msgspec.structs.asdict(document).items()
+        if (version >= 2 or name not in _VERSION_2_FIELDS)
+        and ((version >= 3 and value) or name not in _VERSION_3_FIELDS)
+    }
 
 
 def decode_manifest(data: bytes) -> Manifest:
@@ -243,12 +267,11 @@ def validate_question(question: str, options: tuple[str, ...], rules: Rules) -> 
         raise InputError(f"options must be distinct and not empty, got {list(options)}")
     if not 0 <= rules.motion_option < len(options):
         raise InputError(f"motion_option {rules.motion_option} is not an option index")
-    if rules.blank_option is not None and (
-        not 0 <= rules.blank_option < len(options) or rules.blank_option == rules.motion_option
-    ):
-        raise InputError(
-            f"blank_option {rules.blank_option} must be an option index other than motion_option"
-        )
+    for option in rules.blank_options:
+        if not 0 <= option < len(options) or option == rules.motion_option:
+            raise InputError(
+                f"blank_option {option} must be an option index other than motion_option"
+            )
 
 
 def validate_server_name(name: str) -> None:

@@ -1,8 +1,11 @@
 """Applies the manifest's quorum, majority and tie rules to the decrypted counts."""
 
+import math
 from collections.abc import Sequence
+from decimal import Decimal
 from enum import Enum
 from fractions import Fraction
+from itertools import count as count_from
 
 import msgspec
 
@@ -34,7 +37,8 @@ class DecidingFigure(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Each of `options` has `count` of the `vote_count` votes that the majority rule counts.
 
     `options` is the motion's option, or the leading options of a plurality vote. `is_tie` means
-    that the tie rule applies, or that several options lead.
+    that the tie rule applies, or that several options lead. For a majority of all members,
+    `vote_count` is the electorate.
     """
 
     options: tuple[int, ...]
@@ -71,14 +75,14 @@ def build_result(
         )
     member_count = manifest.roll_size if member_count is None else member_count
     quorum = manifest.rules.compute_quorum(member_count)
-    figure = _compute_deciding_figure(manifest.rules, counts)
+    figure = _compute_deciding_figure(manifest.rules, counts, member_count)
     if sum(counts) < quorum:
         summary = f"No decision: the turnout of {sum(counts):,} is below the quorum of {quorum:,}."
         outcome = ElectionOutcome(Decision.NO_QUORUM, None, summary)
     elif manifest.rules.required_fraction is None:
         outcome = _decide_plurality(manifest, figure)
     else:
-        outcome = _decide_motion(manifest, figure, manifest.rules.required_fraction)
+        outcome = _decide_motion(manifest, figure)
     return ElectionResult(
         version=RESULT_VERSION,
         manifest_digest=manifest.digest.hex(),
@@ -107,25 +111,71 @@ def describe_majority(manifest: Manifest) -> str:
     rules = manifest.rules
     if rules.required_fraction is None:
         return "plurality (the option with the most votes wins)"
-    description = f"{_get_majority_name(rules)}, for {manifest.options[rules.motion_option]!r}"
+    name = _get_majority_name(rules)
+    if rules.required_fraction == 1 and not rules.is_of_all_members:
+        name = "unanimous"
+    description = f"{name}, for {manifest.options[rules.motion_option]!r}"
     if rules.required_fraction == Fraction(1, 2):
         description += f"; on a tie: {rules.tie.value}"
-    else:
-        description += f"; exactly {rules.required_fraction} of the votes suffices"
-    if rules.blank_option is not None:
-        is_counted = rules.majority is MajorityRule.ABSOLUTE
-        description += f"; blank ballots count {'as votes' if is_counted else 'only as turnout'}"
+    elif rules.required_fraction < 1:
+        description += f"; exactly {rules.required_fraction} suffices"
+    if rules.is_of_all_members:
+        description += "; a member who abstains or does not vote counts against it"
+    elif rules.blank_options:
+        role = "only as turnout" if rules.uncounted_options else "as votes"
+        description += f"; blank ballots count {role}"
     return description
 
 
-def compute_vote_fractions(rules: Rules, counts: Sequence[int]) -> dict[int, float]:
-    """Return each option's fraction of the votes that the majority rule counts, if there is one."""
-    votes = _select_votes(rules, counts)
-    vote_count = sum(votes.values())
-    return {option: count / vote_count for option, count in votes.items() if vote_count}
+def compute_required_votes(rules: Rules, vote_count: int) -> int:
+    """Return how many of `vote_count` votes pass a motion."""
+    if rules.required_fraction == Fraction(1, 2) and rules.tie is TieRule.REJECT:
+        return vote_count // 2 + 1
+    return max(math.ceil((rules.required_fraction or 0) * vote_count), 1)
+
+
+def compute_vote_percentages(
+    rules: Rules, result: ElectionResult, min_decimal_count: int
+) -> dict[int, Decimal]:
+    """Return the percentage of each option that the majority rule counts, if there is a vote."""
+    total = _compute_deciding_figure(rules, result.counts, result.member_count or 0).vote_count
+    return {
+        option: round_percentage(Fraction(count, total), rules.required_fraction, min_decimal_count)
+        for option, count in _select_votes(rules, result.counts).items()
+        if total
+    }
+
+
+def compute_turnout_percentage(
+    rules: Rules, ballot_count: int, member_count: int, min_decimal_count: int
+) -> Decimal:
+    """Return the turnout, which is below the quorum's percentage only if the quorum is missed."""
+    total = max(member_count, 1)
+    quorum = Fraction(*(rules.quorum_fraction or (rules.quorum_ballot_count, total)))
+    return round_percentage(Fraction(ballot_count, total), quorum or None, min_decimal_count)
+
+
+def round_percentage(
+    value: Fraction, threshold: Fraction | None, min_decimal_count: int
+) -> Decimal:
+    """Return `value` in percent, with enough decimals to stay on its side of `threshold`."""
+    for decimal_count in count_from(min_decimal_count):
+        scale = 100 * 10**decimal_count
+        if value == threshold:
+            units = math.ceil(value * scale)
+            break
+        units = math.floor(value * scale + Fraction(1, 2))
+        if threshold is None or (Fraction(units, scale) - threshold) * (value - threshold) > 0:
+            break
+    return Decimal(units).scaleb(-decimal_count)
 
 
 def _get_majority_name(rules: Rules) -> str:
+    if rules.is_of_all_members:
+        fraction = rules.required_fraction
+        if fraction == Fraction(1, 2) and rules.tie is TieRule.REJECT:
+            return "more than half of all members"
+        return "all members" if fraction == 1 else f"{fraction} of all members"
     is_named = rules.majority is not MajorityRule.FRACTION
     return rules.majority.value if is_named else str(rules.required_fraction)
 
@@ -134,13 +184,15 @@ def _select_votes(rules: Rules, counts: Sequence[int]) -> dict[int, int]:
     return {
         option: count
         for option, count in enumerate(counts)
-        if option != rules.blank_option or rules.majority is MajorityRule.ABSOLUTE
+        if option not in rules.uncounted_options
     }
 
 
-def _compute_deciding_figure(rules: Rules, counts: Sequence[int]) -> DecidingFigure:
+def _compute_deciding_figure(
+    rules: Rules, counts: Sequence[int], member_count: int
+) -> DecidingFigure:
     votes = _select_votes(rules, counts)
-    vote_count = sum(votes.values())
+    vote_count = member_count if rules.is_of_all_members else sum(votes.values())
     if rules.required_fraction is None:
         highest_count = max(votes.values())
         options = tuple(option for option, count in votes.items() if count == highest_count)
@@ -159,18 +211,21 @@ def _decide_plurality(manifest: Manifest, figure: DecidingFigure) -> ElectionOut
     return ElectionOutcome(Decision.DECIDED, figure.options[0], summary)
 
 
-def _decide_motion(
-    manifest: Manifest, figure: DecidingFigure, required_fraction: Fraction
-) -> ElectionOutcome:
+def _decide_motion(manifest: Manifest, figure: DecidingFigure) -> ElectionOutcome:
     rules = manifest.rules
     if figure.is_tie:
-        has_passed, rule = rules.tie is TieRule.PASS, "decided by the tie rule"
+        rule = "decided by the tie rule"
+    elif rules.is_of_all_members:
+        rule = f"{_get_majority_name(rules)} required"
+    # The verifier compares the summary with the stored one, so older elections keep their wording.
+    elif rules.required_fraction == 1 and manifest.version >= 3:
+        rule = "unanimity required"
     else:
-        has_passed = figure.count > 0 and figure.count >= required_fraction * figure.vote_count
         rule = f"{_get_majority_name(rules)} majority required"
     label = manifest.options[rules.motion_option]
-    details = f'"{label}" has {figure.count:,} of {figure.vote_count:,} votes ({rule}).'
-    if has_passed:
+    votes = "members' votes" if rules.is_of_all_members else "votes"
+    details = f'"{label}" has {figure.count:,} of {figure.vote_count:,} {votes} ({rule}).'
+    if figure.count >= compute_required_votes(rules, figure.vote_count):
         summary = f"The motion passed: {details}"
         return ElectionOutcome(Decision.PASSED, rules.motion_option, summary)
     return ElectionOutcome(Decision.REJECTED, None, f"The motion was rejected: {details}")

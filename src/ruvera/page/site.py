@@ -122,8 +122,9 @@ def _describe_rules(rules: Rules) -> dict[str, object]:
     fraction = rules.required_fraction
     return {
         "requiredFraction": fraction and list(map(str, fraction.as_integer_ratio())),
-        "blankOption": rules.blank_option,
         "areBlanksCounted": rules.majority is MajorityRule.ABSOLUTE,
+        "uncountedOptions": rules.uncounted_options,
+        "isOfAllMembers": rules.is_of_all_members,
         "tie": rules.tie,
         "quorumBallotCount": rules.quorum_ballot_count,
         "quorumFraction": rules.quorum_fraction and list(map(str, rules.quorum_fraction)),

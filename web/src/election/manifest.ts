@@ -17,8 +17,10 @@ const Fraction = z.tuple([z.string(), z.string()]);
 const Rules = z.object({
   /** Null for a plurality vote. */
   requiredFraction: z.nullable(Fraction),
-  blankOption: z.nullable(Index),
   areBlanksCounted: z.boolean(),
+  /** These count only as turnout. */
+  uncountedOptions: z.array(Index),
+  isOfAllMembers: z.boolean(),
   tie: z.enum(["pass", "reject"]),
   quorumBallotCount: Index,
   quorumFraction: z.nullable(Fraction),

@@ -2,7 +2,7 @@ import { Message } from "../ui/message.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatCount, formatPercent, translate } from "../ui/translation.ts";
 import { RecordLinks } from "./record-links.tsx";
-import { computeRequiredVotes, getRuleName } from "./rules.ts";
+import { computeRequiredVotes, getRuleName, roundFraction } from "./rules.ts";
 import type { Result } from "../client/api-types.ts";
 import type { Server } from "../election/manifest.ts";
 
@@ -12,7 +12,6 @@ const { options, rules } = manifest;
 export function ResultCard({ result, server }: { result: Result; server: Server | undefined }) {
   const { decision, winning_option } = result.outcome;
   const { count, vote_count: total } = result.deciding_figure;
-  const uncountedOption = rules.areBlanksCounted ? null : rules.blankOption;
   return (
     <section class="card full-width">
       <h2>{translate("result.title")}</h2>
@@ -37,12 +36,15 @@ export function ResultCard({ result, server }: { result: Result; server: Server 
               <strong dir="auto">{options[index]}</strong>
               <span>
                 <strong>{formatCount(optionCount)}</strong>
-                {index !== uncountedOption && (
-                  <span class="hint"> ({formatPercent(optionCount, total)})</span>
+                {!rules.uncountedOptions.includes(index) && (
+                  <span class="hint">
+                    {" "}
+                    ({formatPercent(roundFraction(optionCount, total, rules.requiredFraction))})
+                  </span>
                 )}
               </span>
             </p>
-            {index !== uncountedOption && (
+            {!rules.uncountedOptions.includes(index) && (
               <div class="bar">
                 <div style={{ width: `${optionCount && (100 * optionCount) / total}%` }} />
               </div>
@@ -60,7 +62,7 @@ function describeRule({ outcome, deciding_figure: figure }: Result): string[] {
   const sentences = [
     translate(`result.rule.${name}`, { fraction: rules.requiredFraction?.join("/") ?? "" }),
   ];
-  if (name === "simple" || name === "absolute")
+  if (rules.requiredFraction?.join("/") === "1/2")
     sentences.push(translate(`result.tie.${rules.tie}`));
   const count = computeRequiredVotes(rules, figure.vote_count);
   if (count !== null && outcome.decision !== "no_quorum") {

@@ -4,7 +4,8 @@ import type { Manifest } from "../election/manifest.ts";
 
 type Rules = Manifest["rules"];
 
-export function getRuleName({ requiredFraction, areBlanksCounted }: Rules) {
+export function getRuleName({ requiredFraction, areBlanksCounted, isOfAllMembers }: Rules) {
+  if (isOfAllMembers) return "members";
   switch (requiredFraction?.join("/")) {
     case undefined:
       return "plurality";
@@ -14,6 +15,8 @@ export function getRuleName({ requiredFraction, areBlanksCounted }: Rules) {
       return "two-thirds";
     case "3/4":
       return "three-quarters";
+    case "1/1":
+      return "unanimous";
     default:
       return "fraction";
   }
@@ -36,6 +39,20 @@ export function computeQuorum(
   memberCount: number,
 ): number {
   return quorumFraction ? multiplyRoundingUp(quorumFraction, memberCount) : quorumBallotCount;
+}
+
+/** Returns `count / total`, and its decimals in percent, rounded on its side of `threshold`. */
+export function roundFraction(count: number, total: number, threshold: [string, string] | null) {
+  const [numerator, denominator] = [BigInt(count), BigInt(total || 1)];
+  const compare = (top: bigint, bottom: bigint) =>
+    threshold && Math.sign(Number(top * BigInt(threshold[1]) - BigInt(threshold[0]) * bottom));
+  const side = compare(numerator, denominator);
+  for (let decimalCount = 1, scale = 1000n; ; decimalCount++, scale *= 10n) {
+    const offset = side === 0 ? denominator - 1n : denominator / 2n;
+    const units = (numerator * scale + offset) / denominator;
+    if (!side || compare(units, scale) === side)
+      return { value: Number(units) / Number(scale), decimalCount };
+  }
 }
 
 function multiplyRoundingUp(fraction: [string, string], count: number): number {

@@ -1,6 +1,6 @@
 import { manifest } from "../ui/site.ts";
 import { formatCount, formatDateTime, formatPercent, translate } from "../ui/translation.ts";
-import { computeQuorum } from "./rules.ts";
+import { computeQuorum, roundFraction } from "./rules.ts";
 import type { Turnout } from "../client/api-types.ts";
 
 interface ChartProps {
@@ -15,7 +15,9 @@ export function TurnoutCard({ turnout, endS, memberCount }: ChartProps & { membe
     <section class="card">
       <h2>{translate("turnout.title")}</h2>
       <div>
-        <p class="figure">{formatPercent(count, memberCount)}</p>
+        <p class="figure">
+          {formatPercent(roundFraction(count, memberCount, manifest.rules.quorumFraction))}
+        </p>
         <p>{translate("turnout.count", { count, total: memberCount })}</p>
         {quorum > 0 && (
           <p class="hint">

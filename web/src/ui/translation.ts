@@ -46,10 +46,10 @@ export function formatCount(count: number, notation: "standard" | "compact" = "s
   return count.toLocaleString(locale, { notation, maximumFractionDigits: 2 });
 }
 
-export function formatPercent(count: number, total: number): string {
-  return (total && count / total).toLocaleString(locale, {
+export function formatPercent(fraction: { value: number; decimalCount: number }): string {
+  return fraction.value.toLocaleString(locale, {
     style: "percent",
-    minimumFractionDigits: 1,
+    minimumFractionDigits: Math.min(fraction.decimalCount, 20),
   });
 }
 

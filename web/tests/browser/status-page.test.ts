@@ -4,7 +4,8 @@ import { checkScreen, openDevice, overrideSiteData } from "../support/browser.ts
 import { startSuite } from "../support/election.ts";
 
 const RULES = {
-  blankOption: 2,
+  uncountedOptions: [2],
+  isOfAllMembers: false,
   areBlanksCounted: false,
   tie: "pass",
   quorumBallotCount: 20,

@@ -1,5 +1,10 @@
 import { expect, test } from "vitest";
-import { computeQuorum, computeRequiredVotes } from "../../src/status/rules.ts";
+import {
+  computeQuorum,
+  computeRequiredVotes,
+  getRuleName,
+  roundFraction,
+} from "../../src/status/rules.ts";
 import { manifest } from "../support/vectors.ts";
 
 test.for([
@@ -18,6 +23,25 @@ test.for([
     ).toBe(expected);
   },
 );
+
+test.for([
+  [16, 24, "2", "3", 0.667, 1],
+  [1, 3, "1", "3", 0.334, 1],
+  [16, 24, "6667", "10000", 0.66667, 3],
+  [1_000_001, 2_000_000, "1", "2", 0.500001, 4],
+  [9_999, 10_000, "1", "1", 0.9999, 2],
+  [0, 0, "1", "2", 0, 1],
+] as const)(
+  "%i of %i stays on its side of %s/%s",
+  ([count, total, numerator, denominator, value, decimalCount]) => {
+    expect(roundFraction(count, total, [numerator, denominator])).toEqual({ value, decimalCount });
+  },
+);
+
+test("unanimity and a majority of all members have their own wording", () => {
+  expect(getRuleName({ ...manifest.rules, requiredFraction: ["1", "1"] })).toBe("unanimous");
+  expect(getRuleName({ ...manifest.rules, isOfAllMembers: true })).toBe("members");
+});
 
 test("a fractional quorum follows the electorate", () => {
   const rules = { ...manifest.rules, quorumBallotCount: 100 };
