@@ -64,7 +64,7 @@ def main(
         function = partial(create_clusters, election.manifest, Path(directory), election_key)
         for clusters in map_in_processes(function, tasks, process_count):
             for subtotal, evidence in clusters:
-                commit_subtotal(ledger, subtotal)
+                commit_subtotal(ledger, subtotal, evidence)
                 evidence_by_cluster[subtotal.cluster_id] = evidence
     ledger.close_election()
     ledger.decrypt_total()

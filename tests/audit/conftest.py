@@ -26,7 +26,7 @@ def record_writer():
         subtotal, evidence = create_evidence(
             election.manifest, election.roll, ledger.state.election_key, votes, ledger.rng
         )
-        commit_subtotal(ledger, subtotal)
+        commit_subtotal(ledger, subtotal, evidence)
         evidence_by_cluster[subtotal.cluster_id] = evidence
     ledger.close_election()
     ledger.decrypt_total()

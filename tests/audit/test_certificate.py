@@ -42,7 +42,7 @@ def write_amended_record(path, *, uses_old_code=False):
     subtotal, evidence = create_evidence(
         ELECTION.manifest, electorate, ledger.state.election_key, votes, ledger.rng
     )
-    commit_subtotal(ledger, subtotal)
+    commit_subtotal(ledger, subtotal, evidence)
     ledger.close_election()
     ledger.decrypt_total()
     RecordWriter(ledger, {subtotal.cluster_id: evidence}).write_directory(path)

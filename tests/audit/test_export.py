@@ -40,7 +40,7 @@ class MockApi:
             subtotal, evidence = create_evidence(
                 self.manifest, election.roll, key, votes, ledger.rng
             )
-            commit_subtotal(ledger, subtotal)
+            commit_subtotal(ledger, subtotal, evidence)
             self.bodies[f"/v1/evidence/{subtotal.cluster_id.hex()}"] = evidence
         ledger.close_election()
         ledger.decrypt_total()

@@ -62,7 +62,7 @@ def test_dropped_replaced_duplicated_or_overlapping_member(record_path, tail):
     assert "ledger entry 16" in message and "voter_indexes" in message
 
 
-@pytest.mark.parametrize("index", range(26))
+@pytest.mark.parametrize("index", range(25))
 @pytest.mark.parametrize(
     ("copy_count", "expected_fault"), [(0, "is missing"), (2, "is duplicated")]
 )
@@ -106,7 +106,7 @@ def test_rejected_subtotal_recorded_as_accepted(record_path):
     assert "ledger entry 12" in message and "cluster_not_open" in message
 
 
-@pytest.mark.parametrize(("index", "field_name"), [(4, "proof"), (23, "share"), (24, "share")])
+@pytest.mark.parametrize(("index", "field_name"), [(4, "proof"), (22, "share"), (23, "share")])
 def test_changed_key_or_decryption_proof(record_path, index, field_name):
     with edit_lines(record_path / "ledger.jsonl") as lines:
         lines[index]["entry"][field_name] = lines[index + 1]["entry"][field_name]
@@ -171,7 +171,7 @@ def test_changed_proof_in_evidence(record_path, item_name):
         ({"ballot_count": 35}, "ballot_count is 35, expected 34"),
         ({"options": ["Option 1", "Option 0", "Option 2"]}, "options is"),
         ({"outcome": {"decision": "tied", "winning_option": None, "summary": ""}}, "outcome is"),
-        ({"version": 3}, "has version 3"),
+        ({"version": 4}, "has version 4"),
     ],
 )
 def test_changed_result(record_path, changes, expected_text):

@@ -117,29 +117,20 @@ def check_answers(history, record):
             yield f"voter {cast.voter_index} got {cast.reason} for a counted ballot"
 
 
-def has_closing_quorum(record, entry):
-    """The smaller quorum after a recovery counts only the servers that consented to it."""
-    if record.count_statement_signers(entry) > record.server_count // 2 + record.fault_limit:
-        return True
-    recoveries = [item for item in record.list_accepted("recovered") if item.index < entry.index]
-    servers = {index for recovery in recoveries[-1:] for index, _ in recovery.fields[2]}
-    quorum = max(record.majority, len(servers) // 2 + record.fault_limit + 1)
-    return record.count_statement_signers(entry, servers) >= quorum
-
-
 def check_result_secrecy(history, record):
     """P5: no result precedes the end of the grace, and no decryption share the closing quorum."""
     for response, _ in list_bodies(history, "/v1/result"):
         if response.time_s < record.closes_at_s + record.manifest["grace_s"]:
             yield f"server {response.server_index} served a result before the end of the grace"
     previous_index = max((ballot.ledger_index for ballot in record.ballots), default=0)
-    for tag in ("close_prepared", "election_closed"):
-        entries = [entry for entry in record.list_accepted(tag) if entry.index > previous_index]
-        if not entries or not has_closing_quorum(record, entries[0]):
-            yield f"no {tag} with a closing quorum follows entry {previous_index}"
-            return
-        previous_index = entries[0].index
-    for entry in record.entries[:previous_index]:
+    closes = [
+        item for item in record.list_accepted("election_closed") if item.index > previous_index
+    ]
+    quorum = (record.server_count + record.fault_limit) // 2 + 1
+    if not closes or record.count_statement_signers(closes[0]) < quorum:
+        yield f"no election_closed with a closing quorum follows entry {previous_index}"
+        return
+    for entry in record.entries[: closes[0].index]:
         if entry.tag == "decryption_shared" and entry.fields[0] not in history.malicious_servers:
             yield f"entry {entry.index} is a decryption share before the close"
 

@@ -125,10 +125,12 @@ class MaliciousServer:
             commitment_digests=bytes(32 * len(cluster.voter_indexes)),
         )
         attestations = self._forge_quorum(
-            entries.compute_subtotal_digest(manifest.digest, subtotal, template.completion_digest)
+            entries.compute_subtotal_digest(
+                manifest.digest, subtotal, template.completion_digest, template.prefix_digest
+            )
         )
         holders = tuple(sorted({item.server_index for item in attestations}))
-        term, root = self._context.replica.term, state.compute_closing_root()
+        root = state.compute_closing_root()
         sequence = state.amendments.next_sequence
         forgeries = [
             replace(template, subtotal=subtotal, attestations=attestations),
@@ -140,8 +142,7 @@ class MaliciousServer:
             entries.ClusterAborted(cluster.cluster_id, None, (), ()),
             entries.GraceStarted(entries.convert_to_ms(state.closes_at_s)),
             entries.GraceEnded(entries.convert_to_ms(state.closes_at_s + manifest.grace_s)),
-            entries.ClosePrepared(term, root),
-            entries.ElectionClosed((), term, root),
+            entries.ElectionClosed(root=root),
         ):
             digest = entries.compute_statement_digest(manifest.digest, entry)
             forgeries.append(replace(entry, statements=self._forge_quorum(digest)))

@@ -89,11 +89,9 @@ class PublicRecord:
         fields = (checkpoint[name] for name in ("term", "size", "root"))
         return self.count_signers(signatures, "checkpoint", *fields)
 
-    def count_statement_signers(self, entry, server_indexes=None):
-        """Count the valid statements of `entry`, by `server_indexes` or else by any server."""
+    def count_statement_signers(self, entry):
+        """Count the valid statements of `entry`."""
         fields = list(entry.fields)
         field_index = 0 if entry.tag == "election_closed" else -1
         statements, fields[field_index] = fields[field_index], []
-        if server_indexes is not None:
-            statements = [item for item in statements if item[0] in server_indexes]
-        return self.count_signers(statements, "statement", msgpack.encode([entry.tag, *fields]))
+        return self.count_signers(statements, "statement-3", msgpack.encode([entry.tag, *fields]))

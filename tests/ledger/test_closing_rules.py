@@ -1,4 +1,4 @@
-"""The ledger's rules for outages, the grace, recoveries and the two closing phases."""
+"""The ledger's rules for outages, the grace, recoveries and the close."""
 
 from random import Random
 
@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import (
-    ClosePrepared,
     ElectionClosed,
     GraceEnded,
     GraceStarted,
@@ -16,7 +15,7 @@ from ruvera.election.entries import (
 )
 from ruvera.ledger.outages import Outage, compute_grace_end_s
 from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder, add_statements, open_ledger
+from tests.support.ledgers import LedgerBuilder, add_signature, add_statements, open_ledger
 
 ELECTION = create_test_election(5, 60, opens_at_s=100, closes_at_s=1000, grace_s=300)
 GRACE_STARTED, GRACE_ENDED = GraceStarted(1_000_000), GraceEnded(1_300_000)
@@ -57,7 +56,7 @@ def test_no_cluster_opens_after_the_grace_but_open_ones_finish(ledger):
     late_id = ledger.open_cluster(range(21, 33))
     ledger.end_grace()
     for entry in (
-        entries.ClusterOpened(bytes(32), 0, tuple(range(40, 50)), (0,)),
+        add_signature(ELECTION, entries.ClusterOpened(bytes(32), 0, (40, 41), (0,)), 0),
         entries.ClusterReassigned(bytes(32), 0, 1),
     ):
         assert ledger.append_entry(entry).rejection == Rejection.WRONG_PHASE
@@ -146,30 +145,24 @@ def test_outages_within_the_grace_pause_it_for_at_most_an_hour(outages, expected
     assert compute_grace_end_s(1000, 300, [Outage(*item) for item in outages]) == expected_s
 
 
-def test_no_root_is_prepared_before_the_grace_and_every_cluster_have_ended(ledger):
-    prepared = ClosePrepared(1, ledger.state.compute_closing_root())
+def test_no_close_before_the_grace_and_every_cluster_have_ended(ledger):
+    closed = ElectionClosed(root=ledger.state.compute_closing_root())
     ledger.start_grace()
-    assert get_rejection(ledger, prepared) == Rejection.WRONG_PHASE
+    assert get_rejection(ledger, closed) == Rejection.WRONG_PHASE
     cluster_id = ledger.open_cluster(range(10))
     ledger.end_grace()
-    assert get_rejection(ledger, prepared) == Rejection.WRONG_PHASE
-    ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10)))
-    assert get_rejection(ledger, prepared) == Rejection.WRONG_ROOT
-
-
-def test_close_needs_a_prepare_and_a_commit_certificate_of_the_same_root(ledger):
-    ledger.end_grace()
-    root = ledger.state.compute_closing_root()
-    prepared, closed = ClosePrepared(6, root), ElectionClosed(term=6, root=root)
     assert get_rejection(ledger, closed) == Rejection.WRONG_PHASE
-    check_quorum(ledger, prepared, 4)
-    assert get_rejection(ledger, prepared) == Rejection.DUPLICATE
-    assert get_rejection(ledger, ClosePrepared(7, root), range(5)) is None
-    assert get_rejection(ledger, prepared) == Rejection.DUPLICATE
-    reused = replace(closed, statements=add_statements(ELECTION, prepared).statements)
+    ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10)))
+    assert get_rejection(ledger, closed) == Rejection.WRONG_ROOT
+
+
+def test_close_needs_a_quorum_of_statements_on_the_root_of_the_ledger(ledger):
+    ledger.end_grace()
+    closed = ElectionClosed(root=ledger.state.compute_closing_root())
+    other = replace(closed, root=b"\xff" * 32)
+    assert get_rejection(ledger, other) == Rejection.WRONG_ROOT
+    reused = replace(closed, statements=add_statements(ELECTION, other).statements)
     assert ledger.append_entry(reused).rejection == Rejection.VERIFICATION_FAILED
-    for other_root in (bytes(32), b"\xff" * 32):
-        assert get_rejection(ledger, replace(closed, root=other_root)) == Rejection.WRONG_ROOT
     assert ledger.append_decryption_share(0).rejection == Rejection.WRONG_PHASE
     check_quorum(ledger, closed, 4)
     assert ledger.append_decryption_share(0).is_accepted
@@ -189,27 +182,17 @@ def test_closing_root_covers_the_key_the_total_the_ballots_and_the_electorate():
     assert len({compute_root(*case) for case in cases}) == len(cases)
 
 
-def test_recovery_needs_a_majority_and_cannot_be_replayed(ledger):
-    assert ledger.append_recovery([0, 1]).rejection == Rejection.VERIFICATION_FAILED
-    assert ledger.append_recovery([4, 0, 1]).is_accepted
-    assert ledger.state.recoveries == [(len(ledger.log) - 1, (0, 1, 4))]
+def test_recovery_needs_a_quorum_and_cannot_be_replayed(ledger):
+    assert ledger.append_recovery([0, 1, 2]).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_recovery([4, 0, 1, 2]).is_accepted
+    assert ledger.state.recoveries == [(len(ledger.log) - 1, (0, 1, 2, 4))]
     assert ledger.append_payload(ledger.log[-1][0]).rejection == Rejection.DUPLICATE
 
 
-@pytest.mark.parametrize(("recovered_count", "quorum"), [(0, 6), (5, 5), (7, 5), (8, 6)])
-def test_closing_quorum_of_eight_servers_follows_the_latest_recovery(recovered_count, quorum):
-    ledger = open_ledger(create_test_election(8, 1))
-    if recovered_count:
-        ledger.append_recovery(range(3, 8))
-        ledger.append_recovery(range(recovered_count))
+@pytest.mark.parametrize(("server_count", "quorum"), [(5, 4), (8, 5), (9, 6), (25, 15)])
+def test_recovery_does_not_lower_the_quorum_of_the_close(server_count, quorum):
+    ledger = open_ledger(create_test_election(server_count, 1))
     ledger.end_grace()
-    assert ledger.state.closing_quorum == quorum
-    check_quorum(ledger, ClosePrepared(1, ledger.state.compute_closing_root()), quorum)
-
-
-def test_only_recovered_servers_count_toward_the_lower_closing_quorum(ledger):
-    ledger.append_recovery([0, 1, 2])
-    ledger.end_grace()
-    prepared = ClosePrepared(1, ledger.state.compute_closing_root())
-    assert get_rejection(ledger, prepared, [2, 3, 4]) == Rejection.NO_QUORUM
-    assert get_rejection(ledger, prepared, [1, 2, 3, 4]) is None
+    assert not ledger.append_recovery(range(quorum - 1)).is_accepted
+    assert ledger.append_recovery(range(quorum)).is_accepted
+    check_quorum(ledger, ElectionClosed(root=ledger.state.compute_closing_root()), quorum)

@@ -13,9 +13,8 @@ from ruvera.election.entries import (
     TermStarted,
 )
 from ruvera.election.limits import compute_dissolve_quorum
-from ruvera.ledger.state import MAX_INCIDENT_COUNT
 from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder, attest_subtotal, open_ledger
+from tests.support.ledgers import LedgerBuilder, open_ledger
 
 OPENS_AT_S = 1_000_000
 ELECTION = create_test_election(5, 60, opens_at_s=OPENS_AT_S, closes_at_s=OPENS_AT_S + 86_400)
@@ -46,11 +45,11 @@ def test_only_free_voters_are_reserved(ledger):
     entry = ClusterOpened(CLUSTER_ID, 2, (30, 9, 10, 31), (2, 3))
     assert ledger.append_signed_entry(entry, 2).unreserved_voters == (9, 10)
     assert ledger.state.open_clusters[CLUSTER_ID][:4] == (2, 0, (30, 31), (2, 3))
-    assert ledger.append_entry(entry).rejection == Rejection.DUPLICATE
+    assert ledger.append_signed_entry(entry, 2).rejection == Rejection.DUPLICATE
     abort_cluster(ledger, CLUSTER_ID)
-    assert ledger.append_entry(entry).rejection == Rejection.DUPLICATE
+    assert ledger.append_signed_entry(entry, 2).rejection == Rejection.DUPLICATE
     assert ledger.state.get_reserving_cluster(10) == other_id
-    assert [ledger.state.get_exposure_count(voter) for voter in (9, 10, 30)] == [0, 0, 1]
+    assert list(map(ledger.state.is_free, (9, 10, 30))) == [False, False, True]
 
 
 @pytest.mark.parametrize(
@@ -65,7 +64,7 @@ def test_only_free_voters_are_reserved(ledger):
 )
 def test_cluster_with_an_invalid_index_is_rejected(ledger, fields):
     entry = replace(ClusterOpened(CLUSTER_ID, 0, (0, 1), (0,)), **fields)
-    assert ledger.append_entry(entry).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_signed_entry(entry, 0).rejection == Rejection.VERIFICATION_FAILED
 
 
 def test_subtotal_counts_its_voters_once_and_frees_the_others(ledger):
@@ -79,7 +78,7 @@ def test_subtotal_counts_its_voters_once_and_frees_the_others(ledger):
     assert (state.ballot_count, list(state.subtotal_indexes)) == (10, [index])
     assert [state.get_receipt_index(voter) for voter in (0, 10)] == [index, None]
     assert [state.get_absence_count(voter) for voter in (0, 10)] == [0, 1]
-    assert state.is_free(10) and state.get_exposure_count(10) == 0
+    assert state.is_free(10)
 
 
 def test_set_of_nine_is_refused(ledger):
@@ -103,15 +102,8 @@ def test_subtotal_after_an_abort_is_refused(ledger):
     assert commit_subtotal(ledger, cluster_id, range(10)).rejection == Rejection.CLUSTER_NOT_OPEN
 
 
-def test_set_needs_ten_unexposed_voters(ledger):
-    abort_cluster(ledger, ledger.open_cluster(range(2)))
-    cluster_id = ledger.open_cluster(range(20))
-    assert commit_subtotal(ledger, cluster_id, range(11)).rejection == Rejection.TOO_FEW_UNEXPOSED
-    assert commit_subtotal(ledger, cluster_id, range(12)).is_accepted
-
-
 @pytest.mark.parametrize("case", ["valid", "short", "duplicate", "other_cluster", "forged"])
-def test_only_a_valid_dissolve_proof_prevents_exposure(ledger, case):
+def test_only_a_valid_dissolve_proof_dissolves(ledger, case):
     cluster_id, proof = ledger.create_dissolve_proof(
         25, compute_dissolve_quorum(ELECTION.manifest, 25)
     )
@@ -124,9 +116,10 @@ def test_only_a_valid_dissolve_proof_prevents_exposure(ledger, case):
         "forged": replace(proof, signatures=[*others, replace(last, position=25)]),
     }[case]
     ledger.open_cluster(range(25), cluster_id)
-    assert abort_cluster(ledger, cluster_id, proof).is_accepted
+    verdict = abort_cluster(ledger, cluster_id, proof)
+    assert verdict.is_accepted
     assert ledger.state.is_free(0)
-    assert ledger.state.get_exposure_count(0) == (case != "valid")
+    assert verdict.is_dissolved == (case == "valid")
 
 
 def test_subtotal_needs_three_distinct_attestations_of_its_content(ledger):
@@ -156,7 +149,7 @@ def test_subtotal_needs_three_distinct_attestations_of_its_content(ledger):
 )
 def test_attested_but_malformed_subtotal_is_refused(ledger, fields):
     entry = ledger.create_subtotal_entry(ledger.open_cluster(range(10)), range(10))
-    entry = attest_subtotal(ELECTION, replace(entry.subtotal, **fields))
+    entry = ledger.attest_subtotal(replace(entry.subtotal, **fields))
     assert ledger.append_entry(entry).rejection == Rejection.VERIFICATION_FAILED
 
 
@@ -176,16 +169,15 @@ def test_each_epoch_has_one_successor(ledger):
 def test_reassigning_an_unknown_cluster_fences_its_opening(ledger):
     assert ledger.append_entry(ClusterReassigned(CLUSTER_ID, 3, 1)).is_accepted
     late = ClusterOpened(CLUSTER_ID, 0, tuple(range(10)), (0,))
-    assert ledger.append_entry(late).rejection == Rejection.DUPLICATE
+    assert ledger.append_signed_entry(late, 0).rejection == Rejection.DUPLICATE
     assert commit_subtotal(ledger, CLUSTER_ID, range(10)).rejection == Rejection.VOTER_NOT_RESERVED
     assert abort_cluster(ledger, CLUSTER_ID).is_accepted
 
 
-def test_incident_counts_saturate_and_apply_only_to_reserved_voters():
+def test_incident_counts_apply_only_to_reserved_voters():
     ledger = open_ledger(create_test_election(4, 60))  # f is 0, so there is no budget.
-    for abort_count in range(1, MAX_INCIDENT_COUNT + 3):
+    for expected in range(1, 300):
         ledger.append_entry(ClusterAborted(ledger.open_cluster([0, 1]), None, (0, 0, 2), (1, 999)))
-        expected = min(abort_count, MAX_INCIDENT_COUNT)
         assert [ledger.state.get_absence_count(voter) for voter in range(3)] == [expected, 0, 0]
         assert [ledger.state.get_report_count(voter) for voter in range(3)] == [0, expected, 0]
 
@@ -206,20 +198,6 @@ def test_turnout_covers_an_extension(ledger):
     turnout = ledger.state.create_copy().turnout
     assert turnout.bucket_duration_s == 600
     assert turnout.ballot_counts == [20, 10, *[0] * 141, 10, 11, *[0] * 143]
-
-
-@pytest.mark.parametrize(
-    ("exposed_count", "sum_count", "unexposed_count"), [(3, 1, 12), (1, 2, 20)]
-)
-def test_set_needs_unexposed_voters_for_each_exposed_one(
-    ledger, exposed_count, sum_count, unexposed_count
-):
-    for _ in range(sum_count):
-        abort_cluster(ledger, ledger.open_cluster(range(exposed_count)))
-    voters = range(exposed_count + unexposed_count)
-    cluster_id = ledger.open_cluster(voters)
-    assert commit_subtotal(ledger, cluster_id, voters[:-1]).rejection == Rejection.TOO_FEW_UNEXPOSED
-    assert commit_subtotal(ledger, cluster_id, voters).is_accepted
 
 
 def test_subtotal_needs_more_attesters_than_malicious_servers():
@@ -281,5 +259,5 @@ def test_reservations_follow_the_amended_electorate(ledger):
     ledger.append_amendment(AmendmentKind.ADD, voter_index=60, public_key=bytes(32))
     assert list(ledger.state.amendment_indexes) == [len(ledger.log) - 2, len(ledger.log) - 1]
     entry = ClusterOpened(CLUSTER_ID, 0, tuple(range(50, 61)), (0,))
-    assert ledger.append_entry(entry).unreserved_voters == (50,)
+    assert ledger.append_signed_entry(entry, 0).unreserved_voters == (50,)
     assert commit_subtotal(ledger, CLUSTER_ID, range(51, 61)).is_accepted

@@ -55,15 +55,11 @@ def test_fourth_dissolve_suspends_a_coordinator():
     assert ledger.state.suspended_servers == {1}
 
 
-def test_forged_opening_counts_against_the_leader_that_admitted_it():
+def test_forged_opening_reserves_no_voter():
     ledger = create_ledger()
-    ledger.append_entry(TermStarted(1, 1))
-    ledger.append_entry(TermStarted(LEADER, 4))
-    append_opening(ledger, 1, range(10), signer=LEADER)
-    ledger.append_entry(TermStarted(3, 3))
-    abort_open_clusters(ledger)
-    assert ledger.state.suspended_servers == {LEADER}
-    assert ledger.state.get_exposure_count(0) == ledger.state.get_report_count(0) == 0
+    verdict = append_opening(ledger, 1, range(10), signer=LEADER)
+    assert verdict.rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.state.is_free(0)
 
 
 @pytest.mark.parametrize("signer", [0, 1])
@@ -133,9 +129,8 @@ def test_invented_clusters_raise_the_counts_only_within_their_servers_budget(
         append_opening(ledger, 0, range(first_voter, first_voter + 10))
     append_opening(ledger, 1, range(280, 300))
     abort_open_clusters(ledger)
-    for get_count in (state.get_exposure_count, state.get_absence_count):
-        assert sum(map(get_count, range(280))) == expected_count
-        assert sum(map(get_count, range(280, 300))) == 20
+    assert sum(map(state.get_absence_count, range(280))) == expected_count
+    assert sum(map(state.get_absence_count, range(280, 300))) == 20
     assert sum(map(state.get_report_count, range(280))) == expected_report_count
     assert sum(map(state.get_report_count, range(280, 300))) == 4
 

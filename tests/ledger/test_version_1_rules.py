@@ -1,6 +1,4 @@
-"""Version 1 entries keep their rules, and cannot be used to evade those of version 2."""
-
-import dataclasses
+"""Version 1 entries keep their rules, and cannot be used to evade later ones."""
 
 import pytest
 from msgspec.structs import replace
@@ -8,35 +6,21 @@ from msgspec.structs import replace
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election import entries
 from ruvera.election.entries import Rejection
+from ruvera.errors import InputError
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder, sign_as_servers
+from tests.support.legacy_ledgers import LegacyBuilder, open_legacy_ledger
 
 ELECTION = create_test_election(17, 400)
 TERM_STARTED = entries.TermStarted(1, 0)
 
 
-class Version1Builder(LedgerBuilder):
-    def __init__(self, election=ELECTION):
-        manifest = replace(election.manifest, version=1, officer_key=None)
-        super().__init__(dataclasses.replace(election, manifest=manifest))
-        self.version = 1
-
-    def append_payload(self, payload):
-        entry = entries.decode_entry(payload)
-        return super().append_payload(entries.encode_entry(entry, self.version))
-
-    def abort_voters(self, voters):
-        return self.append_entry(entries.ClusterAborted(self.open_cluster(voters), None, (), ()))
-
-
 @pytest.fixture
 def ledger():
-    builder = Version1Builder()
-    builder.open_election()
-    return builder
+    return open_legacy_ledger(ELECTION, 1)
 
 
-def test_version_2_manifest_accepts_no_version_1_entry():
+def test_later_manifest_accepts_no_version_1_entry():
     verdict = LedgerBuilder(ELECTION).append_payload(entries.encode_entry(TERM_STARTED, 1))
     assert verdict.rejection == Rejection.MALFORMED
 
@@ -53,7 +37,7 @@ def test_version_1_has_none_of_the_new_entry_types(ledger):
 
 
 def test_opening_needs_the_old_quorum_and_ends_the_confirmations():
-    ledger = Version1Builder(create_test_election(5, 1))
+    ledger = LegacyBuilder(create_test_election(5, 1), 1)
     for dealer in range(3):
         ledger.append_dealing(dealer)
     for server_index in range(3):
@@ -80,7 +64,7 @@ def test_subtotal_needs_ten_unexposed_voters_and_three_attesters(ledger):
 def test_aborts_have_no_exposure_budget(ledger):
     for first_voter in range(0, 400, 50):
         assert ledger.abort_voters(range(first_voter, first_voter + 50)).is_accepted
-    assert ledger.state.get_exposure_count(399) == 1
+    assert ledger.state.legacy.exposures.counts[399] == 1
 
 
 def test_close_needs_a_majority_and_ends_open_clusters(ledger):
@@ -96,10 +80,19 @@ def test_close_needs_a_majority_and_ends_open_clusters(ledger):
     assert ledger.state.get_cluster_end_index(cluster_id) == ledger.state.closed_index
 
 
-def test_open_election_continues_and_closes_under_version_2(ledger):
+def test_open_election_continues_and_closes_under_version_3(ledger):
     ledger.count_ballots(range(10), [3])
-    ledger.version = 2
+    ledger.version = 3
     ledger.count_ballots(range(10, 20), [4])
     assert ledger.close_election().is_accepted
     ledger.decrypt_total()
     assert ledger.state.counts == (13, 7)
+
+
+def test_upgrade_is_refused_between_the_close_and_the_result(ledger):
+    digest = hash_fields("close", ledger.manifest.digest)
+    ledger.append_entry(entries.ElectionClosed(sign_as_servers(ledger.election, digest, range(9))))
+    with pytest.raises(InputError, match="earlier release"):
+        ledger.machine.verify_upgrade()
+    ledger.decrypt_total()
+    ledger.machine.verify_upgrade()

@@ -101,7 +101,10 @@ class Ceremony:
 
     def create_cluster_entries(self, subtotal):
         opened = ClusterOpened(subtotal.cluster_id, 0, subtotal.voter_indexes, (0,))
-        return add_signature(self.election, opened, 0), attest_subtotal(self.election, subtotal)
+        committed = attest_subtotal(
+            self.election, subtotal, self.wait_for_leader().state.prefix_digest
+        )
+        return add_signature(self.election, opened, 0), committed
 
     def count_ballots(self, voters, yes_count):
         self.commit_entries(*self.create_cluster_entries(self.create_subtotal(voters, yes_count)))

@@ -1,4 +1,4 @@
-"""Statements, aborts, the two closing phases and decryption on simulated servers."""
+"""Statements, aborts, the close and decryption on simulated servers."""
 
 from itertools import combinations
 
@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from ruvera.consensus.replica import Replica
 from ruvera.crypto.threshold import combine_decryption_shares, create_decryption_share
 from ruvera.election import entries
+from ruvera.election.checkpoint import verify_checkpoint
 from ruvera.election.closing_record import ClosingRecord
-from ruvera.election.entries import ClosePrepared, ClusterAborted, DecryptionShared, ElectionClosed
+from ruvera.election.entries import ClusterAborted, DecryptionShared, ElectionClosed
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.key_generation import KeyGeneration
@@ -143,46 +144,68 @@ def test_repeated_leader_changes_do_not_prevent_an_abort(ceremony):
 def test_close_by_a_minority_releases_no_decryption_share(ceremony):
     ceremony.count_ballots(range(10), yes_count=3)
     root = ceremony.wait_for_leader().state.compute_closing_root()
-    for entry in (ClosePrepared(1, root), ElectionClosed(term=1, root=root)):
-        ceremony.commit_entries(add_statements(ceremony.election, entry, [0, 1, 1, 1]))
+    ceremony.commit_entries(
+        add_statements(ceremony.election, ElectionClosed(root=root), [0, 1, 1, 1])
+    )
     ceremony.run_until_time(GRACE_END_S)
     assert not ceremony.list_entries(DecryptionShared)
 
 
-def test_bare_majority_does_not_close_and_names_the_closing_quorum(ceremony):
+def test_bare_majority_does_not_close(ceremony):
     *_, first, second = ceremony.list_hosts_from_leader()
     first.crash()
     second.crash()
     ceremony.run_until_time(GRACE_END_S + 45)
-    assert "signatures of 4 servers" in ceremony.wait_for_leader().lifecycle.describe_blocker()
+    assert {server.state.phase for server in ceremony.world.list_programs()} == {Phase.OPEN}
     first.start()
-    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=10)
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=15)
 
 
-def test_servers_that_locked_another_root_prevent_a_second_close(ceremony):
-    hosts = ceremony.list_hosts_from_leader()[:2]
-    for host in hosts:
-        record = ClosingRecord().commit_root(OTHER_ROOT, host.program.replica.term)
-        ceremony.closing_stores[host.index].record = record
-    replace_leader(ceremony)
-    ceremony.run_until_time(GRACE_END_S + 60)
-    assert not ceremony.list_entries(ClosePrepared)
-    assert "another closing root" in hosts[1].program.lifecycle.describe_blocker()
-
-
-def test_later_prepare_certificate_overrides_a_lock(ceremony):
-    store = ceremony.closing_stores[0]
-    store.record = ClosingRecord().commit_root(OTHER_ROOT, ceremony.wait_for_leader().replica.term)
-    replace_leader(ceremony)
+def test_server_stores_the_root_with_a_certificate_of_the_final_total(ceremony):
     ceremony.wait_for_phase(Phase.DECRYPTED)
-    assert store.record.root == ceremony.wait_for_leader().state.compute_closing_root()
+    state = ceremony.wait_for_leader().state
+    for statement in state.closing_entry.statements:
+        record = ceremony.closing_stores[statement.server_index].record
+        assert record.root == state.compute_closing_root()
+        verify_checkpoint(state.manifest, record.certificate)
+        assert state.grace_ended_index < record.certificate.size <= state.closed_index
 
 
-def test_split_prepare_signatures_do_not_block_the_result(ceremony):
-    for host in ceremony.list_hosts_from_leader()[1:3]:
-        record = ClosingRecord().prepare_root(OTHER_ROOT, host.program.replica.term, None)
-        ceremony.closing_stores[host.index].record = record
-    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=GRACE_END_S + 60)
+def test_servers_that_signed_another_root_prevent_a_second_close_in_every_term(ceremony):
+    hosts = ceremony.list_hosts_from_leader()
+    for host in hosts[:2]:
+        ceremony.closing_stores[host.index].record = ClosingRecord(root=OTHER_ROOT)
+    ceremony.run_until_time(GRACE_END_S + 5)
+    replace_leader(ceremony)
+    ceremony.world.run_for(120)
+    assert not ceremony.list_entries(ElectionClosed)
+    assert "another closing root" in hosts[1].program.lifecycle.describe_blocker()
+    assert "signatures of 4 servers" in hosts[2].program.lifecycle.describe_blocker()
+
+
+def test_one_server_with_another_root_does_not_block_the_result(ceremony):
+    ceremony.closing_stores[0].record = ClosingRecord(root=OTHER_ROOT)
+    ceremony.wait_for_phase(Phase.DECRYPTED)
+    assert ceremony.closing_stores[0].record.root == OTHER_ROOT
+
+
+@pytest.mark.parametrize("fault", ["other_total", "no_quorum"])
+def test_no_share_is_released_of_a_total_that_no_quorum_signed(ceremony, monkeypatch, fault):
+    """The servers' states differ from the closed one, as if they had trusted a wrong verdict."""
+    monkeypatch.setattr(KeyGeneration, "get_key_share", lambda _: None)
+    ceremony.wait_for_phase(Phase.CLOSED)
+    extra_subtotal = ceremony.create_subtotal(range(10), 10)
+    for server in ceremony.world.list_programs():
+        state = server.state
+        state.encrypted_total.add_subtotal(extra_subtotal.ciphertexts)
+        if fault == "no_quorum":
+            entry = ElectionClosed(root=state.compute_closing_root())
+            state.closing_entry = add_statements(ceremony.election, entry, range(3))
+    monkeypatch.undo()
+    ceremony.world.run_for(10)
+    assert not ceremony.list_entries(DecryptionShared)
+    assert all(store.record.decrypted_root is None for store in ceremony.closing_stores)
+    assert "withholds its share" in ceremony.wait_for_leader().lifecycle.describe_blocker()
 
 
 @pytest.mark.parametrize("phase", [Phase.OPEN, Phase.CLOSED])
@@ -200,23 +223,31 @@ def test_leader_that_hides_live_servers_does_not_block_the_result(ceremony, monk
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=GRACE_END_S + 60)
 
 
-def test_no_second_decryption_share_is_released(ceremony):
+def test_no_second_decryption_share_is_released(ceremony, monkeypatch):
+    monkeypatch.setattr(KeyGeneration, "get_key_share", lambda _: None)
+    ceremony.wait_for_phase(Phase.CLOSED)
     for store in ceremony.closing_stores[:3]:
         store.record = ClosingRecord().decrypt_root(OTHER_ROOT)
-    ceremony.run_until_time(GRACE_END_S + 10)
+    monkeypatch.undo()
+    ceremony.world.run_for(10)
     assert {share.server for share in ceremony.list_entries(DecryptionShared)} == {3, 4}
     assert "share of another total" in ceremony.hosts[0].program.lifecycle.describe_blocker()
 
 
-def test_no_share_is_released_under_a_checkpoint_of_a_minority(ceremony, monkeypatch):
+@pytest.mark.parametrize("phase", [Phase.OPEN, Phase.CLOSED])
+def test_minority_checkpoint_releases_no_root_and_no_share(ceremony, monkeypatch, phase):
     get_checkpoint = Replica.checkpoint.fget
 
     def get_minority_checkpoint(replica):
         checkpoint = get_checkpoint(replica)
         return replace(checkpoint, signatures=checkpoint.signatures[: 2 * 66])
 
+    with monkeypatch.context() as patch:
+        patch.setattr(KeyGeneration, "get_key_share", lambda _: None)
+        ceremony.wait_for_phase(phase)
     monkeypatch.setattr(Replica, "checkpoint", property(get_minority_checkpoint))
-    ceremony.wait_for_phase(Phase.CLOSED)
+    ceremony.run_until_time(GRACE_END_S + 3)
+    assert {store.record.root is None for store in ceremony.closing_stores} == {phase is Phase.OPEN}
     ceremony.world.run_for(3)
     assert not ceremony.list_entries(DecryptionShared)
     monkeypatch.undo()

@@ -9,8 +9,10 @@ from ruvera.crypto.signing import SigningKey
 from ruvera.election.entries import ElectionClosed, Rejection
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
+from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import sign_header
 from ruvera.protocol.shares import compute_share_size
+from ruvera.serialization import encode
 from tests.support.clusters import ScriptedCluster, create_receipt
 
 SERVER_KEY = SigningKey(b"s" * 32)
@@ -90,9 +92,10 @@ def check_retry_is_refused(voters, reason):
     retry.collect_deals()
     for position, voter in retry.members.items():
         assert_refused([voter], retry.build_proposal(retry.members, position), reason)
-    ledger, voter_indexes = retry.ledger, [voter.voter_index for voter in voters]
-    entry = ledger.create_subtotal_entry(ledger.open_cluster(voter_indexes), voter_indexes)
-    assert ledger.append_entry(entry).rejection == Rejection.TOO_FEW_UNEXPOSED
+    draft = encode(retry.deals.build_draft(tuple(retry.members)))
+    state, electorate = retry.ledger.state, retry.ledger.election.electorate
+    with pytest.raises(VerificationError, match=reason):
+        verify_draft(state.manifest, state.election_key, draft, electorate)
 
 
 def test_subtotal_that_falsely_omits_a_voter_leaves_the_voter_exposed(cluster, voters):
@@ -187,7 +190,7 @@ def test_provoked_complaint_reveals_nothing_and_accuses_no_honest_dealer(cluster
 def test_early_close_is_refused(cluster, voters):
     assert_refused(voters, frames.Refused(frames.RefusalReason.CLOSED), "unproven refusal")
     cluster.ledger.count_ballots(range(20, 30))
-    closing = ElectionClosed(term=1, root=cluster.ledger.state.compute_closing_root())
+    closing = ElectionClosed(root=cluster.ledger.state.compute_closing_root())
     assert not cluster.ledger.append_joint_entry(closing, server_indexes=[0]).is_accepted
     assert_refused(voters, cluster.build_exclusion(), "was rejected")
     assert cluster.ledger.append_decryption_share(0).rejection == Rejection.WRONG_PHASE

@@ -23,7 +23,6 @@ from tests.support.clusters import (
     start_exposed_voters,
     start_voters,
 )
-from tests.support.ledgers import attest_subtotal
 from tests.support.strategies import reproducible, rngs
 
 
@@ -163,7 +162,7 @@ def test_timeout_erases_the_choice_and_keeps_the_dealt_attempt(cluster):
 
 def test_invalid_receipts_are_refused(cluster, ledger):
     cluster.assemble_subtotal()
-    ledger.append_entry(attest_subtotal(ledger.election, cluster.subtotal))
+    ledger.append_entry(ledger.attest_subtotal(cluster.subtotal))
     rejected_receipt = create_receipt(ledger, 0)
     cluster.commit_subtotal()
     receipt = create_receipt(ledger, 0)

@@ -137,13 +137,8 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         return max(leaders)[1] if leaders else None
 
     def list_exposed_voters(self) -> list[int]:
-        """Return the voters whom the ledger or any of their own joins marks as exposed."""
-        state = self.get_state()
-        headers = (
-            h
-            for h in self.privacy.joins
-            if h.exposure_count or state.get_exposure_count(h.voter_index)
-        )
+        """Return the voters whom any of their own joins marks as exposed."""
+        headers = (header for header in self.privacy.joins if header.exposure_count)
         return sorted({header.voter_index for header in headers})
 
     def fetch_election_key(self) -> Point | None:

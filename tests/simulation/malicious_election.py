@@ -32,7 +32,6 @@ class MaliciousElection(SimulatedElection):
         self.attacks = set(attacks)
         self.coalition = Coalition({}, self.attacks)
         super().__init__(seed, server_count, grace_s=grace_s)
-        self.privacy.are_on_different_branches = self.ledger.are_on_different_branches
         if malicious_servers and self.attacks & FORKING_ATTACKS:
             self._allow_forks()
 

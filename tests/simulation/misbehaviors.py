@@ -16,7 +16,7 @@ from ruvera.protocol.collectors import DealCollector
 from ruvera.serialization import Record, encode
 from tests.simulation.device_socket import DeviceSocket, Frame
 from tests.simulation.election import SimulatedElection
-from tests.support.ledgers import add_statements
+from tests.support.ledgers import add_signature, add_statements
 
 
 def propose_second_set(election: SimulatedElection) -> None:
@@ -53,15 +53,18 @@ def resubmit_counted_ballots(election: SimulatedElection) -> None:
     """Submit the last stored subtotal again, validly attested, under a new cluster ID."""
     entry, cluster_id = election.ledger.subtotals[-1], election.rng.randbytes(32)
     subtotal = replace(entry.subtotal, cluster_id=cluster_id)
-    digest = compute_subtotal_digest(election.manifest.digest, subtotal, entry.completion_digest)
+    digest = compute_subtotal_digest(
+        election.manifest.digest, subtotal, entry.completion_digest, entry.prefix_digest
+    )
     identities = election.configuration.identities
     attestations = tuple(
         ServerSignature(item.server_index, identities[item.server_index].signing_key.sign(digest))
         for item in entry.attestations
     )
+    opening = ClusterOpened(cluster_id, entry.holders[0], subtotal.voter_indexes, entry.holders)
     _submit_entries(
         election,
-        ClusterOpened(cluster_id, entry.holders[0], subtotal.voter_indexes, entry.holders),
+        add_signature(election.configuration, opening, opening.coordinator),
         replace(entry, subtotal=subtotal, attestations=attestations),
         add_statements(election.configuration, ClusterAborted(cluster_id, None, (), ()), None),
     )

@@ -12,7 +12,6 @@ from ruvera.consensus.store import LedgerStore
 from ruvera.election.entries import Entry, Rejection, SubtotalCommitted, Verdict
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
 from ruvera.ledger.rules import clusters
-from ruvera.ledger.state import ElectionState
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
@@ -88,16 +87,13 @@ def confirm_two_sets() -> Patch:
 
 @contextmanager
 def omit_freshness_rule() -> Iterator[None]:
-    """Treat every voter as unexposed, on the device and in the ledger."""
+    """Treat every voter as unexposed."""
 
     def start_attempt(original: Callable, device: Device) -> None:
         device._state.exposure_count = 0
         original(device)
 
-    with (
-        _wrap_function(Device, "_start_attempt", start_attempt),
-        patch.object(ElectionState, "get_exposure_count", lambda *_: 0),
-    ):
+    with _wrap_function(Device, "_start_attempt", start_attempt):
         yield
 
 

@@ -20,11 +20,13 @@ def follow_unelected_leader() -> Patch:
 
 
 def accept_f_attesters() -> Patch:
-    return patch("ruvera.ledger.rules.clusters.compute_attester_count", attrgetter("fault_limit"))
+    return patch(
+        "ruvera.ledger.rules.admissibility.compute_attester_count", attrgetter("fault_limit")
+    )
 
 
 def close_with_majority() -> Patch:
-    return patch("ruvera.ledger.rules.statements.compute_closing_quorum", attrgetter("majority"))
+    return patch("ruvera.election.manifest.Manifest.quorum", property(attrgetter("majority")))
 
 
 def keep_censoring_leader() -> Patch:

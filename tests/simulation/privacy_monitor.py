@@ -1,7 +1,7 @@
 """Privacy invariants, checked from every frame that devices send and receive."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -53,7 +53,6 @@ class PrivacyMonitor:
     def __init__(self, manifest: Manifest) -> None:
         self.clusters: dict[bytes, ObservedCluster] = {}
         self.joins: dict[frames.JoinHeader, frames.Join] = {}
-        self.are_on_different_branches: Callable[[bytes, bytes], bool] = lambda *_: False
         self._manifest = manifest
         self._rosters: set[frames.Roster] = set()
         self._dealt_clusters: dict[frames.JoinHeader, bytes] = {}
@@ -141,23 +140,21 @@ class PrivacyMonitor:
                 )
 
     def _count_earlier_sums(self, cluster: ObservedCluster, header: frames.JoinHeader) -> int:
-        """Count the voter's sums before `cluster`, and require that `header` states its device's.
+        """Count the sums of the voter's device before `cluster`, and require that `header` does.
 
-        A sum of another device on another branch of a fork is omitted, because neither this device
-        nor this branch's honest servers can know of it. See journal/second-devices.md.
+        The threat model's bound covers only voters who keep to one device.
         """
-        voter, own_count, other_count = header.voter_index, 0, 0
-        for earlier in takewhile(partial(is_not, cluster), self._seats[voter]):
-            if not earlier.is_sum_available or voter not in earlier.certified_voters:
-                continue
-            if earlier.state_stores[voter] is cluster.state_stores[voter]:
-                own_count += 1
-            elif not self.are_on_different_branches(earlier.cluster_id, cluster.cluster_id):
-                other_count += 1
+        voter = header.voter_index
+        own_count = sum(
+            earlier.is_sum_available
+            and voter in earlier.certified_voters
+            and earlier.state_stores[voter] is cluster.state_stores[voter]
+            for earlier in takewhile(partial(is_not, cluster), self._seats[voter])
+        )
         if header.exposure_count < own_count:
             raise ViolationError(
                 "P2",
                 f"sums permit differencing: a device of voter {voter} states the exposure count "
                 f"{header.exposure_count}, expected at least {own_count}",
             )
-        return own_count + other_count
+        return own_count

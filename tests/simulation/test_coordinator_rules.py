@@ -5,7 +5,6 @@ import pytest
 from ruvera.crypto.elgamal import encode_ciphertexts, seal
 from ruvera.crypto.proofs import prove_sealed
 from ruvera.election.entries import ClusterAborted, ClusterReassigned
-from ruvera.ledger.state import ElectionState
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
 from ruvera.node.coordinator.round import Round, Stage
@@ -13,6 +12,7 @@ from ruvera.node.coordinator.supervisor import request_adoption
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol import frames
+from ruvera.protocol.device import Device
 from ruvera.protocol.digests import compute_release_context
 from ruvera.serialization import encode
 from tests.simulation.final_checks import finish_election, wait_for_receipts
@@ -117,7 +117,13 @@ def test_dissolve_that_a_certificate_has_overtaken_is_reconsidered(election):
 
 
 def test_exposed_members_are_trimmed_from_a_set_that_dropouts_unbalanced(election, monkeypatch):
-    monkeypatch.setattr(ElectionState, "get_exposure_count", lambda _, voter: int(voter < 4))
+    start_attempt = Device._start_attempt
+
+    def start_exposed_attempt(device):
+        device._state.exposure_count = int(device._state.voter_index < 4)
+        start_attempt(device)
+
+    monkeypatch.setattr(Device, "_start_attempt", start_exposed_attempt)
     devices = election.add_devices(4 + 14)
     election.add_devices(2, vanish_at=BEFORE_DEAL)
     election.world.run_for(12)

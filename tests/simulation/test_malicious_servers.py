@@ -6,7 +6,11 @@ from unittest.mock import patch
 
 import pytest
 
-from ruvera.election.entries import Entry, Recovered, Rejoined, TermStarted
+from ruvera.election.entries import (
+    ClusterOpened,
+    Entry,
+    Version3Entry,
+)
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.placement import Placement
 from tests.simulation import random_attacks
@@ -49,15 +53,13 @@ def run_attack(server, *attacks):
 def run_fork_across_close():
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
-        heal_fork = election.fork_ledger({2, 3})
+        election.fork_ledger({2, 3})
         election.world.run_for(5)
         devices = election.add_devices(22, region=1) + election.add_devices(22, region=2)
         wait_for_receipts(election, devices)
         election.schedule_close()
         election.world.run_for(2 * GRACE_S)
-        heal_fork()
-        finish_election(election, timeout_s=120)
-        assert election.ledger.has_forked and sum(election.get_state().counts) == 22
+        assert election.ledger.has_forked and not election.ledger.is_closed
 
 
 def run_opening_without_two_servers():
@@ -130,7 +132,7 @@ def test_every_message_and_entry_type_is_forged():
         assert forged_tags >= election.world.hosts[2].runtime._handlers.keys()
         assert forged_types.issuperset(get_args(Entry))
         rejected_types = {type(item[1]) for item in election.ledger.entries if item[2].rejection}
-        assert rejected_types >= set(get_args(Entry)) - {TermStarted, Rejoined, Recovered}
+        assert rejected_types >= set(get_args(Version3Entry))
 
 
 def test_servers_that_a_fork_restarts_after_the_result_report_the_same_result():
@@ -176,14 +178,21 @@ def test_voters_get_receipts_despite_a_malicious_follower(attack):
         run_steady_traffic(election, 240)
 
 
-@pytest.mark.parametrize(
-    ("attacks", "timeout_s"),
-    [
-        ((ServerAttack.INVENT_CLUSTERS,), 30),
-        ((ServerAttack.SEIZE_CLUSTERS, ServerAttack.DISSOLVE_CLUSTERS), 130),
-    ],
-)
-def test_leader_that_spoils_clusters_is_deposed(attacks, timeout_s):
+def test_leader_that_invents_clusters_reserves_no_voter_in_another_servers_name():
+    with create_election(FIRST_LEADER, ServerAttack.INVENT_CLUSTERS) as election:
+        run_steady_traffic(election, 240)
+        verdicts = [
+            verdict
+            for _, entry, verdict in election.ledger.entries
+            if isinstance(entry, ClusterOpened)
+            and entry.coordinator != FIRST_LEADER
+            and entry.cluster_id not in election.privacy.clusters
+        ]
+        assert verdicts and not any(verdict.is_accepted for verdict in verdicts)
+
+
+def test_leader_that_spoils_clusters_is_deposed():
+    attacks, timeout_s = (ServerAttack.SEIZE_CLUSTERS, ServerAttack.DISSOLVE_CLUSTERS), 130
     with create_election(FIRST_LEADER, *attacks) as election:
         leaders = []
         election.world.schedule(timeout_s, lambda: leaders.append(election.find_leader()))

@@ -39,8 +39,6 @@ class TrustMonitor(LedgerMonitor):
         self._commit_times_s: dict[tuple[int, bytes], float] = {}
         self._opening_times_s: dict[bytes, float] = {}
         # The index and content of each cluster's first committed ClusterOpened entry.
-        self._openings: dict[bytes, tuple[int, list[tuple[bytes, bytes]]]] = {}
-        self._preceding_clusters: dict[bytes, set[bytes]] = {}
         self._closing_roots: set[bytes] = set()
 
     def attach_node(self, node: TallyNode) -> None:
@@ -69,13 +67,6 @@ class TrustMonitor(LedgerMonitor):
         is_honest = socket.host.index not in self._malicious_servers
         if is_honest and socket.runtime is socket.host.runtime and not self.may_fork:
             super().check_frame(socket, frame)
-
-    def are_on_different_branches(self, first_id: bytes, second_id: bytes) -> bool:
-        """Return whether honest servers opened each cluster in a ledger that lacked the other."""
-        return self.has_forked and all(
-            cluster_id in self._openings and other_id not in self._preceding_clusters[cluster_id]
-            for cluster_id, other_id in ((first_id, second_id), (second_id, first_id))
-        )
 
     def follow_branch(self, node: TallyNode) -> None:
         """Make `entries` and `subtotals` those that `node` has committed."""
@@ -110,18 +101,6 @@ class TrustMonitor(LedgerMonitor):
                 self.follow_branch(node)
         if verdict.is_accepted:
             self._check_accepted_entry(node, entry)
-            if isinstance(entry, entries.ClusterOpened) and entry.cluster_id not in self._openings:
-                self._record_opening(node, index, entry.cluster_id)
-
-    def _record_opening(self, node: TallyNode, index: int, cluster_id: bytes) -> None:
-        read_entries = node.context.replica.read_entries
-        self._preceding_clusters[cluster_id] = {
-            other_id
-            for other_id, (other_index, pairs) in self._openings.items()
-            if other_index < index
-            and (not self.has_forked or read_entries(other_index, 1) == pairs)
-        }
-        self._openings[cluster_id] = index, read_entries(index, 1)
 
     def _log_entry(self, index: int, pair: tuple[bytes, bytes]) -> None:
         if logger.isEnabledFor(logging.INFO):

@@ -11,6 +11,9 @@ class MemoryClosingStore:
 
     record: ClosingRecord = ClosingRecord()  # noqa: RUF009
 
+    def read_record(self) -> ClosingRecord:
+        return self.record
+
     def update_record(self, update: RecordUpdate) -> bool:
         record = update(self.record)
         self.record = record or self.record

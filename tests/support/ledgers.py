@@ -23,7 +23,6 @@ from ruvera.election.checkpoint import (
 from ruvera.election.entries import Entry, Subtotal, SubtotalCommitted, Verdict
 from ruvera.election.limits import (
     compute_attester_count,
-    compute_closing_quorum,
     compute_holder_count,
 )
 from ruvera.election.manifest import Manifest
@@ -42,33 +41,44 @@ def sign_as_servers(
 
 
 def add_signature(
-    election: TestElection, entry: entries.SignedEntry, server_index: int
+    election: TestElection,
+    entry: entries.SignedEntry,
+    server_index: int,
+    version: int = entries.ENTRY_VERSION,
 ) -> entries.SignedEntry:
     """Return `entry` signed by `server_index`."""
-    digest = entries.compute_entry_digest(election.manifest.digest, entry)
+    digest = entries.compute_entry_digest(election.manifest.digest, entry, version)
     return replace(entry, signature=election.identities[server_index].signing_key.sign(digest))
 
 
 def add_statements(
-    election: TestElection, entry: entries.JointEntry, server_indexes: Iterable[int] | None = None
+    election: TestElection,
+    entry: entries.JointEntry,
+    server_indexes: Iterable[int] | None = None,
+    version: int = entries.ENTRY_VERSION,
 ) -> entries.JointEntry:
     """Return `entry` signed by `server_indexes`, by default a quorum for any entry type."""
     manifest = election.manifest
     if server_indexes is None:
-        server_indexes = range(compute_closing_quorum(manifest))
-    digest = entries.compute_statement_digest(manifest.digest, entry)
+        server_indexes = range(manifest.quorum)
+    digest = entries.compute_statement_digest(manifest.digest, entry, version)
     return replace(entry, statements=sign_as_servers(election, digest, server_indexes))
 
 
 def attest_subtotal(
-    election: TestElection, subtotal: Subtotal, wall_time_s: int = 0
+    election: TestElection,
+    subtotal: Subtotal,
+    prefix_digest: bytes,
+    wall_time_s: int = 0,
+    completion: bytes = b"",
 ) -> SubtotalCommitted:
     """Return the entry that commits `subtotal`, attested and held by the first servers."""
     manifest = election.manifest
-    digest = entries.compute_subtotal_digest(manifest.digest, subtotal)
+    digests = (entries.compute_completion_digest(completion), prefix_digest)
+    digest = entries.compute_subtotal_digest(manifest.digest, subtotal, *digests)
     attestations = sign_as_servers(election, digest, range(compute_attester_count(manifest)))
     holders = tuple(range(compute_holder_count(manifest)))
-    return SubtotalCommitted(subtotal, holders, attestations, wall_time_s)
+    return SubtotalCommitted(subtotal, holders, attestations, wall_time_s, *digests)
 
 
 def create_subtotal(
@@ -110,6 +120,7 @@ class LedgerBuilder:
     def __init__(self, election: TestElection, seed: int = 0) -> None:
         self.election = election
         self.manifest = election.manifest
+        self.version = entries.ENTRY_VERSION
         self.rng = Random(seed)
         self.machine = ElectionMachine(self.manifest)
         self.state = self.machine.committed
@@ -119,18 +130,24 @@ class LedgerBuilder:
     def append_entry(self, entry: Entry) -> Verdict:
         """Append `entry`, after signing a reassignment or an abort that lacks its signatures."""
         if isinstance(entry, entries.ClusterReassigned) and not entry.signature:
-            entry = add_signature(self.election, entry, self.state.leader)
+            entry = add_signature(self.election, entry, self.state.leader, self.version)
         if isinstance(entry, entries.ClusterAborted) and not (
             entry.dissolve_proof or entry.statements
         ):
-            entry = add_statements(self.election, entry, range(self.manifest.fault_limit + 1))
-        return self.append_payload(entries.encode_entry(entry))
+            entry = add_statements(
+                self.election, entry, range(self.manifest.fault_limit + 1), self.version
+            )
+        return self.append_payload(self.encode_entry(entry))
+
+    def encode_entry(self, entry: Entry) -> bytes:
+        is_current = self.version == entries.ENTRY_VERSION
+        return entries.encode_entry(entry, None if is_current else self.version)
 
     def append_joint_entry(
         self, entry: entries.JointEntry, server_indexes: Iterable[int] | None = None
     ) -> Verdict:
         return self.append_payload(
-            entries.encode_entry(add_statements(self.election, entry, server_indexes))
+            self.encode_entry(add_statements(self.election, entry, server_indexes, self.version))
         )
 
     def append_payload(self, payload: bytes) -> Verdict:
@@ -150,7 +167,7 @@ class LedgerBuilder:
 
     def append_dealing(self, dealer: int, dealing: threshold.Dealing | None = None) -> Verdict:
         dealing = dealing or self.create_dealing(dealer)
-        digest = entries.compute_dealing_digest(self.manifest.digest, dealer, dealing)
+        digest = entries.compute_dealing_digest(self.manifest.digest, dealer, dealing, self.version)
         signature = self.election.identities[dealer].signing_key.sign(digest)
         return self.append_entry(entries.KeyDealt(dealer, dealing, signature))
 
@@ -202,7 +219,16 @@ class LedgerBuilder:
     ) -> SubtotalCommitted:
         values = slot_values or [0] * self.manifest.slot_count
         subtotal = create_subtotal(self.state.election_key, cluster_id, voters, values, self.rng)
-        return attest_subtotal(self.election, subtotal, wall_time_s)
+        return self.attest_subtotal(subtotal, wall_time_s)
+
+    def attest_subtotal(
+        self, subtotal: Subtotal, wall_time_s: int = 0, completion: bytes = b""
+    ) -> SubtotalCommitted:
+        """Attest `subtotal` under the prefix of its cluster, or the current one if it has none."""
+        prefix = self.state.open_clusters.get(subtotal.cluster_id, self.state)
+        return attest_subtotal(
+            self.election, subtotal, prefix.prefix_digest, wall_time_s, completion
+        )
 
     def count_ballots(
         self, voters: Sequence[int], slot_values: Sequence[int] | None = None, wall_time_s: int = 0
@@ -219,7 +245,7 @@ class LedgerBuilder:
         return create_dissolve_proof(self.manifest, member_count, signature_count, self.rng)
 
     def append_signed_entry(self, entry: entries.SignedEntry, server_index: int) -> Verdict:
-        return self.append_entry(add_signature(self.election, entry, server_index))
+        return self.append_entry(add_signature(self.election, entry, server_index, self.version))
 
     def append_amendment(self, kind: AmendmentKind, **fields: object) -> Verdict:
         sequence = self.state.amendments.next_sequence
@@ -251,14 +277,13 @@ class LedgerBuilder:
         return self.append_joint_entry(entries.GraceEnded(ended_at_ms))
 
     def close_election(self) -> Verdict:
-        """End the grace, abort every open cluster, and append both closing phases."""
+        """End the grace, abort every open cluster, and append the close."""
         if self.state.grace_ended_index is None:
             self.end_grace()
         for cluster_id in list(self.state.open_clusters):
             self.append_entry(entries.ClusterAborted(cluster_id, None, (), ()))
         root = self.state.compute_closing_root()
-        self.append_joint_entry(entries.ClosePrepared(1, root))
-        return self.append_joint_entry(entries.ElectionClosed(term=1, root=root))
+        return self.append_joint_entry(entries.ElectionClosed(root=root))
 
     def append_decryption_share(self, server_index: int) -> Verdict:
         share = threshold.create_decryption_share(
@@ -313,7 +338,7 @@ def build_complete_ledger(election: TestElection) -> LedgerBuilder:
     ledger.count_ballots(range(12), [5, 4], wall_time_s=1_800_000_000)
     ledger.count_ballots(range(12, 27), [7, 2], wall_time_s=1_900_000_000)
     ledger.append_signed_entry(entries.AbortRequested(ledger.open_cluster(range(26, 40)), 0), 0)
-    ledger.append_recovery(range(3))
+    ledger.append_recovery(range(election.manifest.quorum))
     for server in range(3):
         ledger.report_downtime(server, 100, 200)
     ledger.append_amendment(AmendmentKind.ADD, voter_index=40, public_key=bytes(32))

@@ -271,19 +271,21 @@ class MaliciousServer:
         holders = tuple(self._coalition.signing_keys)
         opening = entries.ClusterOpened(subtotal.cluster_id, self.server_index, voters, holders)
         self._submit_entry(self._sign_record(opening))
-        digest = entries.compute_subtotal_digest(manifest.digest, subtotal)
+        digests = (bytes(32), self._context.state.prefix_digest)
+        digest = entries.compute_subtotal_digest(manifest.digest, subtotal, *digests)
         for repeat_count in (1, manifest.majority):
             attestations = self._coalition.sign_digest(digest) * repeat_count
-            self._submit_entry(entries.SubtotalCommitted(subtotal, holders, attestations, 0))
+            self._submit_entry(
+                entries.SubtotalCommitted(subtotal, holders, attestations, 0, *digests)
+            )
 
     def _forge_close(self) -> None:
-        state, term = self._context.state, self._context.replica.term
+        state = self._context.state
         root = state.compute_closing_root()
         transitions = [
             entries.GraceStarted(entries.convert_to_ms(state.closes_at_s)),
             entries.GraceEnded(entries.convert_to_ms(state.compute_grace_end_s())),
-            entries.ClosePrepared(term, root),
-            entries.ElectionClosed(term=term, root=root),
+            entries.ElectionClosed(root=root),
         ]
         self._submit_entry(self._sign_record(self._rng.choice(transitions)))
 

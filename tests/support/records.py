@@ -25,7 +25,7 @@ from ruvera.protocol.frames import JoinHeader, SealedBallot
 from ruvera.protocol.join import seal_ballot, sign_header
 from ruvera.protocol.roster import Cluster, derive_cluster
 from ruvera.serialization import encode
-from tests.support.ledgers import LedgerBuilder, attest_subtotal
+from tests.support.ledgers import LedgerBuilder
 
 
 @dataclass(frozen=True)
@@ -68,10 +68,11 @@ def create_evidence(
     return subtotal, evidence.encode_evidence(draft, completion)
 
 
-def commit_subtotal(ledger: LedgerBuilder, subtotal: Subtotal) -> None:
-    """Append the two entries that count `subtotal`."""
+def commit_subtotal(ledger: LedgerBuilder, subtotal: Subtotal, data: bytes = b"") -> None:
+    """Append the two entries that count `subtotal`, whose evidence is `data`."""
     ledger.open_cluster(subtotal.voter_indexes, subtotal.cluster_id)
-    assert ledger.append_entry(attest_subtotal(ledger.election, subtotal)).is_accepted
+    completion = evidence.decode_evidence(data).completion if data else b""
+    assert ledger.append_entry(ledger.attest_subtotal(subtotal, completion=completion)).is_accepted
 
 
 @dataclass(frozen=True)

@@ -147,7 +147,7 @@ class LedgerReplay:
         elif isinstance(entry, DecryptionShared) and not self.state.decryption_shares:
             yield "either this share or the set of subtotals that it decrypts was changed"
             yield from _describe_open_clusters(self._clusters_open_at_close)
-        elif isinstance(entry, ClosePrepared):
+        elif isinstance(entry, ClosePrepared | ElectionClosed):
             yield from _describe_open_clusters(list(self.state.open_clusters))
 
     def _diagnose_subtotal(self, subtotal: Subtotal) -> Iterator[str]:

@@ -5,7 +5,6 @@ from math import ceil, inf
 
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Acknowledgement
-from ruvera.election.limits import compute_closing_quorum
 
 LIVE_TIMEOUT_S = 1.5
 QUORUM_TIMEOUT_S = 2.5
@@ -68,7 +67,7 @@ class FailureDetector:
         """
         servers = [index for index, end_s in enumerate(self._live_until_s) if now_s < end_s]
         fast_servers = [index for index in servers if index not in self._slow_disk_servers]
-        has_enough = len(fast_servers) >= compute_closing_quorum(self._context.manifest)
+        has_enough = len(fast_servers) >= self._context.manifest.quorum
         return tuple(fast_servers if has_enough else servers)
 
     def list_lagging_servers(self, live_servers: Collection[int], now_s: float) -> tuple[int, ...]:
@@ -99,7 +98,7 @@ class FailureDetector:
         if (
             self._context.disk_monitor.is_slow
             and self._context.server_index not in live_servers
-            and len(live_servers) >= compute_closing_quorum(self._context.manifest)
+            and len(live_servers) >= self._context.manifest.quorum
         ):
             return False
         contact_count = sum(contact_s > oldest_s for contact_s in self._last_contact_s)

@@ -11,7 +11,7 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import PUBLIC_KEY_SIZE, SigningKey, verify_signature
 from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
 from ruvera.errors import VerificationError
-from ruvera.serialization import Index, Record, Signature
+from ruvera.serialization import Index, Record, Signature, encode
 
 # 3000-01-01, which every date library can format.
 MAX_CLOSES_AT_S = 32_503_680_000
@@ -113,12 +113,15 @@ def verify_extension(manifest: Manifest, extension: Amended | None) -> float:
 class AmendmentLog:
     """The accepted amendments in order, and their effect.
 
-    Voter indexes are less than `index_count`. `member_count` excludes the removed members.
+    Voter indexes are less than `index_count`. `member_count` excludes the removed members, and
+    `keyless_voters` are those and the ones with a revoked code. `digest` identifies `entries`.
     """
 
     def __init__(self, manifest: Manifest, amendments: Iterable[Amended] = ()) -> None:
         self.manifest = manifest
         self.entries: list[Amended] = []
+        self.digest = manifest.digest
+        self.keyless_voters: set[int] = set()
         self.latest_extension: Amended | None = None
         self.index_count = self.member_count = manifest.roll_size
         self.counts: Counter[AmendmentKind] = Counter(dict.fromkeys(AmendmentKind, 0))
@@ -175,12 +178,17 @@ class AmendmentLog:
     def append(self, amendment: Amended) -> None:
         """Apply the accepted `amendment`."""
         self.entries.append(amendment)
+        self.digest = hash_fields("amendments", self.digest, encode(amendment))
         self.counts[amendment.kind] += 1
         if amendment.kind is AmendmentKind.EXTEND:
             self.latest_extension = amendment
             return
         voter_index = amendment.voter_index
         self._histories[voter_index] = (*self.get_history(voter_index), amendment)
+        if amendment.public_key:
+            self.keyless_voters.discard(voter_index)
+        else:
+            self.keyless_voters.add(voter_index)
         if amendment.kind is AmendmentKind.ADD:
             self.index_count += 1
             self.member_count += 1

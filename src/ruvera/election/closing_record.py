@@ -5,13 +5,15 @@ A data directory may be lost or restored from a backup, so these promises are st
 
 import fcntl
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Protocol
 
 import msgspec
 from msgspec.structs import replace
 
+from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.files import (
     decode_versioned_json,
     encode_json_document,
@@ -21,49 +23,39 @@ from ruvera.election.files import (
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
 
-CLOSING_RECORD_VERSION = 1
+CLOSING_RECORD_VERSION = 2
 _FILE_PREFIX = "election-"
 
 
 class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Each method returns the record to store before the action, or None if it is forbidden.
 
-    The server has signed no closing root but `root` from `first_term` on, and nothing after
-    `last_term`. `locked_term` is the latest term in which it signed the commit of `root`.
+    `root` is the only closing root that the server signs. `certificate` commits a ledger in which
+    that root is final, and the server signs no log without it.
     """
 
     version: int = CLOSING_RECORD_VERSION
     root: Bytes32 | None = None
-    first_term: int = 0
-    last_term: int = -1
-    locked_term: int | None = None
+    certificate: Checkpoint | None = None
     decrypted_root: Bytes32 | None = None
 
-    def prepare_root(
-        self, root: bytes, term: int, certificate_term: int | None
-    ) -> "ClosingRecord | None":
-        """Prepare `root` in `term`. `certificate_term` is that of its prepare certificate."""
-        if root == self.root:
-            is_allowed = term >= self.first_term
-            return replace(self, last_term=max(term, self.last_term)) if is_allowed else None
-        is_locked = self.locked_term is not None and (
-            certificate_term is None or certificate_term <= self.locked_term
-        )
-        if is_locked or term <= self.last_term:
+    def sign_root(self, root: bytes, certificate: Checkpoint) -> "ClosingRecord | None":
+        """Sign `root`, and never another one. The first `certificate` is kept."""
+        if not {self.root, self.decrypted_root} <= {None, root}:
             return None
-        first_term = self.last_term + 1
-        return replace(self, root=root, first_term=first_term, last_term=term, locked_term=None)
-
-    def commit_root(self, root: bytes, certificate_term: int) -> "ClosingRecord | None":
-        """Lock `root`, which has a prepare certificate of `certificate_term`."""
-        record = self.prepare_root(root, certificate_term, certificate_term)
-        if record is None:
-            return None
-        return replace(record, locked_term=max(certificate_term, record.locked_term or 0))
+        return replace(self, root=root, certificate=self.certificate or certificate)
 
     def decrypt_root(self, root: bytes) -> "ClosingRecord | None":
         """Release the decryption share of `root`, and never of another one."""
         return replace(self, decrypted_root=root) if self.decrypted_root in (None, root) else None
+
+
+class _StoredRecord(ClosingRecord, frozen=True):
+    """A file of either version. In version 1, `root` binds only if it has a `locked_term`."""
+
+    first_term: int = 0
+    last_term: int = -1
+    locked_term: int | None = None
 
 
 RecordUpdate = Callable[[ClosingRecord], ClosingRecord | None]
@@ -71,6 +63,9 @@ RecordUpdate = Callable[[ClosingRecord], ClosingRecord | None]
 
 class ClosingStore(Protocol):
     """The durable ClosingRecord of one server and one election."""
+
+    def read_record(self) -> ClosingRecord:
+        """Return the stored record."""
 
     def update_record(self, update: RecordUpdate) -> bool:
         """Durably replace the record with the result of `update`, or return False if it is None."""
@@ -83,36 +78,57 @@ class FileClosingStore:
         self._path = key_directory / f"{_FILE_PREFIX}{manifest_digest.hex()}.json"
 
     def register_election(self) -> None:
-        """Create or rewrite the file, so that an unwritable directory is noticed before close."""
+        """Create or rewrite the file, so that an unwritable directory is noticed before close.
+
+        An existing file keeps its bytes, so the release that wrote it can still read it.
+        """
         try:
-            self.update_record(lambda record: record)
+            with self._lock_directory():
+                data = encode_json_document(self.read_record())
+                self._write_file(self._path.read_bytes() if self._path.exists() else data)
         except OSError as error:
             raise InputError(
                 f"cannot write {self._path}: {error.strerror}; the server needs write access to "
                 "its key directory, where it records what it signs at close"
             ) from error
 
-    def update_record(self, update: RecordUpdate) -> bool:
-        """Implement ClosingStore, also for several processes that share the directory."""
-        directory_descriptor = os.open(self._path.parent, os.O_RDONLY)
-        try:
-            fcntl.flock(directory_descriptor, fcntl.LOCK_EX)
-            record = update(self._read_record())
-            if record is not None:
-                temporary_path = self._path.with_suffix(".tmp")
-                temporary_path.unlink(missing_ok=True)
-                write_new_file(temporary_path, encode_json_document(record))
-                temporary_path.replace(self._path)
-                os.fsync(directory_descriptor)
-            return record is not None
-        finally:
-            os.close(directory_descriptor)
-
-    def _read_record(self) -> ClosingRecord:
+    def read_record(self) -> ClosingRecord:
+        """Implement ClosingStore."""
         if not self._path.exists():
             return ClosingRecord()
         data = read_bounded_file(self._path, "closing record")
-        return decode_versioned_json(data, ClosingRecord, CLOSING_RECORD_VERSION, str(self._path))
+        stored = decode_versioned_json(data, _StoredRecord, CLOSING_RECORD_VERSION, str(self._path))
+        is_binding = stored.version > 1 or stored.locked_term is not None
+        return ClosingRecord(
+            root=stored.root if is_binding else None,
+            certificate=stored.certificate,
+            decrypted_root=stored.decrypted_root,
+        )
+
+    def update_record(self, update: RecordUpdate) -> bool:
+        """Implement ClosingStore, also for several processes that share the directory."""
+        with self._lock_directory():
+            record = update(self.read_record())
+            if record is not None:
+                self._write_file(encode_json_document(record))
+        return record is not None
+
+    @contextmanager
+    def _lock_directory(self) -> Iterator[None]:
+        """Exclude other processes during the block, and make its renames durable."""
+        directory_descriptor = os.open(self._path.parent, os.O_RDONLY)
+        try:
+            fcntl.flock(directory_descriptor, fcntl.LOCK_EX)
+            yield
+            os.fsync(directory_descriptor)
+        finally:
+            os.close(directory_descriptor)
+
+    def _write_file(self, data: bytes) -> None:
+        temporary_path = self._path.with_suffix(".tmp")
+        temporary_path.unlink(missing_ok=True)
+        write_new_file(temporary_path, data)
+        temporary_path.replace(self._path)
 
 
 def list_registered_elections(key_directory: Path) -> set[str]:

@@ -14,7 +14,9 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, encode
 
-ENTRY_VERSION = 2
+ENTRY_VERSION = 3
+# The entries of consensus keep this version under every manifest.
+CONSENSUS_ENTRY_VERSION = 2
 COMMITMENT_DIGEST_SIZE = 32
 
 VoterIndexes = Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
@@ -39,7 +41,7 @@ class Rejoined(Record, frozen=True, tag="rejoined"):
 
 
 class Recovered(Record, frozen=True, tag="recovered"):
-    """A majority's operators resumed the ledger in `term`. `index` is this entry's own."""
+    """A quorum's operators resumed the ledger in `term`. `index` is this entry's own."""
 
     term: Index
     index: Index
@@ -79,8 +81,7 @@ class ElectionOpened(Record, frozen=True, tag="election_opened"):
 class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
     """Reserves the free voters among `voter_indexes`. The verdict lists the others.
 
-    `lobby` formed the roster; None means the coordinator. Only the leader always verifies the
-    coordinator's `signature`. The other servers do so if the cluster is slow or aborted.
+    `lobby` formed the roster; None means the coordinator, who signs the entry.
     """
 
     cluster_id: Bytes32
@@ -119,7 +120,8 @@ class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
     """Counts a subtotal. `wall_time_s`, the coordinator's Unix time, only feeds the turnout.
 
     With the subtotal's `draft_digest`, `completion_digest` identifies the attested evidence.
-    Version 1 entries have none.
+    `prefix_digest` names the election key and the amendments under which it was verified.
+    Only older versions lack these two.
     """
 
     subtotal: Subtotal
@@ -127,10 +129,11 @@ class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
     attestations: tuple[ServerSignature, ...]
     wall_time_s: int
     completion_digest: Bytes32 | None = None
+    prefix_digest: Bytes32 | None = None
 
 
 class RosterRecorded(Record, frozen=True, tag="roster_recorded"):
-    """The encoded Roster frame of an open cluster, which proves that `voter_indexes` joined."""
+    """Only in version 2: an encoded Roster frame, which proves that `voter_indexes` joined."""
 
     cluster_id: Bytes32
     voter_indexes: VoterIndexes
@@ -150,7 +153,7 @@ class AbortRequested(Record, frozen=True, tag="abort_requested"):
 class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
     """Frees a cluster's voters.
 
-    Without a valid `dissolve_proof` it exposes them, and needs `statements` that it has stalled.
+    Without a valid `dissolve_proof` it needs `statements` that it has stalled.
     """
 
     cluster_id: Bytes32
@@ -185,7 +188,7 @@ class GraceEnded(Record, frozen=True, tag="grace_ended"):
 
 
 class ClosePrepared(Record, frozen=True, tag="close_prepared"):
-    """The prepare certificate: a closing quorum's statements on the closing `root` in `term`."""
+    """Only in version 2: the first of two rounds of statements on the closing `root`."""
 
     term: Index
     root: Bytes32
@@ -193,9 +196,9 @@ class ClosePrepared(Record, frozen=True, tag="close_prepared"):
 
 
 class ElectionClosed(Record, frozen=True, tag="election_closed"):
-    """The commit certificate: a closing quorum has locked the `root` prepared in `term`.
+    """A quorum's statements on the closing `root`. Each server signs only one root.
 
-    In version 1 it has only a majority's clock statements, and aborts every open cluster.
+    Only version 2 uses `term`. Version 1 has no `root` either, and aborts every open cluster.
     """
 
     statements: Statements = ()
@@ -210,10 +213,10 @@ class DecryptionShared(Record, frozen=True, tag="decryption_shared"):
     share: bytes
 
 
-Version1Entry = (
-    TermStarted
-    | Rejoined
-    | KeyDealt
+# Only a leader creates these.
+ConsensusEntry = TermStarted | Rejoined | Recovered
+_CommonEntry = (
+    KeyDealt
     | DealerAccused
     | KeyShareConfirmed
     | ElectionOpened
@@ -224,17 +227,11 @@ Version1Entry = (
     | ElectionClosed
     | DecryptionShared
 )
-Entry = (
-    Version1Entry
-    | Recovered
-    | Amended
-    | RosterRecorded
-    | AbortRequested
-    | DowntimeReported
-    | GraceStarted
-    | GraceEnded
-    | ClosePrepared
-)
+_AddedInVersion2 = Amended | AbortRequested | DowntimeReported | GraceStarted | GraceEnded
+Version1Entry = TermStarted | Rejoined | _CommonEntry
+Version2Entry = ConsensusEntry | _CommonEntry | _AddedInVersion2 | RosterRecorded | ClosePrepared
+Version3Entry = _CommonEntry | _AddedInVersion2
+Entry = Version2Entry | Version3Entry
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
 # The entries that carry several servers' signatures on `compute_statement_digest`.
@@ -262,6 +259,7 @@ class Rejection(StrEnum):
     WRONG_ROOT = "wrong_root"
     SUSPENDED = "suspended"
     TOO_MANY_CLUSTERS = "too_many_clusters"
+    WRONG_PREFIX = "wrong_prefix"
 
 
 class Verdict(Record, frozen=True):
@@ -281,21 +279,27 @@ class Verdict(Record, frozen=True):
         return self.rejection is None
 
 
-# Version 2 appended fields, with defaults, to these types.
-_VERSION_1_FIELD_COUNTS: dict[type[Entry], int] = {
-    TermStarted: 2,
-    Rejoined: 2,
-    ElectionOpened: 1,
-    ClusterOpened: 4,
-    ClusterReassigned: 3,
-    SubtotalCommitted: 4,
-    ClusterAborted: 4,
-    ElectionClosed: 1,
+# By version, the types to which a later version appended fields with defaults.
+_FIELD_COUNTS: dict[int, dict[type[Entry], int]] = {
+    1: {
+        TermStarted: 2,
+        Rejoined: 2,
+        ElectionOpened: 1,
+        ClusterOpened: 4,
+        ClusterReassigned: 3,
+        SubtotalCommitted: 4,
+        ClusterAborted: 4,
+        ElectionClosed: 1,
+    },
+    2: {SubtotalCommitted: 5},
+    3: {},
 }
 _ENTRY_DECODERS: dict[int, Decoder[Entry]] = {
     1: Decoder(Version1Entry, "ledger entry"),
-    2: Decoder(Entry, "ledger entry"),
+    2: Decoder(Version2Entry, "ledger entry"),
+    3: Decoder(Version3Entry, "ledger entry"),
 }
+_ARRAY_DECODER: Decoder[list[msgspec.Raw]] = Decoder(list[msgspec.Raw], "ledger entry")
 _VERDICT_DECODER: Decoder[Verdict] = Decoder(Verdict, "verdict")
 
 
@@ -306,12 +310,14 @@ def get_entry_version(payload: bytes) -> int:
 
 def get_entry_fields(entry: Entry, version: int) -> dict[str, Any]:
     """Return the fields that `entry` has in `version`, in their encoded order."""
-    field_count = _VERSION_1_FIELD_COUNTS.get(type(entry)) if version == 1 else None
+    field_count = _FIELD_COUNTS[version].get(type(entry))
     return {name: getattr(entry, name) for name in entry.__struct_fields__[:field_count]}
 
 
-def encode_entry(entry: Entry, version: int = ENTRY_VERSION) -> bytes:
-    """Return the payload of `entry`: one version byte, then MessagePack."""
+def encode_entry(entry: Entry, version: int | None = None) -> bytes:
+    """Return the payload of `entry`: the byte `version`, by default its latest, and MessagePack."""
+    if version is None:
+        version = CONSENSUS_ENTRY_VERSION if isinstance(entry, ConsensusEntry) else ENTRY_VERSION
     values = get_entry_fields(entry, version).values()
     return bytes([version]) + encode([entry.__struct_config__.tag, *values])
 
@@ -324,11 +330,19 @@ def decode_entry(payload: bytes) -> Entry:
             f"unsupported ledger entry version {version}; expected 1 to {ENTRY_VERSION}"
         )
     entry = _ENTRY_DECODERS[version].decode(payload[1:])
-    # Replicas recognize the entries that only a leader may create by their first bytes.
-    is_leader_entry = isinstance(entry, (TermStarted, Rejoined, Recovered))
-    if is_leader_entry and payload != encode_entry(entry, version):
-        raise VerificationError(f"{type(entry).__name__} entry is not canonically encoded")
+    if version < ENTRY_VERSION:
+        _verify_older_encoding(entry, version, payload)
     return entry
+
+
+def _verify_older_encoding(entry: Entry, version: int, payload: bytes) -> None:
+    # Replicas recognize the entries that only a leader may create by their first bytes.
+    if isinstance(entry, ConsensusEntry) and payload != encode_entry(entry, version):
+        raise VerificationError(f"{type(entry).__name__} entry is not canonically encoded")
+    if isinstance(entry, SubtotalCommitted):
+        _tag, *fields = _ARRAY_DECODER.decode(payload[1:])
+        if len(fields) > _FIELD_COUNTS[2][SubtotalCommitted]:
+            raise VerificationError(f"a subtotal of version {version} has no prefix_digest")
 
 
 def try_decode_entry(payload: bytes) -> Entry | None:
@@ -355,16 +369,20 @@ def compute_completion_digest(completion: bytes) -> bytes:
 
 
 def compute_subtotal_digest(
-    manifest_digest: bytes, subtotal: Subtotal, completion_digest: bytes | None = None
+    manifest_digest: bytes, subtotal: Subtotal, completion_digest: bytes, prefix_digest: bytes
 ) -> bytes:
     """Return the message that a server signs after it verified and stored the evidence."""
-    optional_fields = () if completion_digest is None else (completion_digest,)
-    return hash_fields("subtotal", manifest_digest, encode(subtotal), *optional_fields)
+    domain = _select_domain("subtotal", ENTRY_VERSION)
+    return hash_fields(domain, manifest_digest, encode(subtotal), completion_digest, prefix_digest)
 
 
-def compute_dealing_digest(manifest_digest: bytes, dealer: int, dealing: Dealing) -> bytes:
+def compute_dealing_digest(
+    manifest_digest: bytes, dealer: int, dealing: Dealing, version: int = ENTRY_VERSION
+) -> bytes:
     """Return the message that `dealer` signs to publish `dealing`."""
-    return hash_fields("key-dealing", manifest_digest, dealer, encode(dealing))
+    return hash_fields(
+        _select_domain("key-dealing", version), manifest_digest, dealer, encode(dealing)
+    )
 
 
 def compute_key_context(manifest_digest: bytes, server_index: int) -> bytes:
@@ -377,31 +395,33 @@ def compute_recovery_digest(manifest_digest: bytes, term: int, index: int) -> by
     return hash_fields("recovery", manifest_digest, term, index)
 
 
-def compute_entry_digest(manifest_digest: bytes, entry: SignedEntry) -> bytes:
+def compute_entry_digest(
+    manifest_digest: bytes, entry: SignedEntry, version: int = ENTRY_VERSION
+) -> bytes:
     """Return the message that `entry.signature` signs: all the other fields."""
     unsigned_entry = msgspec.structs.replace(entry, signature=b"")
-    return hash_fields("entry", manifest_digest, encode(unsigned_entry))
+    return hash_fields(_select_domain("entry", version), manifest_digest, encode(unsigned_entry))
 
 
-def verify_signed_entry(manifest: Manifest, entry: SignedEntry, signer: int) -> None:
+def verify_signed_entry(manifest: Manifest, entry: SignedEntry, signer: int, version: int) -> None:
     """Raise VerificationError unless the server `signer` signed `entry`."""
-    digest = compute_entry_digest(manifest.digest, entry)
+    digest = compute_entry_digest(manifest.digest, entry, version)
     verify_server_signature(manifest, signer, digest, entry.signature)
 
 
-def is_signed_by_coordinator(manifest: Manifest, entry: ClusterOpened) -> bool:
-    """Return whether `entry` has the signature of the coordinator that it names."""
-    try:
-        verify_signed_entry(manifest, entry, entry.coordinator)
-    except VerificationError:
-        return False
-    return True
-
-
-def compute_statement_digest(manifest_digest: bytes, entry: JointEntry) -> bytes:
+def compute_statement_digest(
+    manifest_digest: bytes, entry: JointEntry, version: int = ENTRY_VERSION
+) -> bytes:
     """Return the message that each of `entry.statements` signs: all the other fields."""
     unsigned_entry = msgspec.structs.replace(entry, statements=())
-    return hash_fields("statement", manifest_digest, encode(unsigned_entry))
+    return hash_fields(
+        _select_domain("statement", version), manifest_digest, encode(unsigned_entry)
+    )
+
+
+def _select_domain(name: str, version: int) -> str:
+    """Return the hash domain of a signature, so that none is valid under newer rules."""
+    return name if version < ENTRY_VERSION else f"{name}-{version}"
 
 
 def convert_to_ms(time_s: float) -> int:

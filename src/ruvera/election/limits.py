@@ -64,8 +64,3 @@ def compute_opening_quorum(manifest: Manifest) -> int:
     The honest servers among them can decrypt the result without the others.
     """
     return max(compute_version_1_opening_quorum(manifest), manifest.majority + manifest.fault_limit)
-
-
-def compute_closing_quorum(manifest: Manifest) -> int:
-    """Return how many servers sign each closing phase. Two quorums share over 2f servers."""
-    return (manifest.server_count + 2 * manifest.fault_limit) // 2 + 1

@@ -12,7 +12,7 @@ import msgspec
 from ruvera.election.manifest import MajorityRule, Manifest, Rules, TieRule
 from ruvera.errors import VerificationError
 
-RESULT_VERSION = 2
+RESULT_VERSION = 3
 
 
 class Decision(Enum):

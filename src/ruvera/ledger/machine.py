@@ -4,18 +4,18 @@ from collections import deque
 from collections.abc import Callable
 
 from ruvera.election.entries import (
-    ClusterOpened,
+    ENTRY_VERSION,
     Entry,
     Verdict,
     decode_verdict,
     encode_verdict,
     get_entry_version,
-    is_signed_by_coordinator,
     try_decode_entry,
 )
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InvariantError
+from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.ledger.rules import judge_entry
+from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState
 
 Listener = Callable[[int, Entry, Verdict], None]
@@ -46,20 +46,43 @@ class ElectionMachine:
         """
         self._listeners.append(listener)
 
-    def is_admissible(self, payload: bytes) -> bool:
-        """Return whether a leader may append a peer's `payload` without answering for it."""
-        entry, manifest = try_decode_entry(payload), self.committed.manifest
-        return not isinstance(entry, ClusterOpened) or is_signed_by_coordinator(manifest, entry)
+    def verify_upgrade(self) -> None:
+        """Raise InputError if the replayed log is an older release's unfinished close.
 
-    def append(self, payload: bytes, known_verdict: bytes | None = None) -> bytes:
+        Its servers may have signed or decrypted under rules that this release does not follow.
+        """
+        state = self._speculative
+        is_closing = state.grace_ended_index is not None or state.closed_index is not None
+        is_finished = len(state.decryption_shares) >= state.manifest.majority
+        if state.min_entry_version < ENTRY_VERSION and is_closing and not is_finished:
+            raise InputError(
+                "voting ended under an earlier release, and this server's ledger has no result "
+                "yet. Run that release on every server until `ruvera result` succeeds, and "
+                "upgrade then. If the other servers already have the result, start this one "
+                "with an empty data directory, without `ruvera init`"
+            )
+
+    def is_admissible(self, payload: bytes) -> bool:
+        """Return whether `payload` passes the checks that `is_vouched` skips, in any state."""
+        entry, version = try_decode_entry(payload), get_entry_version(payload)
+        try:
+            verify_admissibility(self.committed.manifest, entry, version)
+        except VerificationError:
+            return False
+        return True
+
+    def append(
+        self, payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+    ) -> bytes:
         """Append `payload`, which may be arbitrary bytes, and return its encoded verdict.
 
-        `known_verdict` skips the rules and their signature checks. Pass only a verdict that this
-        server computed after the same prefix, or one that a majority checkpoint covers.
+        `known_verdict` skips the rules. Pass only a verdict that this server computed after the
+        same prefix, or one that a certificate of that prefix covers. `is_vouched` states that an
+        honest server found `payload` admissible, and never changes the verdict.
         """
         entry, version = try_decode_entry(payload), get_entry_version(payload)
         if known_verdict is None:
-            verdict = judge_entry(self._speculative, entry, version)
+            verdict = judge_entry(self._speculative, entry, version, is_vouched)
         else:
             verdict = decode_verdict(known_verdict)
         self._speculative.apply_entry(entry, verdict, version)

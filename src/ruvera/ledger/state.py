@@ -34,11 +34,11 @@ from ruvera.election.entries import (
     SubtotalCommitted,
     TermStarted,
     Verdict,
-    is_signed_by_coordinator,
 )
-from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_closing_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
+from ruvera.ledger.incidents import IncidentCounts
+from ruvera.ledger.legacy_state import LegacyState
 from ruvera.ledger.outages import Outage, OutageLog, compute_grace_end_s
 from ruvera.ledger.suspensions import (
     DISSOLVE_SCORE,
@@ -48,11 +48,6 @@ from ruvera.ledger.suspensions import (
 )
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 
-MAX_INCIDENT_COUNT = 255
-# A malicious server can open and abort clusters of voters who never joined. The budgets of f
-# servers cover one in this many voters, so sets can still be balanced. The exposures of the voters
-# in a recorded roster need no budget.
-VOTERS_PER_BUDGETED_INCIDENT = 25
 # An abort names the most reported dealers first. Any others are reported in their next cluster.
 MAX_REPORTS_PER_ABORT = 4
 
@@ -61,8 +56,9 @@ _MUTABLE_TYPES = (
     list,
     set,
     array,
-    bytearray,
     AmendmentLog,
+    IncidentCounts,
+    LegacyState,
     OutageLog,
     EncryptedTotal,
     TurnoutHistogram,
@@ -81,8 +77,8 @@ class Phase(Enum):
 class OpenCluster(NamedTuple):
     """A cluster that is neither committed nor aborted. `epoch` counts its reassignments.
 
-    An adopted cluster has no `opening`. `opening_leader` is the leader that admitted that entry.
-    `joined_voters` is empty until the roster is recorded.
+    An adopted cluster has no `opening`. `prefix_digest` is that of the state at the opening, from
+    which on the keys of `reserved_voters` cannot change.
     """
 
     coordinator: int
@@ -90,8 +86,7 @@ class OpenCluster(NamedTuple):
     reserved_voters: tuple[int, ...] = ()
     holders: tuple[int, ...] = ()
     opening: ClusterOpened | None = None
-    opening_leader: int = 0
-    joined_voters: tuple[int, ...] = ()
+    prefix_digest: bytes = bytes(32)
 
 
 class Recovery(NamedTuple):
@@ -111,8 +106,9 @@ class ElectionState:
         self.manifest = manifest
         self.size = 0
         self.phase = Phase.KEY_GENERATION
-        # Version 1 entries have weaker rules, so a ledger never returns to them.
+        # Older entries have weaker rules, so a ledger never returns to them.
         self.min_entry_version = min(manifest.version, ENTRY_VERSION)
+        self.legacy = LegacyState(manifest)
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
         self._term = 0
@@ -123,10 +119,12 @@ class ElectionState:
         self.confirmed_servers: set[int] = set()
         self.election_key: Point | None = None
         self.opened_index: int | None = None
+        # Identifies all that the validity of evidence depends on: the key and the amendments.
+        self.prefix_digest = b""
 
         self.open_clusters: dict[bytes, OpenCluster] = {}
         self.abort_requests: dict[bytes, AbortRequested] = {}
-        # These three cover the clusters that have a version 2 ClusterOpened entry.
+        # These three cover the clusters that have a ClusterOpened entry of version 2 or later.
         self.opening_counts: Counter[int] = Counter()  # the open ones, by first coordinator
         self.abort_count = 0
         self._failure_scores = FailureScores(manifest.fault_limit)
@@ -138,11 +136,8 @@ class ElectionState:
 
         self._reserving_clusters: dict[int, bytes] = {}
         self._receipt_indexes = array("i", [-1]) * manifest.roll_size
-        self._exposure_counts = bytearray(manifest.roll_size)
-        self._absence_counts = bytearray(manifest.roll_size)
-        self._report_counts = bytearray(manifest.roll_size)
-        # By the server that is responsible, and the kind of count.
-        self._incident_totals: Counter[tuple[int, str]] = Counter()
+        self._absences = IncidentCounts(manifest)
+        self._reports = IncidentCounts(manifest)
 
         self.outage_log = OutageLog(manifest)
         self.grace_started_index: int | None = None
@@ -152,8 +147,8 @@ class ElectionState:
         self.grace_ballot_count = 0
         self._grace_clusters: set[bytes] = set()
 
-        self.prepared_term: int | None = None
         self.closed_index: int | None = None
+        self.closing_entry: ElectionClosed | None = None
         self.decryption_shares: dict[int, bytes] = {}
         self.counts: tuple[int, ...] | None = None
         self.decryption_error: str | None = None
@@ -182,19 +177,6 @@ class ElectionState:
     def is_total_final(self) -> bool:
         """Whether the grace and every cluster have ended, so that no subtotal can follow."""
         return self.grace_ended_index is not None and not self.open_clusters
-
-    @property
-    def closing_quorum(self) -> int:
-        """How many servers sign each closing phase. After a recovery, how many of its signers.
-
-        That is a bare majority only if few more recovered, so any two quorums still share an
-        honest server.
-        """
-        manifest = self.manifest
-        if not self.recoveries:
-            return compute_closing_quorum(manifest)
-        signer_count = len(self.recoveries[-1].signers)
-        return max(manifest.majority, signer_count // 2 + manifest.fault_limit + 1)
 
     def compute_grace_end_s(self, unreported_outages: Iterable[Outage] = ()) -> float:
         """Return the Unix time at which the grace ends, unless it is paused or extended again."""
@@ -230,37 +212,29 @@ class ElectionState:
         """Return the ledger index of the entry that committed or aborted the cluster, if any."""
         return self._cluster_end_indexes.get(cluster_id)
 
-    def needs_roster(self, cluster_id: bytes) -> bool:
-        """Return whether, without RosterRecorded, an abort might not count the exposures."""
-        cluster = self.open_clusters.get(cluster_id)
-        if cluster is None or cluster.opening is None or cluster.joined_voters:
-            return False
-        coordinator, voter_count = cluster.opening.coordinator, len(cluster.reserved_voters)
-        # The coordinator's other clusters may be aborted first.
-        used_count = self._incident_totals[coordinator, "exposure"]
-        used_count += MAX_CLUSTER_SIZE * (self.opening_counts[coordinator] - 1)
-        return voter_count > 0 and not (
-            self._fits_budget(used_count, voter_count)
-            and is_signed_by_coordinator(self.manifest, cluster.opening)
-        )
-
     def is_free(self, voter_index: int) -> bool:
         """Return whether the voter is neither reserved nor counted."""
         return (
             self._receipt_indexes[voter_index] < 0 and voter_index not in self._reserving_clusters
         )
 
-    def get_exposure_count(self, voter_index: int) -> int:
-        """Return how many clusters reserved the voter and were aborted without a dissolve proof."""
-        return self._exposure_counts[voter_index]
+    def list_unavailable_voters(self, voter_indexes: Iterable[int]) -> list[int]:
+        """Return those of `voter_indexes` who are counted, are reserved or have no key."""
+        receipt_indexes, reserved = self._receipt_indexes, self._reserving_clusters
+        keyless = self.amendments.keyless_voters
+        return [
+            voter
+            for voter in voter_indexes
+            if receipt_indexes[voter] >= 0 or voter in reserved or voter in keyless
+        ]
 
     def get_absence_count(self, voter_index: int) -> int:
-        """Return how many clusters recorded the voter as absent, up to MAX_INCIDENT_COUNT."""
-        return self._absence_counts[voter_index]
+        """Return how many clusters recorded the voter as absent."""
+        return self._absences.counts[voter_index]
 
     def get_report_count(self, voter_index: int) -> int:
-        """Return how many clusters recorded the voter as reported, up to MAX_INCIDENT_COUNT."""
-        return self._report_counts[voter_index]
+        """Return how many clusters recorded the voter as reported."""
+        return self._reports.counts[voter_index]
 
     def create_copy(self) -> "ElectionState":
         """Return an independent copy. Containers hold immutable values, so one level suffices."""
@@ -275,7 +249,7 @@ class ElectionState:
     ) -> None:
         """Apply the next entry under its `verdict`. `entry` is None for a malformed payload."""
         if verdict.is_accepted:
-            self.min_entry_version = version
+            self.min_entry_version = max(self.min_entry_version, version)
             self._apply_accepted_entry(entry, verdict)
         self.size += 1
 
@@ -302,8 +276,9 @@ class ElectionState:
                 self.phase = Phase.OPEN
                 self.election_key = Point.decode(entry.election_key)
                 self.opened_index = self.size
+                self._update_prefix_digest()
             case RosterRecorded():
-                self._record_roster(entry)
+                self.legacy.recorded_voters[entry.cluster_id] = entry.voter_indexes
             case AbortRequested():
                 self.abort_requests[entry.cluster_id] = entry
             case TermStarted():
@@ -320,9 +295,9 @@ class ElectionState:
             case GraceEnded():
                 self.grace_ended_index, self.grace_ended_at_s = self.size, entry.ended_at_ms / 1000
             case ClosePrepared():
-                self.prepared_term = entry.term
+                self.legacy.prepared_term = entry.term
             case ElectionClosed():
-                self._close_election()
+                self._close_election(entry)
             case DecryptionShared():
                 self.decryption_shares[entry.server] = entry.share
                 if len(self.decryption_shares) == self.manifest.majority:
@@ -331,26 +306,34 @@ class ElectionState:
     def _apply_amendment(self, entry: Amended) -> None:
         self.amendments.append(entry)
         self.amendment_indexes.append(self.size)
+        self._update_prefix_digest()
         if entry.kind is AmendmentKind.ADD:
             self._receipt_indexes.append(-1)
-            for counts in (self._exposure_counts, self._absence_counts, self._report_counts):
-                counts.append(0)
         elif entry.kind is AmendmentKind.EXTEND:
             self.grace_started_index, self.grace_ballot_count = None, 0
             self._grace_clusters.clear()
             self.turnout.extend_period(entry.closes_at_s)
 
+    def _update_prefix_digest(self) -> None:
+        election_key = self.election_key.encode() if self.election_key else b""
+        self.prefix_digest = hash_fields("ledger-prefix", election_key, self.amendments.digest)
+
     def _open_cluster(self, entry: ClusterOpened, verdict: Verdict) -> None:
-        voters = entry.voter_indexes
+        cluster_id, voters = entry.cluster_id, entry.voter_indexes
         if verdict.unreserved_voters:
             voters = tuple(voter for voter in voters if voter not in verdict.unreserved_voters)
+        reserving_clusters = self._reserving_clusters
         for voter in voters:
-            self._reserving_clusters[voter] = entry.cluster_id
-        cluster = OpenCluster(entry.coordinator, 0, voters, entry.holders)
+            reserving_clusters[voter] = cluster_id
+        opening = None
         if self.min_entry_version > 1:
-            cluster = cluster._replace(opening=entry, opening_leader=self.leader)
+            opening = entry
             self.opening_counts[entry.coordinator] += 1
-        self.open_clusters[entry.cluster_id] = cluster
+        if self.min_entry_version == 2:
+            self.legacy.opening_leaders[cluster_id] = self.leader
+        self.open_clusters[cluster_id] = OpenCluster(
+            entry.coordinator, 0, voters, entry.holders, opening, self.prefix_digest
+        )
         if self.grace_started_index is not None:
             self._grace_clusters.add(entry.cluster_id)
 
@@ -361,20 +344,16 @@ class ElectionState:
             coordinator=entry.coordinator, epoch=entry.epoch
         )
 
-    def _record_roster(self, entry: RosterRecorded) -> None:
-        cluster = self.open_clusters[entry.cluster_id]
-        self.open_clusters[entry.cluster_id] = cluster._replace(joined_voters=entry.voter_indexes)
-
     def _count_subtotal(self, entry: SubtotalCommitted) -> None:
-        subtotal = entry.subtotal
+        subtotal, receipt_indexes, index = entry.subtotal, self._receipt_indexes, self.size
         for voter in subtotal.voter_indexes:
-            self._receipt_indexes[voter] = self.size
+            receipt_indexes[voter] = index
         if subtotal.cluster_id in self._grace_clusters:
             self.grace_ballot_count += len(subtotal.voter_indexes)
-        opening = self.open_clusters[subtotal.cluster_id].opening
-        voters = self._end_cluster(subtotal.cluster_id).difference(subtotal.voter_indexes)
-        if self._use_incident_budget(opening, "absence", len(voters)):
-            _increment_counts(self._absence_counts, voters)
+        cluster = self._end_cluster(subtotal.cluster_id)
+        if len(cluster.reserved_voters) > len(subtotal.voter_indexes):
+            absent_voters = set(cluster.reserved_voters).difference(subtotal.voter_indexes)
+            self._absences.add_incidents(cluster.opening, absent_voters)
         self.subtotal_indexes.append(self.size)
         if len(self.subtotal_indexes) % SUBTOTALS_PER_DISCOUNT == 0:
             self._failure_scores = self._failure_scores.apply_discount(1)
@@ -384,65 +363,42 @@ class ElectionState:
 
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
         cluster = self.open_clusters[entry.cluster_id]
-        voters = self._end_cluster(entry.cluster_id)
-        joined_voters = voters.intersection(cluster.joined_voters)
-        if not verdict.is_dissolved:
-            _increment_counts(self._exposure_counts, joined_voters)
-        if cluster.opening is not None:
-            server, lobby = cluster.opening.coordinator, cluster.opening.lobby
-            if not is_signed_by_coordinator(self.manifest, cluster.opening):
-                server, lobby, voters = cluster.opening_leader, None, set()
+        opening, voters = cluster.opening, set(cluster.reserved_voters)
+        if self.min_entry_version < ENTRY_VERSION and not verdict.is_dissolved:
+            self.legacy.expose_voters(entry.cluster_id, opening, voters)
+        if opening is not None:
+            servers = [opening.coordinator, opening.lobby]
+            if (forger := self.legacy.find_forger(opening)) is not None:
+                servers, voters = [forger], set()
             score = DISSOLVE_SCORE if verdict.is_dissolved else STALL_SCORE
-            self._failure_scores = self._failure_scores.add_failure(server, score)
-            if lobby is not None and lobby != server:
-                self._failure_scores = self._failure_scores.add_failure(lobby, score)
+            for server in dict.fromkeys(servers):
+                if server is not None:
+                    self._failure_scores = self._failure_scores.add_failure(server, score)
             self.abort_count += 1
-        unproven_voters = set() if verdict.is_dissolved else voters - joined_voters
-        for kind, counts, affected_voters in (
-            ("exposure", self._exposure_counts, unproven_voters),
-            ("absence", self._absence_counts, voters.intersection(entry.absent_voters)),
-            (
-                "report",
-                self._report_counts,
-                voters.intersection(entry.reported_voters[:MAX_REPORTS_PER_ABORT]),
-            ),
-        ):
-            if self._use_incident_budget(cluster.opening, kind, len(affected_voters)):
-                _increment_counts(counts, affected_voters)
+        self._end_cluster(entry.cluster_id)
+        self._absences.add_incidents(opening, voters.intersection(entry.absent_voters))
+        reported_voters = entry.reported_voters[:MAX_REPORTS_PER_ABORT]
+        self._reports.add_incidents(opening, voters.intersection(reported_voters))
 
-    def _use_incident_budget(
-        self, opening: ClusterOpened | None, kind: str, voter_count: int
-    ) -> bool:
-        """Charge `voter_count` to the coordinator. Return whether it fits or is the first."""
-        if opening is None:
-            return True
-        used_count = self._incident_totals[opening.coordinator, kind]
-        self._incident_totals[opening.coordinator, kind] += voter_count
-        return self._fits_budget(used_count, voter_count)
-
-    def _fits_budget(self, used_count: int, voter_count: int) -> bool:
-        manifest, total = self.manifest, used_count + voter_count
-        min_roll_size = total * manifest.fault_limit * VOTERS_PER_BUDGETED_INCIDENT
-        return used_count == 0 or min_roll_size <= manifest.roll_size
-
-    def _end_cluster(self, cluster_id: bytes) -> set[int]:
-        """Remove an open cluster and its reservations, and return the voters that it reserved."""
+    def _end_cluster(self, cluster_id: bytes) -> OpenCluster:
+        """Remove an open cluster and its reservations, and return it."""
         cluster = self.open_clusters.pop(cluster_id)
-        voters = cluster.reserved_voters
         if cluster.opening is not None:
             self.opening_counts[cluster.opening.coordinator] -= 1
         self._cluster_end_indexes[cluster_id] = self.size
         self.abort_requests.pop(cluster_id, None)
         self._grace_clusters.discard(cluster_id)
-        for voter in voters:
-            del self._reserving_clusters[voter]
-        return set(voters)
+        self.legacy.remove_cluster(cluster_id)
+        reserving_clusters = self._reserving_clusters
+        for voter in cluster.reserved_voters:
+            del reserving_clusters[voter]
+        return cluster
 
-    def _close_election(self) -> None:
+    def _close_election(self, entry: ElectionClosed) -> None:
         for cluster_id in list(self.open_clusters):
             self._end_cluster(cluster_id)
         self.phase = Phase.CLOSED
-        self.closed_index = self.size
+        self.closed_index, self.closing_entry = self.size, entry
 
     def _decrypt_total(self) -> None:
         """Set `counts`, or `decryption_error` if a forged subtotal made the sum impossible."""
@@ -457,8 +413,3 @@ class ElectionState:
             return
         self.counts = (self.ballot_count - sum(values), *values)
         self.phase = Phase.DECRYPTED
-
-
-def _increment_counts(counts: bytearray, voter_indexes: Iterable[int]) -> None:
-    for voter_index in voter_indexes:
-        counts[voter_index] = min(counts[voter_index] + 1, MAX_INCIDENT_COUNT)

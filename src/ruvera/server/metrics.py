@@ -54,7 +54,7 @@ class ServerCollector(Collector):
         context, gateway = self.node.context, self.node.gateway
         missing_count = len(self.node.evidence_repair.missing_clusters)
         yield "leader", "1 on the leader.", context.replica.is_leader
-        yield "closing_quorum", "Servers needed to close.", context.state.closing_quorum
+        yield "closing_quorum", "Servers needed to close.", context.manifest.quorum
         yield "connected_peers", "Servers with a connection.", self.transport.connected_peer_count
         yield "device_sessions", "Connected devices.", gateway.session_count
         yield "queue_wait_seconds", "Wait of the oldest queued cast.", gateway.get_queue_wait_s()

@@ -152,7 +152,7 @@ class StatusBuilder:
             case Phase.OPEN:
                 return (
                     "closing",
-                    state.closing_quorum if state.is_total_final else manifest.majority,
+                    manifest.quorum if state.is_total_final else manifest.majority,
                 )
             case _:
                 return "decryption", manifest.majority
@@ -160,7 +160,7 @@ class StatusBuilder:
     def _find_warnings(self, servers: list[ServerStatus]) -> Iterator[Condition]:
         manifest = self._context.manifest
         live_count = sum(server.is_live for server in servers)
-        closing_quorum = self._context.state.closing_quorum
+        closing_quorum = manifest.quorum
         lacks_margin = live_count == manifest.majority or 0 < live_count < closing_quorum
         if lacks_margin and self._context.state.phase is not Phase.DECRYPTED:
             message = (

@@ -5,7 +5,7 @@ import { VerificationError } from "../errors.ts";
 import { Bytes, Bytes32, decodeMessage, defineRecordPrefix, Index } from "../serialization.ts";
 import { DissolveProof } from "./cluster.ts";
 
-const ENTRY_VERSIONS = [1, 2];
+const ENTRY_VERSIONS = [1, 2, 3];
 
 const Subtotal = defineRecordPrefix({
   clusterId: Bytes32,

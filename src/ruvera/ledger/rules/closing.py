@@ -1,4 +1,4 @@
-"""The rules of the grace and of the two closing phases."""
+"""The rules of the grace and of the close."""
 
 from ruvera.election import entries
 from ruvera.election.entries import Rejection, Verdict, convert_to_ms
@@ -6,52 +6,42 @@ from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
 
 
-def judge_downtime_reported(state: ElectionState, entry: entries.DowntimeReported) -> Verdict:
+def judge_downtime_reported(
+    state: ElectionState, entry: entries.DowntimeReported, version: int
+) -> Verdict:
     if state.grace_ended_index is not None:
         return Verdict(Rejection.WRONG_PHASE)
     if entry.sequence != state.outage_log.get_report_count(entry.server):
         return Verdict(Rejection.DUPLICATE)
     if entry.started_at_ms >= entry.ended_at_ms:
         return Verdict(Rejection.WRONG_TIME)
-    entries.verify_signed_entry(state.manifest, entry, entry.server)
+    entries.verify_signed_entry(state.manifest, entry, entry.server, version)
     return Verdict()
 
 
-def judge_grace_started(state: ElectionState, entry: entries.GraceStarted) -> Verdict:
+def judge_grace_started(state: ElectionState, entry: entries.GraceStarted, version: int) -> Verdict:
     if state.grace_started_index is not None:
         return Verdict(Rejection.DUPLICATE)
     if entry.closes_at_ms != convert_to_ms(state.closes_at_s):
         return Verdict(Rejection.WRONG_TIME)
-    return judge_statements(state, entry)
+    return judge_statements(state, entry, version)
 
 
-def judge_grace_ended(state: ElectionState, entry: entries.GraceEnded) -> Verdict:
+def judge_grace_ended(state: ElectionState, entry: entries.GraceEnded, version: int) -> Verdict:
     if state.grace_started_index is None:
         return Verdict(Rejection.WRONG_PHASE)
     if state.grace_ended_index is not None:
         return Verdict(Rejection.DUPLICATE)
     if entry.ended_at_ms != convert_to_ms(state.compute_grace_end_s()):
         return Verdict(Rejection.WRONG_TIME)
-    return judge_statements(state, entry)
+    return judge_statements(state, entry, version)
 
 
-def judge_close_prepared(state: ElectionState, entry: entries.ClosePrepared) -> Verdict:
+def judge_election_closed(
+    state: ElectionState, entry: entries.ElectionClosed, version: int
+) -> Verdict:
     if not state.is_total_final:
         return Verdict(Rejection.WRONG_PHASE)
-    if state.prepared_term is not None and entry.term <= state.prepared_term:
-        return Verdict(Rejection.DUPLICATE)
-    return _judge_certificate(state, entry)
-
-
-def judge_election_closed(state: ElectionState, entry: entries.ElectionClosed) -> Verdict:
-    if state.prepared_term is None:
-        return Verdict(Rejection.WRONG_PHASE)
-    return _judge_certificate(state, entry)
-
-
-def _judge_certificate(
-    state: ElectionState, entry: entries.ClosePrepared | entries.ElectionClosed
-) -> Verdict:
     if entry.root != state.compute_closing_root():
         return Verdict(Rejection.WRONG_ROOT)
-    return judge_statements(state, entry)
+    return judge_statements(state, entry, version)

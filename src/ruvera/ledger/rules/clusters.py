@@ -1,49 +1,48 @@
-"""The rules of reservations, subtotals and aborts."""
+"""The rules of reservations, subtotals and aborts. See also `admissibility`."""
 
 from contextlib import suppress
 
-from ruvera.crypto.group import decode_points
 from ruvera.election import entries
-from ruvera.election.checkpoint import verify_server_signatures
 from ruvera.election.cluster import verify_dissolve_proof
 from ruvera.election.entries import Rejection, Verdict
-from ruvera.election.exposure import is_balanced
-from ruvera.election.limits import MIN_SET_SIZE, compute_attester_count
+from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
-from ruvera.protocol.roster import verify_roster_frame
 
 # Bounds the voters that a coordinator can reserve before any of its clusters has failed.
 MAX_OPEN_CLUSTER_COUNT = 500
 
 
-def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> Verdict:
+def judge_cluster_opened(
+    state: ElectionState, entry: entries.ClusterOpened, _version: int
+) -> Verdict:
     has_ended = state.get_cluster_end_index(entry.cluster_id) is not None
     if has_ended or entry.cluster_id in state.open_clusters:
         return Verdict(Rejection.DUPLICATE)
     if state.grace_ended_index is not None:
         return Verdict(Rejection.WRONG_PHASE)
-    verify_indexes([entry.coordinator], state.manifest.server_count)
-    verify_indexes([entry.lobby or 0], state.manifest.server_count)
+    verify_indexes([max(entry.coordinator, entry.lobby or 0)], state.manifest.server_count)
     verify_indexes(entry.holders, state.manifest.server_count)
     verify_indexes(entry.voter_indexes, state.amendments.index_count)
     if entry.coordinator in state.suspended_servers:
         return Verdict(Rejection.SUSPENDED)
     if state.opening_counts[entry.coordinator] >= MAX_OPEN_CLUSTER_COUNT:
         return Verdict(Rejection.TOO_MANY_CLUSTERS)
-    has_key = state.amendments.has_key
-    voters = [item for item in entry.voter_indexes if not (state.is_free(item) and has_key(item))]
-    return Verdict(unreserved_voters=tuple(voters))
+    return Verdict(unreserved_voters=tuple(state.list_unavailable_voters(entry.voter_indexes)))
 
 
-def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassigned) -> Verdict:
-    entries.verify_signed_entry(state.manifest, entry, state.leader)
-    return judge_successor(state, entry)
+def judge_cluster_reassigned(
+    state: ElectionState, entry: entries.ClusterReassigned, version: int
+) -> Verdict:
+    entries.verify_signed_entry(state.manifest, entry, state.leader, version)
+    return judge_successor(state, entry, version)
 
 
-def judge_successor(state: ElectionState, entry: entries.ClusterReassigned) -> Verdict:
+def judge_successor(
+    state: ElectionState, entry: entries.ClusterReassigned, _version: int
+) -> Verdict:
     """Return the verdict on `entry`, regardless of its signature."""
     if state.get_cluster_end_index(entry.cluster_id) is not None:
         return Verdict(Rejection.CLUSTER_NOT_OPEN)
@@ -55,31 +54,19 @@ def judge_successor(state: ElectionState, entry: entries.ClusterReassigned) -> V
     return Verdict() if entry.epoch == current_epoch + 1 else Verdict(Rejection.WRONG_EPOCH)
 
 
-def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommitted) -> Verdict:
+def judge_subtotal_committed(
+    state: ElectionState, entry: entries.SubtotalCommitted, _version: int
+) -> Verdict:
     if rejection := check_membership(state, entry.subtotal):
         return Verdict(rejection)
-    if not is_balanced(map(state.get_exposure_count, entry.subtotal.voter_indexes)):
-        return Verdict(Rejection.TOO_FEW_UNEXPOSED)
-    attesters = {item.server_index for item in entry.attestations}
-    if not attesters.issubset(entry.holders):
-        return Verdict(Rejection.VERIFICATION_FAILED)
-    verify_attested_subtotal(state, entry, compute_attester_count(state.manifest))
+    if entry.prefix_digest != state.open_clusters[entry.subtotal.cluster_id].prefix_digest:
+        return Verdict(Rejection.WRONG_PREFIX)
     return Verdict()
 
 
-def judge_roster_recorded(state: ElectionState, entry: entries.RosterRecorded) -> Verdict:
-    cluster = state.open_clusters.get(entry.cluster_id)
-    if cluster is None:
-        return Verdict(Rejection.CLUSTER_NOT_OPEN)
-    if cluster.joined_voters:
-        return Verdict(Rejection.DUPLICATE)
-    headers = verify_roster_frame(state.manifest, entry.cluster_id, entry.roster)
-    if entry.voter_indexes != tuple(header.voter_index for header in headers):
-        return Verdict(Rejection.VERIFICATION_FAILED)
-    return Verdict()
-
-
-def judge_abort_requested(state: ElectionState, entry: entries.AbortRequested) -> Verdict:
+def judge_abort_requested(
+    state: ElectionState, entry: entries.AbortRequested, version: int
+) -> Verdict:
     cluster = state.open_clusters.get(entry.cluster_id)
     if cluster is None:
         return Verdict(Rejection.CLUSTER_NOT_OPEN)
@@ -87,13 +74,15 @@ def judge_abort_requested(state: ElectionState, entry: entries.AbortRequested) -
         return Verdict(Rejection.DUPLICATE)
     if entry.requester not in (cluster.coordinator, state.leader):
         return Verdict(Rejection.VERIFICATION_FAILED)
-    entries.verify_signed_entry(state.manifest, entry, entry.requester)
+    entries.verify_signed_entry(state.manifest, entry, entry.requester, version)
     return Verdict()
 
 
-def judge_cluster_aborted(state: ElectionState, entry: entries.ClusterAborted) -> Verdict:
+def judge_cluster_aborted(
+    state: ElectionState, entry: entries.ClusterAborted, version: int
+) -> Verdict:
     """Require the consent of the members or of an honest server, so that no abort is censorship."""
-    return judge_dissolve_proof(state, entry) or judge_statements(state, entry)
+    return judge_dissolve_proof(state, entry) or judge_statements(state, entry, version)
 
 
 def judge_dissolve_proof(state: ElectionState, entry: entries.ClusterAborted) -> Verdict | None:
@@ -120,17 +109,3 @@ def check_membership(state: ElectionState, subtotal: entries.Subtotal) -> Reject
     if not set(cluster.reserved_voters).issuperset(voters):
         return Rejection.VOTER_NOT_RESERVED
     return None
-
-
-def verify_attested_subtotal(
-    state: ElectionState, entry: entries.SubtotalCommitted, attester_count: int
-) -> None:
-    """Require a well-formed subtotal with `attester_count` valid attestations."""
-    manifest, subtotal = state.manifest, entry.subtotal
-    verify_indexes(entry.holders, manifest.server_count)
-    expected_size = entries.COMMITMENT_DIGEST_SIZE * len(subtotal.voter_indexes)
-    if len(subtotal.commitment_digests) != expected_size:
-        raise VerificationError(f"commitment_digests must have {expected_size} bytes")
-    decode_points(subtotal.ciphertexts, 2 * manifest.slot_count)
-    digest = entries.compute_subtotal_digest(manifest.digest, subtotal, entry.completion_digest)
-    verify_server_signatures(manifest, digest, entry.attestations, attester_count)

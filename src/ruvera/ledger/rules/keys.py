@@ -17,20 +17,22 @@ from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
 
 
-def judge_key_dealt(state: ElectionState, entry: entries.KeyDealt) -> Verdict:
+def judge_key_dealt(state: ElectionState, entry: entries.KeyDealt, version: int) -> Verdict:
     manifest = state.manifest
     if entry.dealer in state.dealings or entry.dealer in state.disqualified_dealers:
         return Verdict(Rejection.DUPLICATE)
     if len(state.dealings) >= manifest.majority:
         return Verdict(Rejection.DEALER_SET_FULL)
-    digest = entries.compute_dealing_digest(manifest.digest, entry.dealer, entry.dealing)
+    digest = entries.compute_dealing_digest(manifest.digest, entry.dealer, entry.dealing, version)
     verify_server_signature(manifest, entry.dealer, digest, entry.signature)
     context = compute_key_context(manifest.digest, entry.dealer)
     verify_dealing(context, entry.dealing, manifest.server_count, manifest.majority)
     return Verdict()
 
 
-def judge_dealer_accused(state: ElectionState, entry: entries.DealerAccused) -> Verdict:
+def judge_dealer_accused(
+    state: ElectionState, entry: entries.DealerAccused, _version: int
+) -> Verdict:
     manifest = state.manifest
     dealing = state.dealings.get(entry.dealer)
     if dealing is None:
@@ -42,7 +44,9 @@ def judge_dealer_accused(state: ElectionState, entry: entries.DealerAccused) -> 
     return Verdict()
 
 
-def judge_key_share_confirmed(state: ElectionState, entry: entries.KeyShareConfirmed) -> Verdict:
+def judge_key_share_confirmed(
+    state: ElectionState, entry: entries.KeyShareConfirmed, _version: int
+) -> Verdict:
     if entry.server in state.confirmed_servers:
         return Verdict(Rejection.DUPLICATE)
     context = compute_key_context(state.manifest.digest, entry.server)
@@ -50,9 +54,11 @@ def judge_key_share_confirmed(state: ElectionState, entry: entries.KeyShareConfi
     return Verdict()
 
 
-def judge_election_opened(state: ElectionState, entry: entries.ElectionOpened) -> Verdict:
+def judge_election_opened(
+    state: ElectionState, entry: entries.ElectionOpened, version: int
+) -> Verdict:
     rejection = check_election_key(state, entry, compute_opening_quorum(state.manifest))
-    return Verdict(rejection) if rejection else judge_statements(state, entry)
+    return Verdict(rejection) if rejection else judge_statements(state, entry, version)
 
 
 def check_election_key(
@@ -67,7 +73,9 @@ def check_election_key(
     return None
 
 
-def judge_decryption_shared(state: ElectionState, entry: entries.DecryptionShared) -> Verdict:
+def judge_decryption_shared(
+    state: ElectionState, entry: entries.DecryptionShared, _version: int
+) -> Verdict:
     if entry.server in state.decryption_shares:
         return Verdict(Rejection.DUPLICATE)
     context = compute_key_context(state.manifest.digest, entry.server)

@@ -5,7 +5,7 @@ from collections.abc import Collection
 from ruvera.election import entries
 from ruvera.election.checkpoint import verify_server_signatures
 from ruvera.election.entries import JointEntry, Rejection, Verdict
-from ruvera.election.limits import compute_closing_quorum
+from ruvera.election.manifest import Manifest
 from ruvera.ledger.state import ElectionState
 
 
@@ -18,26 +18,28 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
         case entries.GraceStarted() | entries.GraceEnded():
             return len(signers) >= manifest.majority
         case entries.ClosePrepared() | entries.ElectionClosed():
-            recovered_servers = set(state.recoveries[-1].signers if state.recoveries else ())
-            return (
-                len(signers) >= compute_closing_quorum(manifest)
-                or len(recovered_servers.intersection(signers)) >= state.closing_quorum
-            )
+            return len(signers) >= manifest.quorum
 
 
-def judge_recovered(state: ElectionState, entry: entries.Recovered) -> Verdict:
+def judge_recovered(state: ElectionState, entry: entries.Recovered, _version: int) -> Verdict:
     manifest = state.manifest
     if entry.index != state.size:
         return Verdict(Rejection.DUPLICATE)
+    quorum = manifest.majority if manifest.version < entries.ENTRY_VERSION else manifest.quorum
     digest = entries.compute_recovery_digest(manifest.digest, entry.term, entry.index)
-    verify_server_signatures(manifest, digest, entry.statements, manifest.majority)
+    verify_server_signatures(manifest, digest, entry.statements, quorum)
     return Verdict()
 
 
-def judge_statements(state: ElectionState, entry: JointEntry) -> Verdict:
+def judge_statements(state: ElectionState, entry: JointEntry, version: int) -> Verdict:
     """Accept `entry` if a quorum signed it. Raise VerificationError for an invalid statement."""
     if not is_statement_quorum(state, entry, [item.server_index for item in entry.statements]):
         return Verdict(Rejection.NO_QUORUM)
-    digest = entries.compute_statement_digest(state.manifest.digest, entry)
-    verify_server_signatures(state.manifest, digest, entry.statements, len(entry.statements))
+    verify_statements(state.manifest, entry, version)
     return Verdict()
+
+
+def verify_statements(manifest: Manifest, entry: JointEntry, version: int) -> None:
+    """Require that all of `entry.statements` are valid and distinct."""
+    digest = entries.compute_statement_digest(manifest.digest, entry, version)
+    verify_server_signatures(manifest, digest, entry.statements, len(entry.statements))

@@ -9,7 +9,6 @@ from ruvera.node.coordinator.dealing import Dealing
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply
 from ruvera.node.coordinator.roster_cache import RosterCache
-from ruvera.node.coordinator.roster_recorder import RosterRecorder
 from ruvera.node.coordinator.round import Round, Stage
 from ruvera.node.coordinator.takeover import Polling
 from ruvera.node.evidence.fetcher import EvidenceFetcher
@@ -60,7 +59,6 @@ class Coordinator:
     def start(self) -> None:
         """Start to look for clusters that have no round, or whose roster the ledger needs."""
         call_periodically(self._context.runtime, ORPHAN_SCAN_INTERVAL_S, self._take_over_clusters)
-        RosterRecorder(self._context, self._rosters).start()
 
     def _handle_start(self, sender: int, message: StartCluster) -> None:
         context = self._context

@@ -9,7 +9,6 @@ from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.round import Round, Stage
 from ruvera.node.lobby.messages import StartCluster, Ticket
-from ruvera.node.lobby.tickets import get_exposure_count
 from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.node.timing import DEVICE_TIMEOUT_S, ROSTER_TIMEOUT_S
 from ruvera.protocol.collectors import DealCollector
@@ -119,5 +118,5 @@ class Dealing(Stage):
                 and position in self._deals.deals
                 and not context.electorate.is_superseded(voter, ticket.join_id, header.signature)
             ):
-                exposure_counts[position] = get_exposure_count(context.state, header)
+                exposure_counts[position] = header.exposure_count
         return trim_set(exposure_counts)

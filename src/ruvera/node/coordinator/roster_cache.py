@@ -6,7 +6,6 @@ could neither finish nor dissolve, and all of its members would be exposed.
 
 from contextlib import suppress
 
-from ruvera.election.entries import RosterRecorded
 from ruvera.election.limits import compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
@@ -33,9 +32,6 @@ class RosterCache:
         context.runtime.subscribe(RosterRequest, self._handle_request)
         context.runtime.subscribe(RosterCopy, self._handle_copy)
 
-    def __contains__(self, cluster_id: bytes) -> bool:
-        return cluster_id in self._frames
-
     def add_roster(self, cluster_id: bytes, frame: bytes) -> None:
         """Keep the unverified `frame`, and evict the oldest one beyond MAX_ROSTER_COUNT."""
         if len(frame) <= MAX_ROSTER_BYTES:
@@ -44,14 +40,6 @@ class RosterCache:
             oldest_id = next(iter(self._frames))
             del self._frames[oldest_id]
             self._verified_join_ids.pop(oldest_id, None)
-
-    def build_entry(self, cluster_id: bytes) -> RosterRecorded | None:
-        """Return the entry that records the roster, or None if this server has no valid one."""
-        self._verify_roster(cluster_id)
-        if cluster_id not in self._frames:
-            return None
-        voters = tuple(self._verified_join_ids[cluster_id])
-        return RosterRecorded(cluster_id, voters, self._frames[cluster_id])
 
     def send_roster(self, cluster_id: bytes, join_id: bytes, gateway: int) -> None:
         """Send the roster to a reserved member. If it is missing, request it for a later call."""

@@ -14,7 +14,7 @@ from ruvera.election.entries import (
 from ruvera.election.limits import compute_attester_count, compute_holder_count
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
-from ruvera.node.evidence.store import attest_subtotal, verify_cluster_draft
+from ruvera.node.evidence.store import attest_subtotal, get_prefix_digest, verify_cluster_draft
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest
@@ -41,7 +41,7 @@ class EvidenceReplication:
         self._draft = draft
         self._draft_digest = compute_draft_digest(draft)
         self._completion: bytes | None = None
-        self._completion_digest = b""
+        self._completion_digest = self._prefix_digest = b""
         self._subtotal: Subtotal | None = None
         self._holder_count = compute_holder_count(context.manifest)
         self._attester_count = compute_attester_count(context.manifest)
@@ -85,13 +85,16 @@ class EvidenceReplication:
         subtotal, completion_digest = self._subtotal, self._completion_digest
         if subtotal is None or message.completion_digest != completion_digest:
             return
+        self._prefix_digest = self._prefix_digest or get_prefix_digest(self._context, subtotal)
         if sender == self._own_index:
             # The store replies only for a committed cluster, whose members' keys are frozen.
             self.verified_draft.verify_current_keys(self._context.electorate)
             self._attestations[sender] = attest_subtotal(self._context, subtotal, completion_digest)
         elif message.attestation is not None:
             manifest = self._context.manifest
-            digest = compute_subtotal_digest(manifest.digest, subtotal, completion_digest)
+            digest = compute_subtotal_digest(
+                manifest.digest, subtotal, completion_digest, self._prefix_digest
+            )
             verify_signature(manifest.servers[sender].signing_key, digest, message.attestation)
             self._attestations[sender] = message.attestation
         self._complete_holders.add(sender)
@@ -117,6 +120,7 @@ class EvidenceReplication:
             tuple(ServerSignature(item, self._attestations[item]) for item in sorted(attesters)),
             int(self._context.runtime.get_wall_time_s()),
             self._completion_digest,
+            self._prefix_digest,
         )
 
     def retry_if_overdue(self) -> None:

@@ -49,9 +49,18 @@ def verify_cluster_draft(context: NodeContext, cluster_id: bytes, data: bytes) -
     return draft
 
 
+def get_prefix_digest(context: NodeContext, subtotal: Subtotal) -> bytes:
+    """Return the digest of the ledger prefix that fixes the keys of the voters of `subtotal`."""
+    cluster = context.state.open_clusters.get(subtotal.cluster_id)
+    if cluster is None or not set(cluster.reserved_voters).issuperset(subtotal.voter_indexes):
+        raise VerificationError(f"cluster {subtotal.cluster_id.hex()} does not reserve its set")
+    return cluster.prefix_digest
+
+
 def attest_subtotal(context: NodeContext, subtotal: Subtotal, completion_digest: bytes) -> bytes:
     """Return this server's signature on a `subtotal` that it derived from verified evidence."""
-    digest = compute_subtotal_digest(context.manifest.digest, subtotal, completion_digest)
+    digests = (completion_digest, get_prefix_digest(context, subtotal))
+    digest = compute_subtotal_digest(context.manifest.digest, subtotal, *digests)
     return context.identity.signing_key.sign(digest)
 
 

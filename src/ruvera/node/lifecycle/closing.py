@@ -1,10 +1,10 @@
-"""This server's statements on the start and end of the grace, and on the two closing phases."""
+"""This server's statements on the start and end of the grace, and on the closing root."""
 
 from collections.abc import Iterator
 
-from ruvera.election.closing_record import ClosingStore, RecordUpdate
+from ruvera.election.checkpoint import is_valid_checkpoint
+from ruvera.election.closing_record import ClosingStore
 from ruvera.election.entries import (
-    ClosePrepared,
     ElectionClosed,
     Entry,
     GraceEnded,
@@ -19,11 +19,7 @@ from ruvera.node.lifecycle.statements import STATEMENT_TIMEOUT_S, Proposal, Stat
 
 
 class Closing:
-    """Signs only the closing root of its own committed ledger, once every cluster there has ended.
-
-    That root includes each checkpoint that the server has committed, and each subtotal that it has
-    attested unless the cluster was aborted with consent.
-    """
+    """Signs one closing root ever: that of its committed ledger, once every cluster has ended."""
 
     def __init__(
         self,
@@ -36,7 +32,8 @@ class Closing:
         self._clock = clock
         self._exchange = exchange
         self._store = store
-        self._latest_proposals: dict[type, Proposal] = {}
+        # Whether the key directory allows the closing root, once it has been asked.
+        self._is_root_allowed: bool | None = None
         exchange.add_source(self._list_proposals)
         context.machine.subscribe(self._handle_entry)
 
@@ -55,14 +52,14 @@ class Closing:
             )
         if state.open_clusters:
             return f"closing waits for {len(state.open_clusters)} open clusters"
-        if not all(proposal.is_endorsed for proposal in self._latest_proposals.values()):
+        if self._is_root_allowed is False:
             return (
-                "this server has signed another closing root than that of its ledger; a leader "
-                "forked the ledger, or committed entries were lost"
+                "this server has signed another closing root than that of its ledger, so committed "
+                "entries were lost; restore a data directory that has them"
             )
         return (
-            f"closing needs the signatures of {state.closing_quorum} servers; start the servers "
-            "that are down, or run `ruvera recover` if they are lost"
+            f"closing needs the signatures of {state.manifest.quorum} servers; start the servers "
+            "that are down, from backups of their key directories if necessary"
         )
 
     def _list_proposals(self) -> Iterator[Proposal]:
@@ -76,29 +73,21 @@ class Closing:
             ended_at_ms = convert_to_ms(state.compute_grace_end_s())
             yield Proposal(GraceEnded(ended_at_ms), clock.is_transition_due())
         elif state.is_total_final:
-            yield from self._list_closing_proposals(state.compute_closing_root())
+            root = state.compute_closing_root()
+            yield Proposal(ElectionClosed(root=root), self._record_root(root))
 
-    def _list_closing_proposals(self, root: bytes) -> Iterator[Proposal]:
-        term, prepared_term = self._context.replica.term, self._context.state.prepared_term
-        if prepared_term is not None:
-            yield self._record_proposal(
-                ElectionClosed(term=prepared_term, root=root),
-                lambda record: record.commit_root(root, prepared_term),
+    def _record_root(self, root: bytes) -> bool:
+        """Return whether the key directory holds the final `root`, after trying to store it."""
+        manifest, certificate = self._context.manifest, self._context.replica.checkpoint
+        if (
+            self._is_root_allowed is None
+            and certificate
+            and is_valid_checkpoint(manifest, certificate)
+        ):
+            self._is_root_allowed = self._store.update_record(
+                lambda record: record.sign_root(root, certificate)
             )
-        # A server that has since prepared another root can only commit a newer certificate.
-        if prepared_term is None or prepared_term < term:
-            yield self._record_proposal(
-                ClosePrepared(term, root),
-                lambda record: record.prepare_root(root, term, prepared_term),
-            )
-
-    def _record_proposal(
-        self, entry: ClosePrepared | ElectionClosed, update: RecordUpdate
-    ) -> Proposal:
-        proposal = self._latest_proposals.get(type(entry))
-        if proposal != Proposal(entry, is_endorsed=True):
-            self._latest_proposals[type(entry)] = Proposal(entry, self._store.update_record(update))
-        return self._latest_proposals[type(entry)]
+        return bool(self._is_root_allowed)
 
     def _handle_entry(self, _index: int, _entry: Entry, verdict: Verdict) -> None:
         state = self._context.state

@@ -3,7 +3,7 @@
 import logging
 
 from ruvera.crypto.threshold import create_decryption_share
-from ruvera.election.checkpoint import verify_checkpoint
+from ruvera.election.checkpoint import verify_checkpoint, verify_server_signatures
 from ruvera.election.closing_record import ClosingStore
 from ruvera.election.entries import (
     DecryptionShared,
@@ -11,6 +11,7 @@ from ruvera.election.entries import (
     Entry,
     Verdict,
     compute_key_context,
+    compute_statement_digest,
     encode_entry,
 )
 from ruvera.errors import VerificationError
@@ -27,7 +28,7 @@ class Decryption:
     """The only code that applies the key share to a ciphertext.
 
     It handles no message and takes no ciphertext. Its input is the total in this server's own
-    committed state after ElectionClosed, and the key directory allows one such total for ever.
+    committed state, which a quorum must have signed, and the key directory allows one such total.
     """
 
     def __init__(
@@ -85,14 +86,22 @@ class Decryption:
         key_share = self._key_generation.get_key_share()
         if key_share is None:
             raise VerificationError("it has no valid key share")
-        # A version 1 close does not sign the total, so only the checkpoint fixes it.
-        if context.replica.checkpoint is None:
-            raise VerificationError("it has no checkpoint")
-        verify_checkpoint(context.manifest, context.replica.checkpoint)
         root = context.state.compute_closing_root()
+        self._verify_close(root)
         if not self._store.update_record(lambda record: record.decrypt_root(root)):
             raise VerificationError("it has released a share of another total")
         proof_context = compute_key_context(context.manifest.digest, runtime.server_index)
         total = context.state.encrypted_total.get_ciphertexts()
         share = create_decryption_share(proof_context, total, key_share, runtime.rng)
         return DecryptionShared(runtime.server_index, share)
+
+    def _verify_close(self, root: bytes) -> None:
+        """Require a quorum's statements on `root`, without trusting the verdict on the close."""
+        manifest, entry = self._context.manifest, self._context.state.closing_entry
+        if entry is None or entry.root != root:
+            raise VerificationError("the closed root is not that of its ledger")
+        digest = compute_statement_digest(manifest.digest, entry)
+        verify_server_signatures(manifest, digest, entry.statements, manifest.quorum)
+        if (checkpoint := self._context.replica.checkpoint) is None:
+            raise VerificationError("it has no checkpoint")
+        verify_checkpoint(manifest, checkpoint)

@@ -2,13 +2,6 @@
 
 from collections import Counter
 
-from ruvera.election.entries import (
-    ClusterOpened,
-    Entry,
-    SubtotalCommitted,
-    Verdict,
-    is_signed_by_coordinator,
-)
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -18,8 +11,6 @@ from ruvera.runtime import call_periodically
 INTERVAL_S = timing.ROUND_TIMEOUT_S / 3
 # One stalled cluster with an honest coordinator spans fewer intervals.
 MAX_FAILED_INTERVAL_COUNT = round(timing.ROUND_TIMEOUT_S / INTERVAL_S) + 2
-# Nearly every cluster commits sooner, and its ClusterOpened is then never verified.
-VERIFICATION_DELAY_S = timing.DEVICE_TIMEOUT_S / 2
 
 
 class LeaderMonitor:
@@ -33,34 +24,12 @@ class LeaderMonitor:
         self._open_clusters: set[bytes] = set()
         self._subtotal_count = self._abort_count = 0
         self._failed_interval_counts: Counter[int | None] = Counter()
-        # The commit time, the leader and the entry of each recent cluster without a subtotal.
-        self._openings: dict[bytes, tuple[float, int, ClusterOpened]] = {}
-        context.machine.subscribe(self._handle_entry)
 
     def start(self) -> None:
         """Start the timer."""
         call_periodically(self._context.runtime, timing.PEER_TIMEOUT_S, self._handle_tick)
 
-    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        context = self._context
-        if isinstance(entry, ClusterOpened) and context.replica.is_ready:
-            opening = (context.runtime.get_monotonic_s(), context.state.leader, entry)
-            self._openings.setdefault(entry.cluster_id, opening)
-        elif isinstance(entry, SubtotalCommitted) and verdict.is_accepted:
-            self._openings.pop(entry.subtotal.cluster_id, None)
-
-    def _verify_openings(self) -> None:
-        context = self._context
-        for cluster_id, (time_s, leader, entry) in list(self._openings.items()):
-            if context.runtime.get_monotonic_s() - time_s < VERIFICATION_DELAY_S:
-                return
-            del self._openings[cluster_id]
-            is_current = leader == context.replica.leader_index
-            if is_current and not is_signed_by_coordinator(context.manifest, entry):
-                context.replica.suspect_leader("it admitted a forged ClusterOpened")
-
     def _handle_tick(self) -> None:
-        self._verify_openings()
         replica = self._context.replica
         interval_index = int(self._clock.get_time_s() // INTERVAL_S)
         if interval_index != self._interval_index:
@@ -70,7 +39,7 @@ class LeaderMonitor:
                     replica.suspect_leader(reason)
 
     def _check_closing(self) -> str | None:
-        """Detect a leader that lists too few servers as live, or splits its term's prepares."""
+        """Detect a leader that lists too few servers as live."""
         state = self._context.state
         has_grace_ended = state.grace_ended_index is not None
         is_due = state.phase is Phase.OPEN and (

@@ -5,22 +5,16 @@ from contextlib import suppress
 
 from ruvera.election.entries import ClusterAborted, Entry, Verdict
 from ruvera.errors import VerificationError
-from ruvera.ledger.state import MAX_REPORTS_PER_ABORT, ElectionState
+from ruvera.ledger.state import MAX_REPORTS_PER_ABORT
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket, WithdrawTicket
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICKET_LIFETIME_S
-from ruvera.protocol.frames import JoinHeader
 from ruvera.protocol.join import verify_header
 
 MAX_TICKET_COUNT = 10_000
 # Reports and absences cannot be verified, so they delay a voter by at most this time.
 MAX_PENALTY_S = 2 * ROUND_TIMEOUT_S
-
-
-def get_exposure_count(state: ElectionState, header: JoinHeader) -> int:
-    """Return the larger of the exposure counts in the ledger and in `header`."""
-    return max(header.exposure_count, state.get_exposure_count(header.voter_index))
 
 
 def verify_ticket(context: NodeContext, ticket: Ticket) -> None:
@@ -67,7 +61,7 @@ class TicketPool:
             self.forget_departed_voters()
         self.voters[voter_index] = voter = WaitingVoter(
             ticket,
-            exposure_count=get_exposure_count(state, ticket.join.header),
+            exposure_count=ticket.join.header.exposure_count,
             report_count=self._get_report_count(voter_index, now_s),
             absence_count=state.get_absence_count(voter_index),
             joined_s=joined_s,
