@@ -23,7 +23,7 @@ def compute_reference_root(leaves):
         return leaves[0] if leaves else sha256().digest()
     split = compute_split(leaves)
     children = compute_reference_root(leaves[:split]) + compute_reference_root(leaves[split:])
-    return sha256(b"\x01" + children).digest()
+    return sha256(b"\x01" + children).digest()[: len(leaves[0])]
 
 
 def compute_reference_proof(index, leaves):
@@ -39,7 +39,7 @@ def compute_reference_proof(index, leaves):
 def reopen_tree(tree):
     stream = BytesIO()
     tree.write_levels(stream)
-    return MerkleTree.from_levels(stream.getvalue(), tree.size)
+    return MerkleTree.from_levels(stream.getvalue(), tree.size, 32)
 
 
 @pytest.mark.parametrize("tree", [MerkleTree(LEAVES), reopen_tree(MerkleTree(LEAVES))])
@@ -51,6 +51,14 @@ def test_every_prefix_matches_the_reference(tree):
             proof = tree.prove_inclusion(index, size)
             assert proof == compute_reference_proof(index, LEAVES[:size])
             verify_inclusion(LEAVES[index], index, size, proof, root)
+
+
+@reproducible
+@given(st.integers(1, 35))
+def test_truncated_hashes_match_the_reference(size):
+    leaves = [leaf[:16] for leaf in LEAVES[:size]]
+    assert leaves[0] == hash_leaf(b"\0", 16)
+    assert MerkleTree(leaves, 16).get_root(size) == compute_reference_root(leaves)
 
 
 @reproducible
@@ -97,4 +105,4 @@ def test_invalid_arguments_are_rejected():
     with pytest.raises(TypeError, match="read-only"):
         reopen_tree(tree).append(LEAVES[3])
     with pytest.raises(VerificationError, match="needs 128 bytes"):
-        MerkleTree.from_levels(bytes(96), 3)
+        MerkleTree.from_levels(bytes(96), 3, 32)

@@ -1,9 +1,11 @@
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import asdict, replace
 
 from ruvera.crypto.merkle import MerkleTree, hash_leaf, verify_multiproof
 from ruvera.election import roll as roll_module
+from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll, derive_public_keys, verify_membership, verify_roll
 from ruvera.errors import InputError, VerificationError
 from tests.support.elections import create_test_election
@@ -26,26 +28,45 @@ def test_mapped_roll_proves_every_member(tmp_path, voter_count):
 
 
 @reproducible
-@given(st.integers(1, 140), rngs)
-def test_multiproof_binds_every_key_and_every_hash(size, rng):
+@given(st.sampled_from([(1, 32), (2, 16)]), st.integers(1, 140), rngs)
+def test_multiproof_binds_every_key_and_every_hash(roll_format, size, rng):
+    version, hash_size = roll_format
     keys = [rng.randbytes(32) for _ in range(size)]
-    root = MerkleTree(map(hash_leaf, keys)).get_root(size)
+    root = MerkleTree([hash_leaf(key, hash_size) for key in keys], hash_size).get_root(size)
     indexes = rng.sample(range(size), rng.randint(1, min(size, 30)))
-    leaves = {index: hash_leaf(keys[index]) for index in indexes}
-    proof = Roll.from_public_keys(keys).prove_members(indexes)
-    verify_multiproof(leaves, size, proof, root)
+    leaves = {index: hash_leaf(keys[index], hash_size) for index in indexes}
+    proof = Roll.from_public_keys(keys, version).prove_members(indexes)
+    verify_multiproof(leaves, size, proof, root, hash_size)
     for invalid_leaves, invalid_proof in [
         ({}, b""),
         (leaves, proof + root),
-        *((leaves | {index: bytes(32)}, proof) for index in (-1, *indexes, size)),
-        *((leaves, proof[:offset]) for offset in range(0, len(proof), 32)),
+        *((leaves | {index: bytes(hash_size)}, proof) for index in (-1, *indexes, size)),
+        *((leaves, proof[:offset]) for offset in range(0, len(proof), hash_size)),
         *(
-            (leaves, proof[:offset] + bytes(32) + proof[offset + 32 :])
-            for offset in range(0, len(proof), 32)
+            (leaves, proof[:offset] + bytes(hash_size) + proof[offset + hash_size :])
+            for offset in range(0, len(proof), hash_size)
         ),
     ]:
         with pytest.raises(VerificationError):
-            verify_multiproof(invalid_leaves, size, invalid_proof, root)
+            verify_multiproof(invalid_leaves, size, invalid_proof, root, hash_size)
+
+
+def test_new_manifest_accepts_a_version_1_roll_but_no_proof_of_the_other_version():
+    new_roll, key = ELECTION.roll, ELECTION.roll.get_public_key(4)
+    old_roll = Roll.from_public_keys(map(new_roll.get_public_key, range(21)), version=1)
+    assert len(old_roll.prove_membership(4)) == 2 * len(new_roll.prove_membership(4))
+    for roll, other_roll in [(old_roll, new_roll), (new_roll, old_roll)]:
+        manifest = replace(ELECTION.manifest, roll_root=roll.root)
+        verify_roll(manifest, roll)
+        verify_membership(manifest, 4, key, roll.prove_membership(4))
+        with pytest.raises(VerificationError):
+            verify_membership(manifest, 4, key, other_roll.prove_membership(4))
+
+
+@pytest.mark.parametrize("root_size", [0, 1, 15, 33])
+def test_manifest_refuses_a_root_of_another_size(root_size):
+    with pytest.raises(InputError, match=f"roll_root has {root_size} bytes"):
+        Manifest(**asdict(ELECTION.manifest) | {"roll_root": bytes(root_size)})
 
 
 def test_key_is_valid_only_at_its_own_index():
@@ -66,7 +87,7 @@ def test_index_outside_the_roll_is_refused(voter_index):
         (b"", "empty file"),
         (b"member_id,name,email\n", "not a roll file"),
         (ROLL_DATA[:-1], "bytes, expected"),
-        (ROLL_DATA[:11] + b"\x02" + ROLL_DATA[12:], "has version 2"),
+        (ROLL_DATA[:11] + b"\x03" + ROLL_DATA[12:], "has version 3"),
     ],
     ids=["empty", "csv", "truncated", "version"],
 )
@@ -77,7 +98,7 @@ def test_invalid_file_names_the_cause(tmp_path, data, message):
 
 
 def test_change_of_any_key_or_tree_node_is_detected():
-    for offset in range(16, len(ROLL_DATA), 32):
+    for offset in range(16, len(ROLL_DATA), 16):
         data = bytearray(ROLL_DATA)
         data[offset] ^= 1
         with pytest.raises(VerificationError):

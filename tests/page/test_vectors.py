@@ -63,12 +63,13 @@ def test_merkle_proof_holds_only_for_its_leaf(vector):
 
 @pytest.mark.parametrize("vector", VECTORS["multiproofs"])
 def test_multiproof_binds_every_leaf(vector):
-    leaves = {index: hash_leaf(bytes([index])) for index in vector["indexes"]}
-    arguments = vector["size"], b64decode(vector["proof"]), b64decode(vector["root"])
+    root = b64decode(vector["root"])
+    leaves = {index: hash_leaf(bytes([index]), len(root)) for index in vector["indexes"]}
+    arguments = vector["size"], b64decode(vector["proof"]), root, len(root)
     verify_multiproof(leaves, *arguments)
     for index in range(vector["size"] + 1):
         with expect_validity(False):
-            verify_multiproof(leaves | {index: bytes(32)}, *arguments)
+            verify_multiproof(leaves | {index: bytes(len(root))}, *arguments)
 
 
 @pytest.mark.parametrize("vector", VECTORS["proofs"])

@@ -80,8 +80,8 @@ def generate_merkle_vectors() -> list[dict]:
     ]
 
 
-def generate_multiproof_vectors() -> list[dict]:
-    tree = MerkleTree(hash_leaf(bytes([index])) for index in range(11))
+def generate_multiproof_vectors(hash_size: int) -> list[dict]:
+    tree = MerkleTree([hash_leaf(bytes([index]), hash_size) for index in range(11)], hash_size)
     return [
         {
             "size": tree.size,
@@ -165,7 +165,7 @@ def generate_vectors() -> dict:
         "codes": generate_code_vectors(ledger),
         "points": generate_point_vectors(),
         "merkleTrees": generate_merkle_vectors(),
-        "multiproofs": generate_multiproof_vectors(),
+        "multiproofs": generate_multiproof_vectors(32) + generate_multiproof_vectors(16),
         "proofs": [
             generate_proof_vector(ledger, values) for values in ([0], [1], [0, 1, 0], [1, 1])
         ],

@@ -30,7 +30,7 @@ class _RollSource(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Passes the digest of the member list from the import to the manifest."""
 
     version: int
-    roll_root: Bytes32
+    roll_root: bytes
     member_list_digest: Bytes32
 
 

@@ -82,8 +82,7 @@ class _ApiSource:
                 with suppress(ApiError, InputError):
                     await client.download("/v1/roll", cast(BinaryIO, stream), stream.tell())
                     stream.flush()
-                    download = Roll.open(Path(stream.name))
-                    roll = Roll.from_public_keys(map(download.get_public_key, range(download.size)))
+                    roll = Roll.open(Path(stream.name)).rehash_keys()
                     if (roll.size, roll.root) == (manifest.roll_size, manifest.roll_root):
                         return roll
                 stream.seek(0)

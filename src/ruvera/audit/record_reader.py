@@ -59,7 +59,7 @@ class RecordReader:
         if isinstance(path, Path):
             return path
         file_size = path.root.getinfo(ROLL_FILE).file_size
-        expected_size = compute_roll_file_size(self.manifest.roll_size)
+        expected_size = compute_roll_file_size(self.manifest)
         if file_size != expected_size:
             raise VerificationError(f"{ROLL_FILE} has {file_size} bytes, expected {expected_size}")
         copy_path = Path(self._exit_stack.enter_context(TemporaryDirectory())) / ROLL_FILE

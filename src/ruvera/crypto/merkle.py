@@ -2,6 +2,8 @@
 
 A proof concatenates the sibling hashes that its leaves do not determine: from the leaves upward,
 and from left to right within a level. An inclusion proof is the multiproof of one leaf.
+
+`hash_size` truncates every hash of a tree to its first bytes.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -15,21 +17,19 @@ from ruvera.errors import VerificationError
 EMPTY_ROOT = sha256().digest()
 _LEAF_PREFIX = b"\x00"
 _NODE_PREFIX = b"\x01"
-_PAIR_SIZE = 2 * DIGEST_SIZE
 
 
-def hash_leaf(data: bytes) -> bytes:
+def hash_leaf(data: bytes, hash_size: int = DIGEST_SIZE) -> bytes:
     """Return the leaf hash of `data`."""
-    return sha256(_LEAF_PREFIX + data).digest()
+    return sha256(_LEAF_PREFIX + data).digest()[:hash_size]
 
 
 def compute_root(leaf_hashes: Sequence[bytes]) -> bytes:
-    """Return the root of a small tree of one or more `leaf_hashes`."""
+    """Return the root of a small tree of one or more `leaf_hashes`, at their hash size."""
     if len(leaf_hashes) == 1:
         return leaf_hashes[0]
     split = 1 << ((len(leaf_hashes) - 1).bit_length() - 1)
-    children = compute_root(leaf_hashes[:split]) + compute_root(leaf_hashes[split:])
-    return sha256(_NODE_PREFIX + children).digest()
+    return _hash_children(compute_root(leaf_hashes[:split]) + compute_root(leaf_hashes[split:]))
 
 
 def iterate_proof_nodes(indexes: Iterable[int], size: int) -> Iterator[tuple[int, int]]:
@@ -42,41 +42,41 @@ def iterate_proof_nodes(indexes: Iterable[int], size: int) -> Iterator[tuple[int
         nodes = {node_index >> 1: None for node_index in nodes}
 
 
-def compute_levels_size(size: int) -> int:
+def compute_levels_size(size: int, hash_size: int) -> int:
     """Return the byte count that `MerkleTree.write_levels` writes for `size` leaves."""
-    return (2 * size - size.bit_count()) * DIGEST_SIZE
+    return (2 * size - size.bit_count()) * hash_size
 
 
 class MerkleTree:
-    """A tree that answers for each of its prefixes, in 64 bytes of memory for each leaf.
+    """A tree that answers for each of its prefixes, in the memory of two hashes for each leaf.
 
     Level k holds the roots of the complete subtrees of 2**k leaves.
     """
 
-    def __init__(self, leaf_hashes: Iterable[bytes] = ()) -> None:
+    def __init__(self, leaf_hashes: Iterable[bytes] = (), hash_size: int = DIGEST_SIZE) -> None:
         level = _concatenate_hashes(leaf_hashes)
-        self.size = len(level) // DIGEST_SIZE
+        self.size = len(level) // hash_size
+        self._hash_size = hash_size
         self._levels: list[bytearray] | tuple[memoryview, ...]
         levels = [level]
-        while len(levels[-1]) >= _PAIR_SIZE:
-            levels.append(_hash_pairs(levels[-1]))
+        while len(levels[-1]) >= 2 * hash_size:
+            levels.append(_hash_pairs(levels[-1], hash_size))
         self._levels = levels
 
     @classmethod
-    def from_levels(cls, buffer: bytes | memoryview, size: int) -> "MerkleTree":
+    def from_levels(cls, buffer: bytes | memoryview, size: int, hash_size: int) -> "MerkleTree":
         """Return a read-only tree of `size` leaves over the output of `write_levels`, uncopied."""
-        if len(buffer) != compute_levels_size(size):
+        if len(buffer) != (expected_size := compute_levels_size(size, hash_size)):
             raise VerificationError(
-                f"Merkle tree of {size} leaves needs {compute_levels_size(size)} bytes, "
-                f"got {len(buffer)}"
+                f"Merkle tree of {size} leaves needs {expected_size} bytes, got {len(buffer)}"
             )
         remainder = memoryview(buffer)
         levels = []
         for height in range(size.bit_length()):
-            byte_count = (size >> height) * DIGEST_SIZE
+            byte_count = (size >> height) * hash_size
             levels.append(remainder[:byte_count])
             remainder = remainder[byte_count:]
-        tree = cls()
+        tree = cls((), hash_size)
         tree.size, tree._levels = size, tuple(levels)
         return tree
 
@@ -88,19 +88,19 @@ class MerkleTree:
         """Add `leaf_hash` at index `size`."""
         levels = self._get_writable_levels()
         self.size += 1
-        node = leaf_hash
+        node, pair_size = leaf_hash, 2 * self._hash_size
         for level in levels:
             level.extend(node)
-            if len(level) % _PAIR_SIZE:
+            if len(level) % pair_size:
                 return
-            node = sha256(_NODE_PREFIX + level[-_PAIR_SIZE:]).digest()
+            node = _hash_children(level[-pair_size:])
         levels.append(bytearray(node))
 
     def truncate(self, size: int) -> None:
         """Keep only the first `size` leaves."""
         self._check_size(size)
         for height, level in enumerate(self._get_writable_levels()):
-            del level[(size >> height) * DIGEST_SIZE :]
+            del level[(size >> height) * self._hash_size :]
         self.size = size
 
     def get_root(self, size: int) -> bytes:
@@ -123,8 +123,8 @@ class MerkleTree:
         return self._hash_range(node_index << height, size)
 
     def _get_node(self, height: int, node_index: int) -> bytes:
-        offset = node_index * DIGEST_SIZE
-        return bytes(self._levels[height][offset : offset + DIGEST_SIZE])
+        offset = node_index * self._hash_size
+        return bytes(self._levels[height][offset : offset + self._hash_size])
 
     def _hash_range(self, start: int, end: int) -> bytes:
         """Fold the complete subtrees of the aligned leaf range, from the smallest at the right."""
@@ -133,7 +133,7 @@ class MerkleTree:
             height = (end & -end).bit_length() - 1
             end -= 1 << height
             node = self._get_node(height, end >> height)
-            root = sha256(_NODE_PREFIX + node + root).digest() if root else node
+            root = _hash_children(node + root) if root else node
         return root
 
     def _check_size(self, size: int) -> None:
@@ -152,7 +152,11 @@ def verify_inclusion(leaf_hash: bytes, index: int, size: int, proof: bytes, root
 
 
 def verify_multiproof(
-    leaf_hashes: Mapping[int, bytes], size: int, proof: bytes, root: bytes
+    leaf_hashes: Mapping[int, bytes],
+    size: int,
+    proof: bytes,
+    root: bytes,
+    hash_size: int = DIGEST_SIZE,
 ) -> None:
     """Raise VerificationError unless `proof` puts all `leaf_hashes`, by index, under `root`."""
     nodes = dict(sorted(leaf_hashes.items()))
@@ -168,10 +172,10 @@ def verify_multiproof(
             if index & 1:
                 if index - 1 in nodes:
                     continue
-                node = sha256(_NODE_PREFIX + read_proof(DIGEST_SIZE) + node).digest()
+                node = sha256(_NODE_PREFIX + read_proof(hash_size) + node).digest()[:hash_size]
             elif index < last_index:
-                sibling = nodes[index + 1] if index + 1 in nodes else read_proof(DIGEST_SIZE)
-                node = sha256(_NODE_PREFIX + node + sibling).digest()
+                sibling = nodes[index + 1] if index + 1 in nodes else read_proof(hash_size)
+                node = sha256(_NODE_PREFIX + node + sibling).digest()[:hash_size]
             parents[index >> 1] = node
         nodes, last_index = parents, last_index >> 1
     if surplus := read_proof():
@@ -184,10 +188,15 @@ def verify_multiproof(
         )
 
 
-def _hash_pairs(level: bytearray) -> bytearray:
+def _hash_children(children: bytes | bytearray) -> bytes:
+    """Return the parent of the two concatenated hashes `children`, at their hash size."""
+    return sha256(_NODE_PREFIX + children).digest()[: len(children) // 2]
+
+
+def _hash_pairs(level: bytearray, hash_size: int) -> bytearray:
     return _concatenate_hashes(
-        sha256(_NODE_PREFIX + level[offset : offset + _PAIR_SIZE]).digest()
-        for offset in range(0, len(level) - DIGEST_SIZE, _PAIR_SIZE)
+        _hash_children(level[offset : offset + 2 * hash_size])
+        for offset in range(0, len(level) - hash_size, 2 * hash_size)
     )
 
 

@@ -21,6 +21,8 @@ MIN_OPTION_COUNT = 2
 MAX_OPTION_COUNT = 8
 MAX_SERVER_COUNT = 1000
 MAX_ROLL_SIZE = 2**24
+# The size of each Merkle hash, and so of `roll_root`, by the version of the roll file.
+ROLL_HASH_SIZES = {1: 32, 2: 16}
 MAX_MANIFEST_BYTES = 4 * 2**20
 DEFAULT_GRACE_S = 300
 MAX_GRACE_S = 3600
@@ -151,7 +153,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     malicious_server_count: int | None = None
     rules: Rules = Rules()
     roll_size: int
-    roll_root: Bytes32
+    roll_root: bytes
     member_list_digest: Bytes32 | None = None
     officer_key: Bytes32 | None = None
     help_contact: str = ""
@@ -169,6 +171,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             )
         if not 1 <= self.roll_size <= MAX_ROLL_SIZE:
             raise InputError(f"roll_size is {self.roll_size}, expected 1 to {MAX_ROLL_SIZE}")
+        if len(self.roll_root) not in ROLL_HASH_SIZES.values():
+            raise InputError(f"roll_root has {len(self.roll_root)} bytes, expected 16 or 32")
         if not 0 < self.grace_s <= MAX_GRACE_S:
             raise InputError(f"grace_s is {self.grace_s}, expected over 0 and up to {MAX_GRACE_S}")
         max_fault_limit = (self.server_count - 1) // 4

@@ -2,7 +2,11 @@
 
 The file is a header (magic, version, size), the keys, then the levels of the tree from the roots
 of blocks of 8 keys upward. A server maps the file and answers at once. Rehashing a block takes
-11 hashes for each proven key, and storing the three lowest levels would take 56 bytes a voter.
+11 hashes for each proven key, and storing the three lowest levels would take 28 bytes a voter.
+
+Version 2 truncates each hash to 16 bytes, which halves the proof in every roster. A forged key
+needs a second preimage of one of at most 2**24 nodes: 2**104 hashes, against 2**96 for a voting
+code. Only the registrar could use a collision, and the registrar has every code anyway.
 """
 
 import io
@@ -22,11 +26,11 @@ from ruvera.crypto.merkle import (
 from ruvera.crypto.signing import PUBLIC_KEY_SIZE
 from ruvera.election.credentials import Credential
 from ruvera.election.files import create_file
-from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
+from ruvera.election.manifest import MAX_ROLL_SIZE, ROLL_HASH_SIZES, Manifest
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.errors import InputError, VerificationError
 
-ROLL_VERSION = 1
+ROLL_VERSION = 2
 ROLL_FILE = "roll.bin"
 _MAGIC = b"RUVEROLL"
 _HEADER = struct.Struct(">8sII")
@@ -43,15 +47,18 @@ class Roll:
 
     def __init__(self, data: bytes | mmap.mmap) -> None:
         self.data = memoryview(data)
-        self.size = _decode_header(self.data)
+        self.version, self.size = _decode_header(self.data)
+        self._hash_size = ROLL_HASH_SIZES[self.version]
         levels_offset = _HEADER.size + self.size * PUBLIC_KEY_SIZE
-        expected_size = compute_roll_file_size(self.size)
+        expected_size = _compute_file_size(self.size, self._hash_size)
         if len(data) != expected_size:
             raise InputError(
                 f"roll of {self.size} voters has {len(data)} bytes, expected {expected_size}"
             )
         self._keys = self.data[_HEADER.size : levels_offset]
-        self._tree = MerkleTree.from_levels(self.data[levels_offset:], _count_blocks(self.size))
+        self._tree = MerkleTree.from_levels(
+            self.data[levels_offset:], _count_blocks(self.size), self._hash_size
+        )
         self.root = self._tree.get_root(self._tree.size)
 
     @classmethod
@@ -65,21 +72,25 @@ class Roll:
             raise InputError(f"{roll_path}: {error}") from error
 
     @classmethod
-    def from_public_keys(cls, keys: Iterable[bytes]) -> "Roll":
+    def from_public_keys(cls, keys: Iterable[bytes], version: int = ROLL_VERSION) -> "Roll":
         """Build a roll in memory, with `keys` in voter index order."""
-        stream = io.BytesIO()
+        hash_size, stream = ROLL_HASH_SIZES[version], io.BytesIO()
         stream.seek(_HEADER.size)
 
         def store_block(block: list[bytes]) -> bytes:
             stream.writelines(block)
-            return compute_root([hash_leaf(key) for key in block])
+            return compute_root([hash_leaf(key, hash_size) for key in block])
 
-        tree = MerkleTree(map(store_block, split_into_batches(keys, _BLOCK_SIZE)))
+        tree = MerkleTree(map(store_block, split_into_batches(keys, _BLOCK_SIZE)), hash_size)
         size = (stream.tell() - _HEADER.size) // PUBLIC_KEY_SIZE
         tree.write_levels(stream)
         stream.seek(0)
-        stream.write(_HEADER.pack(_MAGIC, ROLL_VERSION, size))
+        stream.write(_HEADER.pack(_MAGIC, version, size))
         return cls(stream.getvalue())
+
+    def rehash_keys(self) -> "Roll":
+        """Return a roll in memory with this one's keys and version, and a newly computed tree."""
+        return Roll.from_public_keys(map(self.get_public_key, range(self.size)), self.version)
 
     def write(self, path: Path) -> None:
         """Write the roll to the new file `path`."""
@@ -107,18 +118,22 @@ class Roll:
         if height >= _BLOCK_HEIGHT:
             return self._tree.get_subtree_root(height - _BLOCK_HEIGHT, node_index, self._tree.size)
         indexes = range(self.size)[node_index << height : (node_index + 1) << height]
-        return compute_root([hash_leaf(self.get_public_key(index)) for index in indexes])
+        keys = map(self.get_public_key, indexes)
+        return compute_root([hash_leaf(key, self._hash_size) for key in keys])
 
     def _check_index(self, voter_index: int) -> None:
         if not 0 <= voter_index < self.size:
             raise VerificationError(f"voter index {voter_index} is outside a roll of {self.size}")
 
 
-def compute_roll_file_size(roll_size: int) -> int:
-    """Return the byte count of the file of a roll with `roll_size` voters."""
-    return (
-        _HEADER.size + roll_size * PUBLIC_KEY_SIZE + compute_levels_size(_count_blocks(roll_size))
-    )
+def compute_roll_file_size(manifest: Manifest) -> int:
+    """Return the byte count of the roll file of `manifest`."""
+    return _compute_file_size(manifest.roll_size, len(manifest.roll_root))
+
+
+def _compute_file_size(roll_size: int, hash_size: int) -> int:
+    levels_size = compute_levels_size(_count_blocks(roll_size), hash_size)
+    return _HEADER.size + roll_size * PUBLIC_KEY_SIZE + levels_size
 
 
 def _count_blocks(roll_size: int) -> int:
@@ -134,9 +149,10 @@ def verify_membership(
 
 def verify_voter_keys(manifest: Manifest, public_keys: Mapping[int, bytes], proof: bytes) -> None:
     """Raise VerificationError unless the manifest's roll has all `public_keys`, by voter index."""
-    leaf_hashes = {voter_index: hash_leaf(key) for voter_index, key in public_keys.items()}
+    hash_size = len(manifest.roll_root)
+    leaf_hashes = {index: hash_leaf(key, hash_size) for index, key in public_keys.items()}
     try:
-        verify_multiproof(leaf_hashes, manifest.roll_size, proof, manifest.roll_root)
+        verify_multiproof(leaf_hashes, manifest.roll_size, proof, manifest.roll_root, hash_size)
     except VerificationError as error:
         voters = " or ".join(map(str, public_keys))
         raise VerificationError(f"voter {voters} is not on the roll: {error}") from error
@@ -146,7 +162,7 @@ def verify_roll(manifest: Manifest, roll: Roll) -> None:
     """Rehash every key, and raise VerificationError unless `roll` is the manifest's roll."""
     if roll.size != manifest.roll_size:
         raise VerificationError(f"roll has {roll.size} keys, expected {manifest.roll_size}")
-    rebuilt_roll = Roll.from_public_keys(map(roll.get_public_key, range(roll.size)))
+    rebuilt_roll = roll.rehash_keys()
     if rebuilt_roll.root == manifest.roll_root:
         if rebuilt_roll.data != roll.data:
             raise VerificationError("roll has a stored Merkle tree that does not match its keys")
@@ -186,12 +202,12 @@ def _derive_key_batch(credentials: list[tuple[int, bytes]]) -> list[bytes]:
     return [Credential(*fields).derive_signing_key().public_key for fields in credentials]
 
 
-def _decode_header(data: memoryview) -> int:
+def _decode_header(data: memoryview) -> tuple[int, int]:
     if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:
         raise InputError("not a roll file; `ruvera roll import` creates one")
     _, version, size = _HEADER.unpack_from(data)
-    if version != ROLL_VERSION:
-        raise InputError(f"roll has version {version}; this program reads version {ROLL_VERSION}")
+    if version not in ROLL_HASH_SIZES:
+        raise InputError(f"roll has version {version}; this program reads 1 to {ROLL_VERSION}")
     if not 1 <= size <= MAX_ROLL_SIZE:
         raise InputError(f"roll has {size} voters, expected 1 to {MAX_ROLL_SIZE}")
-    return int(size)
+    return int(version), int(size)

@@ -1,4 +1,8 @@
-/** Inclusion proofs and multiproofs in a Merkle tree of the shape of RFC 6962. */
+/**
+ * Inclusion proofs and multiproofs in a Merkle tree of the shape of RFC 6962.
+ *
+ * `hashSize` truncates every hash of a tree to its first bytes.
+ */
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, equalBytes } from "../bytes.ts";
@@ -7,8 +11,8 @@ import { VerificationError } from "../errors.ts";
 const LEAF_PREFIX = Uint8Array.of(0);
 const NODE_PREFIX = Uint8Array.of(1);
 
-export function hashLeaf(data: Uint8Array): Uint8Array {
-  return sha256(concatBytes(LEAF_PREFIX, data));
+export function hashLeaf(data: Uint8Array, hashSize = sha256.outputLen): Uint8Array {
+  return sha256(concatBytes(LEAF_PREFIX, data)).subarray(0, hashSize);
 }
 
 /** Throws VerificationError unless `proof` puts `leafHash` at `index` under `root`. */
@@ -28,6 +32,7 @@ export function verifyMultiproof(
   size: number,
   proof: Uint8Array,
   root: Uint8Array,
+  hashSize = sha256.outputLen,
 ): void {
   const lastIndex = Math.max(...leafHashes.keys());
   if (lastIndex >= size) {
@@ -35,7 +40,7 @@ export function verifyMultiproof(
   }
   let nodes = new Map([...leafHashes].sort(([left], [right]) => left - right));
   let offset = 0;
-  const readHash = () => proof.subarray(offset, (offset += sha256.outputLen));
+  const readHash = () => proof.subarray(offset, (offset += hashSize));
   for (let lastNode = size - 1; lastNode > 0; lastNode >>= 1) {
     const parents = new Map<number, Uint8Array>();
     for (const [index, node] of nodes) {
@@ -44,7 +49,7 @@ export function verifyMultiproof(
       } else if (!parents.has(index >> 1)) {
         const sibling = nodes.get(index ^ 1) ?? readHash();
         const pair = index % 2 === 1 ? [sibling, node] : [node, sibling];
-        parents.set(index >> 1, sha256(concatBytes(NODE_PREFIX, ...pair)));
+        parents.set(index >> 1, sha256(concatBytes(NODE_PREFIX, ...pair)).subarray(0, hashSize));
       }
     }
     nodes = parents;

@@ -67,8 +67,10 @@ export async function verifyMemberKeys(
     await verifyAmendment(manifest, grant);
   }
   if (rollKeys.size === 0) return;
-  const leafHashes = new Map([...rollKeys].map(([index, key]) => [index, hashLeaf(key)]));
+  const { rollSize, rollRoot } = manifest;
+  const hashSize = rollRoot.length;
+  const leafHashes = new Map([...rollKeys].map(([index, key]) => [index, hashLeaf(key, hashSize)]));
   await verifyNamed(`voter ${[...rollKeys.keys()].join(" or ")} is not on the roll`, () => {
-    verifyMultiproof(leafHashes, manifest.rollSize, rollProof, manifest.rollRoot);
+    verifyMultiproof(leafHashes, rollSize, rollProof, rollRoot, hashSize);
   });
 }

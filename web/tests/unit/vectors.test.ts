@@ -57,12 +57,13 @@ test.for(vectors.merkleTrees)("Merkle tree of $proofs.length leaves", ({ root, p
 });
 
 test.for(vectors.multiproofs)("multiproof of leaves $indexes", ({ size, root, indexes, proof }) => {
-  const leaves = new Map(indexes.map((index) => [index, hashLeaf(Uint8Array.of(index))]));
-  verifyMultiproof(leaves, size, base64.decode(proof), base64.decode(root));
+  const hashSize = base64.decode(root).length;
+  const leaves = new Map(indexes.map((index) => [index, hashLeaf(Uint8Array.of(index), hashSize)]));
+  verifyMultiproof(leaves, size, base64.decode(proof), base64.decode(root), hashSize);
   for (let index = 0; index <= size; index++) {
-    const changedLeaves = new Map(leaves).set(index, new Uint8Array(32));
+    const changedLeaves = new Map(leaves).set(index, new Uint8Array(hashSize));
     expect(() => {
-      verifyMultiproof(changedLeaves, size, base64.decode(proof), base64.decode(root));
+      verifyMultiproof(changedLeaves, size, base64.decode(proof), base64.decode(root), hashSize);
     }).toThrow(VerificationError);
   }
 });
