@@ -7,6 +7,7 @@ import pytest
 
 from ruvera.admin.amending import Amender
 from ruvera.admin.codes_file import CodesFile
+from ruvera.admin.helpdesk import search_members
 from ruvera.admin.member import Member
 from ruvera.client.amendments import AmendmentRejectedError
 from ruvera.client.api import ApiError
@@ -90,6 +91,25 @@ def test_reissue_waits_for_a_reservation_and_follows_a_concurrent_amendment(api,
     assert api.ledger.state.amendments.entries[1:] == [amendment]
     assert parse_code(row.code).derive_signing_key().public_key == amendment.public_key
     assert codes.find_members(["A1"]) == [row]
+
+
+def test_reissue_corrects_the_email_and_keeps_the_other_columns(run_command, api):
+    Path("members.csv").write_text("member_id,name,email,flat\n1,Ann,old@example.org,=7\n")
+    run_command("roll import members.csv --election election --codes codes.csv --eligible all")
+    codes = CodesFile(Path("codes.csv"))
+    for email in ("new@example.org", None):
+        _, row = api.create_amender().reissue_code(codes, *codes.find_members(["1"]), email)
+        assert (row.member, row.other_cells) == (Member("1", "Ann", "new@example.org"), ["=7"])
+        assert search_members(codes, "new@example.org")[0] == [row]
+        assert search_members(codes, "old@example.org")[0] == []
+
+
+def test_reissue_starts_a_new_line_in_an_edited_amendments_file(api, codes):
+    rows = []
+    for row in codes.find_members(["A1", "A2"]):
+        rows.append(api.create_amender().reissue_code(codes, row)[1])
+        codes.amendments_path.write_bytes(codes.amendments_path.read_bytes().rstrip())
+    assert codes.find_members(["A1", "A2"]) == rows
 
 
 def test_commit_without_a_proof_is_not_believed(api, codes):

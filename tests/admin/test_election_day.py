@@ -125,7 +125,7 @@ def test_extension_waits_for_the_end_of_an_outage_and_reopens_voting(
     assert cast_ballots(manifest, votes[:20]) == {Outcome.RECEIPT}
 
 
-def test_amended_election_is_counted_verified_and_certified(run_command, manifest):
+def test_amended_election_is_counted_verified_and_certified(run_command, manifest, processes):
     def extend_voting(offset_s, expected_exit_code=0):
         arguments = f"amend extend {format_time_from_now(offset_s)} --election election"
         return run_command(arguments, expected_exit_code, stdin="y\n")
@@ -135,7 +135,9 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     result = extend_voting(2 * HOUR_S, 1)
     assert "can never be brought forward" in result.stderr
     run_command(f"amend revoke M0 M1 {OPTIONS}")
-    run_command(f"amend reissue M1 M2 {OPTIONS}")
+    assert "corrects one" in run_command(f"amend reissue M1 M2 --email a@b.se {OPTIONS}", 1).stderr
+    run_command(f"amend reissue M1 {OPTIONS}")
+    run_command(f"amend reissue M2 --email new@example.org {OPTIONS}")
     run_command(f"amend remove M3 M4 M5 M6 M7 M8 {OPTIONS}")
     run_command(f"amend add N1 --name 'Åsa Ny' --email asa@example.org {OPTIONS}")
     assert "already a member" in run_command(f"amend add N1 {OPTIONS}", 1).stderr
@@ -143,6 +145,8 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     assert ", member_id N1.\n" in run_command(f"amend list {OPTIONS}").stdout
     new_codes = read_column("codes-amendments.csv", "link")
     assert new_codes["M2"] in run_command("roll lookup M2 --codes codes.csv").stdout
+
+    assert read_column("codes-amendments.csv", "email")["M2"] == "new@example.org"
 
     wait_for_all_servers(manifest, lambda status: status.amendment_counts.get("add"))
     withdrawn_votes = [(old_codes[f"M{index}"], 0) for index in range(4)]
@@ -187,6 +191,20 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     ):
         assert text in output
     assert "Turnout: 20 of 25" in run_command("result --election election").stdout
+    commands = [
+        f"helpdesk lookup example 1 {OPTIONS}",
+        f"helpdesk lookup M0 {OPTIONS}",
+        f"amend list {OPTIONS}",
+        f"receipt --election election --code {new_codes['N1']}",
+    ]
+    outputs = [run_command(command).stdout for command in commands]
+    for process in processes:
+        process.kill()
+        process.wait()
+    assert "work with --record" in run_command(commands[0], 1).stderr
+    assert [run_command(f"{command} --record record").stdout for command in commands] == outputs
+    run_command(f"helpdesk non-voters --output final.csv {OPTIONS} --record record")
+    assert Path("final.csv").read_bytes() == Path("reminder.csv").read_bytes()
     run_command("certificate record --output certificate")
     certificate = json.loads(Path("certificate/certificate.json").read_text())
     assert certificate["member_list_digest"] in run_command("roll check members.csv").stdout

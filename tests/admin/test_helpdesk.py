@@ -10,6 +10,7 @@ from ruvera.errors import InputError
 from tests.support.elections import create_test_election
 
 MANIFEST = create_test_election(1, 12).manifest
+IMPORT_COMMAND = "roll import members.csv --election election --codes codes.csv"
 OUTPUT_PATH = Path("reminder.csv")
 
 
@@ -17,7 +18,7 @@ OUTPUT_PATH = Path("reminder.csv")
 def codes(run_command, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr("ruvera.admin.csv_output.MAX_ROWS_PER_FILE", 5)
-        run_command("roll import members.csv --election election --codes codes.csv")
+        run_command(IMPORT_COMMAND)
     return CodesFile(Path("codes.csv"))
 
 
@@ -27,6 +28,8 @@ def codes(run_command, monkeypatch):
         (" a1", ["A1"]),
         ("LOTTE@example.org", ["A12"]),
         ("munoz", ["A4"]),
+        ("Sondergaard Bjorn", ["A2"]),
+        ("bjoern soendergaard", ["A2"]),
         ("Grzegorz Nowak", ["A7"]),
         ("o\N{RIGHT SINGLE QUOTATION MARK}neill", ["A9"]),
     ],
@@ -35,8 +38,53 @@ def test_search_by_id_name_or_email(codes, query, expected_ids):
     assert [row.member.member_id for row in search_members(codes, query)[0]] == expected_ids
 
 
+@pytest.mark.parametrize(
+    ("name", "query"),
+    [
+        ("Østby", "Ostby"),
+        ("Y\N{LATIN SMALL LETTER DOTLESS I}lmaz", "Yilmaz"),
+        ("Müller", "Mueller"),
+        ("Müller", "Muller"),
+        ("Mueller", "Müller"),
+        ("Łukasz Weiß", "lukasz weiss"),
+        ("Иванов", "ivanov"),
+        ("陈伟", "陈"),
+    ],
+)
+def test_search_ignores_the_transliteration(run_command, name, query):
+    Path("members.csv").write_text(f"member_id,name\n1,Ann\n2,{name}\n3,Bo\n")
+    run_command(IMPORT_COMMAND)
+    rows, _ = search_members(CodesFile(Path("codes.csv")), query)
+    assert [row.member.name for row in rows] == [name]
+
+
+def test_search_reports_more_matches(codes, monkeypatch):
+    monkeypatch.setattr("ruvera.admin.helpdesk.MAX_MATCH_COUNT", 2)
+    rows, has_more = search_members(codes, "example")
+    assert [row.member.member_id for row in rows] == ["A1", "A2"] and has_more
+
+
+def test_stored_index_is_private_reused_and_rebuilt_when_outdated(run_command, monkeypatch):
+    def find_ids(query):
+        rows, _ = search_members(CodesFile(codes_path), query)
+        return [row.member.member_id for row in rows]
+
+    monkeypatch.setattr("ruvera.admin.codes_index.MIN_STORED_SOURCE_BYTES", 0)
+    run_command(IMPORT_COMMAND)
+    codes_path, index_path = Path("codes.csv"), Path("codes-index.sqlite")
+    status = index_path.stat()
+    assert find_ids("lotte") == ["A12"]
+    assert index_path.stat().st_ino == status.st_ino and status.st_mode & 0o777 == 0o600
+    code = CodesFile(codes_path).find_members(["A1"])[0].code
+    assert code[-9:].lower().encode() not in index_path.read_bytes().lower()
+    codes_path.write_bytes(codes_path.read_bytes().replace(b"Amara", b"Annabel"))
+    assert (find_ids("annabel"), find_ids("lotte")) == (["A1"], ["A12"])
+    index_path.write_bytes(index_path.read_bytes()[:5000])
+    assert find_ids("lotte") == ["A12"]
+
+
 def test_search_does_not_match_a_code(codes):
-    assert search_members(codes, next(codes.iterate_rows()).code) == ([], 0)
+    assert search_members(codes, next(codes.iterate_rows()).code) == ([], False)
 
 
 @pytest.mark.parametrize("voter_index", [0, 1, 1_999_999, 2**24 - 1])
@@ -53,6 +101,7 @@ def test_reminder_omits_a_code_that_was_reissued_elsewhere(codes):
 
 def test_missing_part_gives_no_reminder_list(codes):
     Path("codes-part3.csv").unlink()
+    codes = CodesFile(codes.path)
     with pytest.raises(InputError, match="have 10 members, expected 12"):
         write_non_voters(
             codes, AmendmentLog(MANIFEST), bytes(12), OUTPUT_PATH, includes_codes=False

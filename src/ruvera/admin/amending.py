@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from ruvera.admin.codes_file import CodeRow, CodesFile, build_row
 from ruvera.admin.member import Member, compute_id_key, split_name
 from ruvera.admin.officer_key import derive_credential
@@ -41,14 +43,17 @@ class Amender:
             lambda log: self._sign(log.next_sequence, kind, voter_index=row.voter_index)
         )
 
-    def reissue_code(self, codes: CodesFile, row: CodeRow) -> tuple[Amended, CodeRow]:
-        """Replace the code of `row`, and return the amendment and the new row."""
+    def reissue_code(
+        self, codes: CodesFile, row: CodeRow, email: str | None = None
+    ) -> tuple[Amended, CodeRow]:
+        """Replace the code of `row`, and its address if given. Return the amendment and the row."""
+        member = row.member if email is None else replace(row.member, email=email)
         amendment = self._commit_amendment(
             lambda log: self._sign_grant(
-                AmendmentKind.REISSUE, row.member, log.next_sequence, row.voter_index
+                AmendmentKind.REISSUE, member, log.next_sequence, row.voter_index
             )
         )
-        return amendment, self._record_grant(codes, amendment, row.member, row.other_cells)
+        return amendment, self._record_grant(codes, amendment, member, row.other_cells)
 
     def add_member(
         self, codes: CodesFile, member: Member, other_cells: Sequence[str]
@@ -96,7 +101,8 @@ def check_new_member(
 ) -> None:
     """Raise InputError if `member` has a vote, or resembles a member who has."""
     id_key, email = compute_id_key(member.member_id.casefold()), member.email.casefold()
-    for row in codes.iterate_all_rows(log.manifest.roll_size):
+    codes.check_parts(log.manifest.roll_size)
+    for row in codes.read_candidates(codes.index.find_by_keys(member.member_id, member.email)):
         other = row.member
         is_similar = compute_id_key(other.member_id.casefold()) == id_key or (
             email == other.email.casefold() != ""

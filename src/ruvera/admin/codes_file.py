@@ -4,6 +4,8 @@ import csv
 import fcntl
 import os
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
+from io import TextIOWrapper
 from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
@@ -11,8 +13,9 @@ from typing import NamedTuple
 from msgspec.structs import astuple
 
 from ruvera.admin import csv_output
+from ruvera.admin.codes_index import CodesIndex, IndexEntry, RowLocation
 from ruvera.admin.csv_output import escape_cell, unescape_cell
-from ruvera.admin.member import Member, normalize_text
+from ruvera.admin.member import Member, fold_search_text, normalize_text
 from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.credentials import (
     Credential,
@@ -56,6 +59,11 @@ class CodeRow(NamedTuple):
         return [unescape_cell(cell) for cell in self.cells[len(FIXED_COLUMNS) :]]
 
     @property
+    def search_text(self) -> str:
+        """The folded text of all cells but the code and the link."""
+        return fold_search_text(" ".join(remove_secrets(self.cells)))
+
+    @property
     def voter_index(self) -> int:
         """The voter index in the code."""
         return read_voter_index(self.code)
@@ -97,9 +105,21 @@ class CodesFile:
         self.path = path
         self.amendments_path = get_amendments_path(path)
         rows = _read_csv(path)
-        self.columns = [unescape_cell(name) for name in next(rows)]
-        self._first_row = CodeRow(next(rows, [""] * len(self.columns)))
+        self.columns = [unescape_cell(name) for name in next(rows)[1]]
+        self._first_row = CodeRow(next(rows, (0, [""] * len(self.columns)))[1])
+        self._part_paths = list(takewhile(Path.exists, csv_output.iterate_part_paths(path)))
         self.page_url = self._first_row.page_url
+
+    @cached_property
+    def index(self) -> CodesIndex:
+        """The index of the parts, which is built if it is missing or outdated."""
+        entries = (
+            IndexEntry(RowLocation(part_index, offset), row.member, row.search_text)
+            for part_index, path in enumerate(self._part_paths)
+            for offset, row in self._read_part(path)
+        )
+        index_path = self.path.with_name(f"{self.path.stem}-index.sqlite")
+        return CodesIndex(index_path, self._part_paths, entries)
 
     def check_election(self, manifest: Manifest, roll: Roll) -> None:
         """Raise InputError for another import's file, whose voter indexes are other members."""
@@ -112,33 +132,30 @@ class CodesFile:
                 f"{self.path} is not the codes file that the import of this election wrote"
             ) from error
 
-    def iterate_all_rows(self, roll_size: int) -> Iterator[CodeRow]:
-        """Yield the rows of `iterate_rows`, and then raise InputError if a part is missing."""
-        row_count = 0
-        for row in self.iterate_rows():
-            row_count += 1
-            yield row
-        if row_count < roll_size:
+    def check_parts(self, roll_size: int) -> None:
+        """Raise InputError if a part is missing."""
+        if (row_count := self.index.count_rows()) < roll_size:
             raise InputError(
                 f"{self.path} and its parts have {row_count} members, expected {roll_size}"
             )
 
     def iterate_rows(self) -> Iterator[CodeRow]:
         """Yield the latest row of each member."""
-        amended_rows = {}
-        if self.amendments_path.exists():
-            amended_rows = {cells[0]: cells for cells in self._read_part(self.amendments_path)}
-        for path in takewhile(Path.exists, csv_output.iterate_part_paths(self.path)):
-            for cells in self._read_part(path):
-                yield CodeRow(amended_rows.pop(cells[0], cells))
-        yield from map(CodeRow, amended_rows.values())
+        rows = (row for path in self._part_paths for _, row in self._read_part(path))
+        return self._apply_amendments(rows)
+
+    def read_candidates(self, locations: Iterable[RowLocation]) -> Iterator[CodeRow]:
+        """Yield the latest rows of the members at `locations`, and of all amended members."""
+        rows = (_read_row(self._part_paths[index], offset) for index, offset in locations)
+        return self._apply_amendments(rows)
 
     def find_members(self, member_ids: Sequence[str]) -> list[CodeRow]:
         """Return the row of each ID, or else the one row that differs only in case."""
-        expected_ids = dict.fromkeys(escape_cell(normalize_text(item)) for item in member_ids)
+        expected_ids = dict.fromkeys(map(normalize_text, member_ids))
         rows_by_key: dict[str, list[CodeRow]] = {item.casefold(): [] for item in expected_ids}
-        for row in self.iterate_rows():
-            if (key := row.cells[0].casefold()) in rows_by_key:
+        locations = {item for key in rows_by_key for item in self.index.find_by_keys(key, "")}
+        for row in self.read_candidates(sorted(locations)):
+            if (key := row.member.member_id.casefold()) in rows_by_key:
                 rows_by_key[key].append(row)
         return [self._select_row(item, rows_by_key[item.casefold()]) for item in expected_ids]
 
@@ -148,13 +165,24 @@ class CodesFile:
             fcntl.flock(lock_stream, fcntl.LOCK_EX)
             if not self.amendments_path.exists():
                 csv_output.write_csv_parts(self.amendments_path, self.columns, [])
-            with self.amendments_path.open("ab") as stream:
-                stream.writelines(csv_output.format_rows([cells]))
+            with self.amendments_path.open("a+b") as stream:
+                # A text editor may have removed the last line's ending.
+                stream.seek(-1, os.SEEK_END)
+                separator = b"" if stream.read(1) == b"\n" else b"\r\n"
+                stream.writelines([separator, *csv_output.format_rows([cells])])
                 stream.flush()
                 os.fsync(stream.fileno())
 
+    def _apply_amendments(self, rows: Iterable[CodeRow]) -> Iterator[CodeRow]:
+        amended_rows = {}
+        if self.amendments_path.exists():
+            amended_rows = {row.cells[0]: row for _, row in self._read_part(self.amendments_path)}
+        for row in rows:
+            yield amended_rows.pop(row.cells[0], row)
+        yield from amended_rows.values()
+
     def _select_row(self, member_id: str, rows: list[CodeRow]) -> CodeRow:
-        rows = [row for row in rows if row.cells[0] == member_id] or rows
+        rows = [row for row in rows if row.member.member_id == member_id] or rows
         if not rows:
             raise InputError(f"member_id {member_id!r} is not in {self.path}")
         if len(rows) > 1:
@@ -162,27 +190,43 @@ class CodesFile:
             raise InputError(f"member_id {member_id!r} is ambiguous: {member_ids}")
         return rows[0]
 
-    def _read_part(self, path: Path) -> Iterator[list[str]]:
+    def _read_part(self, path: Path) -> Iterator[tuple[int, CodeRow]]:
         rows = _read_csv(path)
-        if [unescape_cell(name) for name in next(rows)] != self.columns:
+        if [unescape_cell(name) for name in next(rows)[1]] != self.columns:
             raise InputError(f"{path} and {self.path} have different columns")
-        return rows
+        return ((offset, CodeRow(cells)) for offset, cells in rows)
 
 
-def _read_csv(path: Path) -> Iterator[list[str]]:
-    """Yield the header, and then each row."""
+def _read_row(path: Path, offset: int) -> CodeRow:
+    with path.open("rb") as stream:
+        stream.seek(offset)
+        return CodeRow(next(csv.reader(TextIOWrapper(stream, "utf-8", newline=""))))
+
+
+def _read_csv(path: Path) -> Iterator[tuple[int, list[str]]]:
+    """Yield the byte offset and the cells of the header, and then of each row."""
     check_csv_file(path)
+    byte_count = 0
+
+    def count_bytes(line: str) -> str:
+        nonlocal byte_count
+        byte_count += len(line.encode())
+        return line.removeprefix("\N{BYTE ORDER MARK}")
+
     try:
-        with path.open(encoding="utf-8-sig", newline="") as stream:
-            reader = csv.reader(read_bounded_lines(stream))
+        with path.open(encoding="utf-8", newline="") as stream:
+            reader = csv.reader(map(count_bytes, read_bounded_lines(stream)))
             header = next(reader, [])
             if tuple(header[: len(FIXED_COLUMNS)]) != FIXED_COLUMNS:
                 raise csv.Error(f"expected the header {','.join(FIXED_COLUMNS)}")
-            yield header
-            for cells in filter(None, reader):
-                if len(cells) != len(header):
+            yield 0, header
+            offset = byte_count
+            for cells in reader:
+                if len(cells) not in (0, len(header)):
                     raise csv.Error(f"line {reader.line_num} has {len(cells)} cells")
-                yield cells
+                if cells:
+                    yield offset, cells
+                offset = byte_count
     except (csv.Error, UnicodeError, InputError) as error:
         raise InputError(
             f"{path} is not an unmodified codes file of `ruvera roll import`: {error}"

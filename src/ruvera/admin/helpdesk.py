@@ -3,16 +3,18 @@
 from collections import Counter
 from collections.abc import Iterator
 from enum import Enum
+from itertools import islice
 from pathlib import Path
 
 from ruvera.admin.codes_file import CodeRow, CodesFile, remove_secrets
 from ruvera.admin.csv_output import format_rows, write_csv_parts
-from ruvera.admin.member import fold_text, normalize_text, split_name
+from ruvera.admin.member import fold_search_text, normalize_text, split_name
 from ruvera.election.amendments import AmendmentLog
 from ruvera.election.credentials import parse_code
 from ruvera.errors import InputError
 
 MAX_MATCH_COUNT = 20
+_MAX_WORD_COUNT = 50
 
 
 class CodeStatus(Enum):
@@ -24,27 +26,31 @@ class CodeStatus(Enum):
     OUTDATED = "reissued with another copy of the codes files"
 
 
-def search_members(codes: CodesFile, query: str) -> tuple[list[CodeRow], int]:
-    """Return the first rows that match `query`, and the number of all matches.
+def search_members(codes: CodesFile, query: str) -> tuple[list[CodeRow], bool]:
+    """Return the first rows that match `query`, and whether there are more.
 
     These are the rows with that ID or email, or else the rows that contain each of its words.
     """
-    expected_text = fold_text(normalize_text(query))
-    words = sorted((word.lstrip("0") or word for word in split_name(query)), key=len, reverse=True)
-    if not words:
-        raise InputError(f"query {query!r} has no letter or digit")
-    rows: dict[bool, list[CodeRow]] = {True: [], False: []}
-    match_counts: Counter[bool] = Counter()
-    for row in codes.iterate_rows():
-        text = fold_text(" ".join(remove_secrets(row.cells)))
-        if words[0] in text and all(word in text for word in words):
-            member = row.member
-            is_exact = expected_text in (fold_text(member.member_id), fold_text(member.email))
-            match_counts[is_exact] += 1
-            if match_counts[is_exact] <= MAX_MATCH_COUNT:
-                rows[is_exact].append(row)
-    has_exact_match = bool(rows[True])
-    return rows[has_exact_match], match_counts[has_exact_match]
+    text = normalize_text(query).casefold()
+    words = {word.lstrip("0") or word for word in split_name(fold_search_text(query))}
+    if not 0 < len(words) <= _MAX_WORD_COUNT:
+        raise InputError(f"query has {len(words)} words, expected 1 to {_MAX_WORD_COUNT}")
+    exact_matches = (
+        row
+        for row in codes.read_candidates(codes.index.find_by_keys(text, text))
+        if text in (row.member.member_id.casefold(), row.member.email.casefold())
+    )
+    rows = list(islice(exact_matches, MAX_MATCH_COUNT + 1))
+    if not rows:
+        # The longest word is likely to exclude the most rows.
+        locations = codes.index.find_by_words(sorted(words, key=len, reverse=True))
+        matches = (
+            row
+            for row in codes.read_candidates(locations)
+            if all(word in row.search_text for word in words)
+        )
+        rows = list(islice(matches, MAX_MATCH_COUNT + 1))
+    return rows[:MAX_MATCH_COUNT], len(rows) > MAX_MATCH_COUNT
 
 
 def get_code_status(log: AmendmentLog, row: CodeRow) -> CodeStatus:
@@ -62,10 +68,11 @@ def write_non_voters(
     codes: CodesFile, log: AmendmentLog, voted_flags: bytes, path: Path, *, includes_codes: bool
 ) -> tuple[list[Path], Counter[CodeStatus]]:
     """Write the uncounted members with a valid code. Return the paths and all uncounted ones."""
+    codes.check_parts(log.manifest.roll_size)
     status_counts: Counter[CodeStatus] = Counter()
 
     def generate_rows() -> Iterator[list[str]]:
-        for row in codes.iterate_all_rows(log.manifest.roll_size):
+        for row in codes.iterate_rows():
             voter_index = row.voter_index
             # A member who was added after `voted_flags` was fetched has no flag.
             if not any(voted_flags[voter_index : voter_index + 1]):

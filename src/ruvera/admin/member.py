@@ -3,6 +3,8 @@
 import re
 import unicodedata
 
+from anyascii import anyascii
+
 from ruvera.errors import InputError
 from ruvera.serialization import Decoder, Record
 
@@ -37,6 +39,12 @@ def fold_text(text: str) -> str:
     if text.isascii():
         return text.lower()
     return _ACCENT_PATTERN.sub("", unicodedata.normalize("NFKD", text)).casefold()
+
+
+def fold_search_text(text: str) -> str:
+    """Return `text` in lowercase ASCII, such that Müller, Mueller and Muller are equal."""
+    text = (text if text.isascii() else anyascii(text)).lower()
+    return text.replace("ae", "a").replace("oe", "o").replace("ue", "u").replace("aa", "a")
 
 
 def validate_member(member: Member, other_text: str = "") -> None:

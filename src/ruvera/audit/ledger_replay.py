@@ -45,7 +45,7 @@ class LedgerReplay:
         self.state = ElectionState(reader.manifest)
         self.tree = MerkleTree()
         self._reader = reader
-        self._electorate = Electorate(roll, self.state.amendments)
+        self.electorate = Electorate(roll, self.state.amendments)
         self._evidence_lines = reader.read_lines(EVIDENCE_FILE, EvidenceLine)
         self._next_evidence = next(self._evidence_lines, None)
         self._clusters_open_at_close: list[bytes] = []
@@ -160,7 +160,7 @@ class LedgerReplay:
         elif line is not None and state.election_key is not None:
             try:
                 verify_evidence(
-                    state.manifest, state.election_key, subtotal, line.evidence, self._electorate
+                    state.manifest, state.election_key, subtotal, line.evidence, self.electorate
                 )
             except VerificationError as error:
                 yield str(error)

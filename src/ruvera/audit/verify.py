@@ -90,21 +90,27 @@ def open_verified_record(
         certificate = build_certificate(state, result, reader.checkpoint.root)
         subtotal_count = len(state.subtotal_indexes)
         report = VerificationReport(manifest, result, state.size, subtotal_count, certificate)
-        yield VerifiedRecord(report, reader, Electorate(roll, state.amendments), state, replay.tree)
+        yield VerifiedRecord(report, reader, replay.electorate, state, replay.tree)
 
 
 def verify_record_is_complete(path: Path) -> Manifest:
-    """Return the record's manifest if it has a whole ledger, all evidence and a decrypted result.
-
-    This is no audit, because the evidence is not verified. It is fast enough for a one-core server.
-    """
+    """Return the record's manifest if it has a whole ledger and a decrypted result."""
     with open_record(path) as reader:
-        _verify_manifest_and_checkpoint(reader, None)
-        replay = LedgerReplay(reader, _open_verified_roll(reader.manifest, reader.extract_roll()))
-        for _ in replay.replay_entries():
-            pass
-    _verify_result(reader.result, replay.state)
+        verify_ledger(reader, None)
     return reader.manifest
+
+
+def verify_ledger(reader: RecordReader, expected_manifest_digest: bytes | None) -> LedgerReplay:
+    """Verify all but the content of the evidence, and return the finished replay.
+
+    This establishes who is counted, but is no audit. It is fast enough for a one-core server.
+    """
+    _verify_manifest_and_checkpoint(reader, expected_manifest_digest)
+    replay = LedgerReplay(reader, _open_verified_roll(reader.manifest, reader.extract_roll()))
+    for _ in replay.replay_entries():
+        pass
+    _verify_result(reader.result, replay.state)
+    return replay
 
 
 def _verify_manifest_and_checkpoint(reader: RecordReader, expected_digest: bytes | None) -> None:

@@ -1,6 +1,7 @@
 """The officer's `amend` commands."""
 
 import time
+from collections.abc import Callable
 from datetime import datetime, timedelta
 from pathlib import Path
 
@@ -18,7 +19,7 @@ from ruvera.cli.client_support import (
     manifest_option,
     print_line,
 )
-from ruvera.cli.officer_query import fetch_amendment_log
+from ruvera.cli.ledger_source import open_ledger_source, record_option
 from ruvera.client.amendments import AmendmentRejectedError
 from ruvera.election.amendments import MAX_CLOSES_AT_S, Amended, AmendmentKind, AmendmentLog
 from ruvera.election.manifest import Manifest
@@ -63,52 +64,68 @@ def extend_voting(
     _print_commit(amendment, f"voting closes at {format_time(closes_at_s)}")
 
 
-def _define_member_command(kind: AmendmentKind, help_text: str, effect: str) -> None:
+_member_ids_argument = click.argument("member_ids", metavar="MEMBER_ID...", nargs=-1, required=True)
+
+
+def _define_withdrawal_command(kind: AmendmentKind, help_text: str, effect: str) -> None:
     @amend_group.command(kind, help=f"{help_text}\n\nA ballot that is already counted stands.")
-    @click.argument("member_ids", metavar="MEMBER_ID...", nargs=-1, required=True)
+    @_member_ids_argument
     @manifest_option
     @officer_support.codes_option
     @officer_support.officer_key_option
-    def amend_members(
+    def withdraw_codes(
         member_ids: tuple[str, ...],
         manifest: Manifest,
         codes: CodesFile,
         officer_key_path: Path | None,
     ) -> None:
-        rows = codes.find_members(member_ids)
-        amender = _create_amender(fetch_amendment_log(manifest, codes), officer_key_path)
-        rejected_count = 0
-        for row in rows:
-            description = f"{row.member.member_id} {effect}"
-            try:
-                if kind is AmendmentKind.REISSUE:
-                    _print_grant(codes, *amender.reissue_code(codes, row), description)
-                else:
-                    _print_commit(amender.withdraw_code(kind, row), description)
-            except AmendmentRejectedError as error:
-                rejected_count += 1
-                print_line(f"{row.member.member_id} is unchanged: {error}.", err=True)
-        if rejected_count:
-            raise AmendmentRejectedError(
-                f"{rejected_count} of {len(rows)} amendments were rejected"
-            )
+        def withdraw_code(amender: Amender, row: CodeRow) -> None:
+            _print_commit(amender.withdraw_code(kind, row), f"{row.member.member_id} {effect}")
+
+        _amend_rows(manifest, officer_key_path, codes.find_members(member_ids), withdraw_code)
 
 
-_define_member_command(
+_define_withdrawal_command(
     AmendmentKind.REVOKE,
     "Invalidate a code. The member stays in the electorate.",
     "has no valid code, and no counted ballot",
 )
-_define_member_command(
-    AmendmentKind.REISSUE,
-    "Replace a code with a new one.",
-    "has a new code; the old one is invalid, and no ballot was counted under it",
-)
-_define_member_command(
+_define_withdrawal_command(
     AmendmentKind.REMOVE,
     "Remove a member from the electorate.",
     "is removed, and has no counted ballot",
 )
+
+
+@amend_group.command("reissue")
+@_member_ids_argument
+@click.option("--email", help="The member's corrected email address.")
+@manifest_option
+@officer_support.codes_option
+@officer_support.officer_key_option
+def reissue_codes(
+    member_ids: tuple[str, ...],
+    email: str | None,
+    manifest: Manifest,
+    codes: CodesFile,
+    officer_key_path: Path | None,
+) -> None:
+    """Replace a code with a new one.
+
+    A ballot that is already counted stands.
+    """
+    if email is not None:
+        email = normalize_text(email)
+        _validate_email(email)
+        if len(member_ids) > 1:
+            raise InputError(f"--email corrects one member, but {len(member_ids)} are named")
+
+    def reissue_code(amender: Amender, row: CodeRow) -> None:
+        effect = "has a new code; the old one is invalid, and no ballot was counted under it"
+        amendment, new_row = amender.reissue_code(codes, row, email)
+        _print_grant(codes, amendment, new_row, f"{row.member.member_id} {effect}")
+
+    _amend_rows(manifest, officer_key_path, codes.find_members(member_ids), reissue_code)
 
 
 @amend_group.command("add")
@@ -136,9 +153,8 @@ def add_member(
     values = officer_support.parse_assignments(column, other_columns)
     other_cells = [normalize_text(values.get(item, "")) for item in other_columns]
     validate_member(member, "".join(other_cells))
-    if member.email and not is_email_address(member.email):
-        raise InputError(f"--email {member.email!r} is not one email address")
-    log = fetch_amendment_log(manifest, codes)
+    _validate_email(member.email)
+    log = open_ledger_source(manifest).get_amendments()
     amender = _create_amender(log, officer_key_path)
     check_new_member(codes, log, member, allows_similar=allow_similar)
     amendment, row = amender.add_member(codes, member, other_cells)
@@ -148,9 +164,10 @@ def add_member(
 @amend_group.command("list")
 @manifest_option
 @officer_support.optional_codes_option
-def list_amendments(manifest: Manifest, codes: CodesFile | None) -> None:
+@record_option
+def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Path | None) -> None:
     """Print the amendments and their effect; with --codes, also the members' IDs."""
-    log = fetch_amendment_log(manifest, codes)
+    log = open_ledger_source(manifest, record_path).get_amendments()
     member_ids = {
         amendment.sequence: row.member.member_id
         for row in (codes.iterate_rows() if codes else ())
@@ -163,6 +180,29 @@ def list_amendments(manifest: Manifest, codes: CodesFile | None) -> None:
     click.echo(f"Closes: {format_time(log.closes_at_s)}")
     quorum = manifest.rules.compute_quorum(log.member_count)
     click.echo(f"Quorum: {quorum:,} ballots of {log.member_count:,} members")
+
+
+def _amend_rows(
+    manifest: Manifest,
+    key_path: Path | None,
+    rows: list[CodeRow],
+    amend_row: Callable[[Amender, CodeRow], None],
+) -> None:
+    amender = _create_amender(open_ledger_source(manifest).get_amendments(), key_path)
+    rejected_count = 0
+    for row in rows:
+        try:
+            amend_row(amender, row)
+        except AmendmentRejectedError as error:
+            rejected_count += 1
+            print_line(f"{row.member.member_id} is unchanged: {error}.", err=True)
+    if rejected_count:
+        raise AmendmentRejectedError(f"{rejected_count} of {len(rows)} amendments were rejected")
+
+
+def _validate_email(email: str) -> None:
+    if email and not is_email_address(email):
+        raise InputError(f"--email {email!r} is not one email address")
 
 
 def _create_amender(

@@ -8,17 +8,31 @@ import click
 
 from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.csv_output import unescape_cell
-from ruvera.cli.client_support import print_line
+from ruvera.cli.client_support import get_election_directory, print_line
 from ruvera.cli.path_types import EXISTING_FILE
+from ruvera.election.roll import Roll
 from ruvera.errors import InputError
 
 FILE = click.Path(dir_okay=False, path_type=Path)
+
+
+def _open_codes(
+    context: click.Context, _parameter: click.Parameter, path: Path | None
+) -> CodesFile | None:
+    """Open the codes files, and check them against the command's --election if it has one."""
+    if path is None:
+        return None
+    codes = CodesFile(path)
+    if manifest := context.params.get("manifest"):
+        codes.check_election(manifest, Roll.open(get_election_directory()))
+    return codes
+
 
 _create_codes_option = partial(
     click.option,
     "--codes",
     type=EXISTING_FILE,
-    callback=lambda _context, _parameter, path: path and CodesFile(path),
+    callback=_open_codes,
     help="The private CSV of codes. Its further parts and its amendments are read too.",
 )
 codes_option = _create_codes_option(required=True)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from ruvera.cli.api_query import query_api, server_option
+from ruvera.cli.api_query import server_option
 from ruvera.cli.client_support import (
     code_option,
     get_election_directory,
@@ -15,6 +15,7 @@ from ruvera.cli.client_support import (
     print_line,
     prompt_code,
 )
+from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
 from ruvera.client.api import UnreachableError
 from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.files import write_new_file
@@ -62,6 +63,7 @@ output_option = click.option(
 @code_option
 @click.option("--voter", "voter_index", type=int, metavar="INDEX", help="Index on the roll.")
 @server_option
+@record_option
 @output_option
 @json_option
 def show_receipt(
@@ -70,24 +72,28 @@ def show_receipt(
     code: str | None,
     voter_index: int | None,
     server_index: int | None,
+    record_path: Path | None,
     output_path: Path | None,
     use_json: bool,
 ) -> None:
     """Fetch and verify a voter's receipt, or check RECEIPT_FILE offline.
 
     With both a file and a voter, the file must be that voter's receipt. A code is checked against
-    roll.bin beside the manifest or, if that does not have it, against a server's roll.
+    roll.bin beside the manifest or, if that does not have it, against a server's roll or --record.
     """
+    source = open_ledger_source(manifest, record_path, server_index)
     if receipt_file is not None:
         if voter_index is None and code is not None:
-            voter_index = _identify_file_owner(manifest, server_index, parse_code(code))
+            voter_index = _identify_file_owner(manifest, source, parse_code(code))
         receipt = _load_voter_receipt(receipt_file, voter_index)
+        if record_path is not None:
+            _check_receipt_is_counted(manifest, source, receipt)
     else:
         if voter_index is None:
             credential = parse_code(prompt_code() if code is None else code)
-            _check_credential(manifest, server_index, credential)
+            _check_credential(manifest, source, credential)
             voter_index = credential.voter_index
-        receipt = _fetch_receipt(manifest, server_index, voter_index)
+        receipt = _fetch_receipt(manifest, source, voter_index)
     summary = summarize_receipt(manifest, receipt)
     if use_json:
         print_json(summary)
@@ -136,11 +142,18 @@ def _load_voter_receipt(path: Path, expected_voter_index: int | None) -> Receipt
     return receipt
 
 
-def _identify_file_owner(
-    manifest: Manifest, server_index: int | None, credential: Credential
-) -> int:
+def _check_receipt_is_counted(manifest: Manifest, source: LedgerSource, receipt: Receipt) -> None:
+    summary = summarize_receipt(manifest, receipt)
+    (counted_receipt,) = source.get_receipts([receipt.voter_index])
+    if counted_receipt is None or summarize_receipt(manifest, counted_receipt) != summary:
+        raise VerificationError(
+            f"the receipt is valid, but the record lacks its ledger entry {summary.ledger_index}"
+        )
+
+
+def _identify_file_owner(manifest: Manifest, source: LedgerSource, credential: Credential) -> int:
     try:
-        _check_credential(manifest, server_index, credential)
+        _check_credential(manifest, source, credential)
     except UnreachableError:
         print_line(
             f"Only the code's voter index is compared: {ROLL_FILE} is not beside the manifest, "
@@ -150,7 +163,7 @@ def _identify_file_owner(
     return credential.voter_index
 
 
-def _check_credential(manifest: Manifest, server_index: int | None, credential: Credential) -> None:
+def _check_credential(manifest: Manifest, source: LedgerSource, credential: Credential) -> None:
     # The index in a code of another election would select a different member's receipt.
     roll_path = get_election_directory() / ROLL_FILE
     message = "this voting code is not on the roll of this election"
@@ -160,12 +173,13 @@ def _check_credential(manifest: Manifest, server_index: int | None, credential: 
         if manifest.officer_key is None:
             raise InputError(message)
     try:
-        is_on_roll = query_api(manifest, server_index, lambda api: api.is_on_roll(credential))
+        is_on_roll = source.is_on_roll(credential)
     except UnreachableError as error:
         if not roll_path.is_file():
             raise
         raise InputError(
-            f"{message}, and no server answers whether the officer has issued it since"
+            f"{message}, and no server answers whether the officer has issued it since; after "
+            "the count, pass --record"
         ) from error
     if not is_on_roll:
         raise InputError(message)
@@ -183,12 +197,12 @@ def _is_on_local_roll(manifest: Manifest, roll_path: Path, credential: Credentia
     return public_key == credential.derive_signing_key().public_key
 
 
-def _fetch_receipt(manifest: Manifest, server_index: int | None, voter_index: int) -> Receipt:
+def _fetch_receipt(manifest: Manifest, source: LedgerSource, voter_index: int) -> Receipt:
     # The officer can add members after the end of the roll.
     index_count = manifest.roll_size if manifest.officer_key is None else MAX_ROLL_SIZE
     if not 0 <= voter_index < index_count:
         raise InputError(f"voter index is {voter_index}, expected 0 to {index_count - 1}")
-    receipt = query_api(manifest, server_index, lambda api: api.get_receipt(voter_index))
+    (receipt,) = source.get_receipts([voter_index])
     if receipt is None:
-        raise RuveraError(f"no receipt: the server has no saved ballot of voter {voter_index}")
+        raise RuveraError(f"no receipt: the ledger has no saved ballot of voter {voter_index}")
     return receipt

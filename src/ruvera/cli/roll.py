@@ -140,6 +140,8 @@ def import_roll(
     click.echo(f"Public roll: {election_directory / ROLL_FILE}")
     for path in paths:
         click.echo(f"Private codes: {path} (keep it secret; it cannot be recreated)")
+    # This builds the index, for which the helpdesk's first look-up would otherwise wait.
+    CodesFile(codes_path).check_parts(roll.size)
 
 
 @roll_group.command("lookup")
