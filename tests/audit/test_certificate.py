@@ -48,10 +48,10 @@ def write_amended_record(path, *, uses_old_code=False):
     RecordWriter(ledger, {subtotal.cluster_id: evidence}).write_directory(path)
 
 
-def run_certificate_command(directory, site_election=ELECTION):
+def run_certificate_command(directory, site_election=ELECTION, options=""):
     site_election.write(directory / "site")
     arguments = f"certificate {directory}/record --output {directory}/out --site {directory}/site"
-    return CliRunner().invoke(main, arguments.split(), catch_exceptions=False)
+    return CliRunner().invoke(main, f"{arguments} {options}".split(), catch_exceptions=False)
 
 
 def test_ballot_under_a_replaced_code_gets_no_certificate(tmp_path):
@@ -66,6 +66,34 @@ def test_site_of_another_election_is_refused(tmp_path):
     write_amended_record(tmp_path / "record")
     result = run_certificate_command(tmp_path, create_test_election(5, 12, seed=1))
     assert result.exit_code == 1 and "has the fingerprint" in result.stderr
+
+
+def test_site_receives_a_record_that_verifies_and_no_other_file(tmp_path):
+    write_amended_record(tmp_path / "record")
+    (tmp_path / "record/codes.csv").write_text("private")
+    assert run_certificate_command(tmp_path).exit_code == 0
+    final_directory = tmp_path / "site/final"
+    archive_path = (
+        final_directory / json.loads((final_directory / "record.json").read_text())["url"]
+    )
+    assert verify_record(archive_path).result == verify_record(tmp_path / "record").result
+    assert b"private" not in archive_path.read_bytes()
+
+
+def test_site_links_to_a_record_url_instead_of_a_copy(tmp_path):
+    write_amended_record(tmp_path / "record")
+    url = "https://example.org/record.zip"
+    assert run_certificate_command(tmp_path, options=f"--record-url {url}").exit_code == 0
+    assert json.loads((tmp_path / "site/final/record.json").read_text()) == {"url": url}
+    assert not (tmp_path / "site/final/record.zip").exists()
+
+
+@pytest.mark.parametrize("url", ["javascript:alert(1)", "example.org/a", "https://", "https://["])
+def test_invalid_record_url_is_refused(tmp_path, url):
+    write_amended_record(tmp_path / "record")
+    result = run_certificate_command(tmp_path, options=f"--record-url {url}")
+    assert result.exit_code == 1 and "record URL" in result.stderr
+    assert not (tmp_path / "out").exists()
 
 
 def test_static_files_prove_each_key_and_receipt(tmp_path, monkeypatch):

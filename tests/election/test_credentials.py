@@ -43,6 +43,8 @@ def test_code_round_trips(voter_index):
         f"https://vote.example.org/#code={CODE}?utm_source=x",
         f"(https://vote.example.org/?utm_source=x#code={CODE})",
         f"https://mail.example.org/?url=https%3A%2F%2Fvote.example.org%2F%23code%3D{CODE}&a=1",
+        f"https://mail.example.org/?q=https%253A%252F%252Fvote.example.org%2523code%253D{CODE}",
+        f"https://mail.example.org/?u=https-3A__example.org_-23code-3D{CODE.replace('-', '-2D')}",
         f"{CODE} or https://vote.example.org/#code={CODE}",
     ],
 )

@@ -7,6 +7,7 @@ import click
 
 from ruvera.audit.certificate_files import CERTIFICATE_PAGE_FILE, write_certificate
 from ruvera.audit.publication import FINAL_DIRECTORY, write_final_data
+from ruvera.audit.record_link import check_record_url, write_record_link
 from ruvera.audit.verify import open_verified_record
 from ruvera.cli.audit import create_progress_printer, fingerprint_option, print_report
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_PATH
@@ -29,17 +30,28 @@ from ruvera.errors import InputError
     "--site",
     "site_directory",
     type=EXISTING_DIRECTORY,
-    help="Output of `ruvera page build`. It receives the result and the receipts, so that the "
-    "pages work without servers.",
+    help="Output of `ruvera page build`. It receives the result, the receipts and the record, so "
+    "that the pages work without servers.",
+)
+@click.option(
+    "--record-url",
+    metavar="URL",
+    help="HTTPS address at which you publish the record. The site then links to it, and receives "
+    "no copy.",
 )
 @fingerprint_option
 def certify_result(
     record_path: Path,
     output_directory: Path,
     site_directory: Path | None,
+    record_url: str | None,
     fingerprint: bytes | None,
 ) -> None:
     """Verify a record, and write the certificate of its result."""
+    if record_url is not None:
+        if site_directory is None:
+            raise InputError("--record-url requires --site")
+        check_record_url(record_url)
     interrupt_on_termination()
     # Staging comes first, so that an unusable directory is reported before a long verification.
     with ExitStack() as stack:
@@ -57,6 +69,7 @@ def certify_result(
         write_certificate(record.report.certificate, certificate_directory)
         if site_directory is not None:
             write_final_data(record, final_directory)
+            write_record_link(record_path, record_url, final_directory)
     print_report(record.report, is_expected=fingerprint is not None)
     click.echo(f"\nCertificate: {output_directory / CERTIFICATE_PAGE_FILE}")
     if site_directory is not None:

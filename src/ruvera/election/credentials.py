@@ -74,7 +74,7 @@ def parse_code(text: str) -> Credential:
     """
     if len(text) > MAX_TEXT_LENGTH:
         raise InputError(f"text has {len(text)} characters, expected at most {MAX_TEXT_LENGTH}")
-    text = unicodedata.normalize("NFKC", unquote(text))
+    text = unicodedata.normalize("NFKC", _decode_link_escapes(text))
     text = "".join(item for item in text if unicodedata.category(item) != "Cf")
     credentials = set(_find_credentials(_WORD_PATTERN.findall(text)))
     if len(credentials) > 1:
@@ -93,6 +93,18 @@ def read_voter_index(code: str) -> int:
         return int(code[:6].translate(_TO_DIGITS), 32) >> 1
     except ValueError as error:
         raise InputError(f"voting code has the invalid prefix {code[:6]!r}") from error
+
+
+def _decode_link_escapes(text: str) -> str:
+    """Undo the escapes with which mail filters, each in turn, embed a link in their own."""
+    previous_text = None
+    while text != previous_text:
+        previous_text = text
+        # Proofpoint writes "-23" for "%23".
+        if re.search(r"-(25)*23code-", text):
+            text = re.sub(r"-(?=[0-9A-F]{2})", "%", text)
+        text = unquote(text)
+    return text
 
 
 def _find_credentials(words: list[str]) -> Iterator[Credential]:

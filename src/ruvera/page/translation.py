@@ -19,6 +19,8 @@ _RETIRED_KEYS = {
     "ballot.late",
     "casting.few_voters",
     "check.invalid",
+    "code.error.unknown",
+    "conduct.grace_ballots",
     "failure.unreachable.text",
     "failure.unreachable.title",
     "result.percentages",

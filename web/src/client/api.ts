@@ -7,6 +7,9 @@ import { decodeJson } from "../serialization.ts";
 const ErrorResponse = z.object({ error: z.string(), message: z.string() });
 const ABSENCE_CODES = ["not_available", "no_receipt", "not_on_roll"];
 
+/** A server has refused a request, for example because it is busy. */
+export class ApiError extends Error {}
+
 /** Returns the JSON resource at `path`, or null if `server` says that it does not exist. */
 export async function fetchResource<T>(
   server: Server,
@@ -24,5 +27,5 @@ export async function fetchResource<T>(
   if (response.ok) return decodeJson(schema, text, `response to ${path}`);
   const { error, message } = decodeJson(ErrorResponse, text, `error response to ${path}`);
   if (ABSENCE_CODES.includes(error)) return null;
-  throw new Error(`server ${server.name}: ${message}`);
+  throw new ApiError(`server ${server.name}: ${message}`);
 }

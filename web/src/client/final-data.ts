@@ -1,6 +1,6 @@
 /** The files that `ruvera certificate` adds to the site, which outlive the tally servers. */
 
-import type * as z from "zod/mini";
+import * as z from "zod/mini";
 import { bytesToHex } from "../bytes.ts";
 import type { Manifest } from "../election/manifest.ts";
 import { decodeJson } from "../serialization.ts";
@@ -21,6 +21,12 @@ export async function fetchFinalFile<T>(
   });
   if (!response.ok) throw new Error(`${path} has the HTTP status ${response.status}`);
   return decodeJson(schema, await response.text(), path);
+}
+
+/** Returns the URL of the published record. Throws if the site has no link to it. */
+export async function fetchRecordUrl(siteUrl: string): Promise<string> {
+  const { url } = await fetchFinalFile(siteUrl, "record", z.object({ url: z.string() }));
+  return new URL(url, `${siteUrl}final/`).href;
 }
 
 /** Throws unless the site has the certificate of the election of `manifest`. */

@@ -4,6 +4,7 @@ import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { base32crockford } from "@scure/base";
 import { hashFields } from "../crypto/hashing.ts";
 import { importKeyPair, type KeyPair } from "../crypto/key-pair.ts";
+import { decodeLinkEscapes } from "./link-escapes.ts";
 
 export interface Credential {
   voterIndex: number;
@@ -12,7 +13,7 @@ export interface Credential {
   stateSecret: Uint8Array;
 }
 
-export type CodeDefect = "length" | "character" | "checksum" | "ambiguous";
+export type CodeDefect = "length" | "character" | "checksum" | "ambiguous" | "link";
 
 export class InvalidCodeError extends Error {
   constructor(readonly defect: CodeDefect) {
@@ -38,13 +39,16 @@ export async function parseCode(text: string): Promise<Credential> {
 
 /** Returns the canonical characters of the code in `text`: a code, a link or a pasted sentence. */
 export function extractCode(text: string): string {
-  const linkValue = /^.*code=(.*)$/is.exec(text)?.[1] ?? "";
-  const decodedValue = new URLSearchParams(`code=${linkValue}`).get("code") ?? "";
-  const candidates = [decodedValue, text].flatMap(listCandidates);
+  const decodedText = decodeLinkEscapes(text);
+  const candidates = listCandidates(decodedText);
   const wellFormed = candidates.filter((candidate) => /^[0-9A-TV-Z]+$/.test(candidate));
   const [code, otherCode] = new Set(wellFormed.filter(hasValidChecksum));
   if (otherCode) throw new InvalidCodeError("ambiguous");
   if (code) return code;
+  // The other parts of a link may resemble a mistyped code.
+  const linkValue = /#code=([^&]*)/i.exec(decodedText)?.[1];
+  if (linkValue !== undefined) return extractCode(linkValue);
+  if (/https?:\/\//i.test(decodedText)) throw new InvalidCodeError("link");
   if (wellFormed.length > 0) throw new InvalidCodeError("checksum");
   throw new InvalidCodeError(candidates.length > 0 ? "character" : "length");
 }

@@ -28,12 +28,13 @@ export function ConductCard({
         {grace_ended_at_s !== null && (
           <>
             <Fact label={translate("conduct.grace_end")}>{formatDateTime(grace_ended_at_s)}</Fact>
-            <Fact label={translate("conduct.grace_ballots")}>
+            <Fact label={translate("conduct.last_groups")}>
               {formatCount(grace_ballot_count ?? 0)}
             </Fact>
           </>
         )}
       </dl>
+      {grace_ended_at_s !== null && <p class="hint">{translate("conduct.last_groups_text")}</p>}
     </section>
   );
 }

@@ -1,41 +1,32 @@
 import "../polyfills.ts";
-import { useEffect, useState } from "preact/hooks";
 import { renderPage } from "../ui/layout.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatTime, translate } from "../ui/translation.ts";
 import { ConductCard } from "./conduct-card.tsx";
-import { pollSnapshots } from "./polling.ts";
 import { ResultCard } from "./result-card.tsx";
 import { ServersCard } from "./servers-card.tsx";
-import type { Snapshot } from "./snapshot.ts";
+import { fetchFullSnapshot, getElectionState, type Snapshot } from "./snapshot.ts";
 import { StateCard } from "./state-card.tsx";
 import { TurnoutCard } from "./turnout-card.tsx";
+import { type SnapshotSource, useSnapshot } from "./use-snapshot.ts";
+
+const SOURCE: SnapshotSource = {
+  fetchLive: fetchFullSnapshot,
+  isFinal: ({ result }) => result !== null,
+};
 
 function StatusApp() {
-  const [snapshot, setSnapshot] = useState<Snapshot>();
-  const [isUnreachable, setIsUnreachable] = useState(false);
-  useEffect(() => {
-    void pollSnapshots((newSnapshot) => {
-      setIsUnreachable(!newSnapshot);
-      if (newSnapshot) setSnapshot(newSnapshot);
-    });
-  }, []);
+  const { snapshot, failure, isRetrying, retryPoll } = useSnapshot(SOURCE);
   return (
     <>
-      <StateCard snapshot={snapshot} isUnreachable={isUnreachable} />
-      {snapshot && <Cards {...snapshot} isStale={isUnreachable} />}
+      <StateCard {...{ snapshot, failure, isRetrying }} onRetry={retryPoll} />
+      {snapshot && <Cards snapshot={snapshot} isStale={failure !== undefined} />}
     </>
   );
 }
 
-function Cards({
-  live,
-  conduct,
-  recoveryCount,
-  turnout,
-  result,
-  isStale,
-}: Snapshot & { isStale: boolean }) {
+function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) {
+  const { live, conduct, recoveryCount, turnout, result } = snapshot;
   return (
     <>
       {result && <ResultCard result={result} server={live?.server} />}
@@ -48,7 +39,9 @@ function Cards({
           }
         />
       )}
-      {live && !isStale && !result && <ServersCard status={live.status} />}
+      {live && !isStale && !result && (
+        <ServersCard status={live.status} state={getElectionState(snapshot)} />
+      )}
       <ConductCard conduct={conduct} recoveryCount={recoveryCount} />
       {live && (
         <p class="hint source full-width">

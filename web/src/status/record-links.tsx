@@ -1,8 +1,8 @@
-import { useState } from "preact/hooks";
-import { getItem } from "../arrays.ts";
+import { useEffect, useState } from "preact/hooks";
 import { ServerRotation } from "../client/failover.ts";
+import { fetchRecordUrl } from "../client/final-data.ts";
 import type { Server } from "../election/manifest.ts";
-import { manifest } from "../ui/site.ts";
+import { manifest, siteUrl } from "../ui/site.ts";
 import { translate } from "../ui/translation.ts";
 
 const SEARCH_TIMEOUT_MS = 30_000;
@@ -12,9 +12,9 @@ function getRecordUrl(server: Server): string {
   return `${server.url}/v1/record`;
 }
 
-/** Finds a server that offers the record, and lets the browser download it: it may have gigabytes. */
-async function downloadRecord(): Promise<void> {
-  const href = await rotation.runHedged(async (server, signal) => {
+/** Returns the record's URL on a server that offers it now. */
+async function findServerRecord(): Promise<string> {
+  const url = await rotation.runHedged(async (server, signal) => {
     const response = await fetch(getRecordUrl(server), { signal, redirect: "error" });
     await response.body?.cancel();
     if (!response.ok) throw new Error(`server ${server.name} answered ${response.status}`);
@@ -22,42 +22,66 @@ async function downloadRecord(): Promise<void> {
   }, AbortSignal.timeout(SEARCH_TIMEOUT_MS));
   // If this download breaks off, the next click uses another server.
   rotation.skipServer();
-  Object.assign(document.createElement("a"), { href, download: "" }).click();
+  return url;
 }
 
-/** The certificate is one of the site's final files, so it is linked if `server` is undefined. */
+/** `server` reported the result. It is undefined for the result in the site's final files. */
 export function RecordLinks({ server }: { server: Server | undefined }) {
+  return (
+    <div class="record">
+      <p class="hint">{translate("result.verify")}</p>
+      {server ? <ServerRecordLink server={server} /> : <FinalLinks />}
+    </div>
+  );
+}
+
+function FinalLinks() {
+  const [recordUrl, setRecordUrl] = useState<string | null>();
+  useEffect(() => {
+    void fetchRecordUrl(siteUrl)
+      .catch(() => null)
+      .then(setRecordUrl);
+  }, []);
+  return (
+    <>
+      <a class="button" href="final/certificate.html">
+        {translate("result.certificate")}
+      </a>
+      {recordUrl && (
+        <a class="button" href={recordUrl} download="">
+          {translate("result.download")}
+        </a>
+      )}
+      {recordUrl === null && <p>{translate("result.no_record")}</p>}
+    </>
+  );
+}
+
+/** Lets the browser download the record, since it may have gigabytes. */
+function ServerRecordLink({ server }: { server: Server }) {
   const [state, setState] = useState<"idle" | "searching" | "failed">("idle");
   const startDownload = async (event: Event) => {
     event.preventDefault();
     if (state === "searching") return;
     setState("searching");
     try {
-      await downloadRecord();
+      // The final files may have replaced the servers since this page was loaded.
+      const href = await fetchRecordUrl(siteUrl).catch(findServerRecord);
+      Object.assign(document.createElement("a"), { href, download: "" }).click();
       setState("idle");
     } catch {
       setState("failed");
     }
   };
   return (
-    <div class="record">
-      <p class="hint">{translate("result.verify")}</p>
-      {!server && (
-        <a class="button" href="final/certificate.html">
-          {translate("result.certificate")}
-        </a>
-      )}
-      <a
-        class="button"
-        href={getRecordUrl(server ?? getItem(manifest.servers, 0))}
-        onClick={(event) => void startDownload(event)}
-      >
+    <>
+      <a class="button" href={getRecordUrl(server)} onClick={(event) => void startDownload(event)}>
         {translate("result.download")}
       </a>
       <div class="download-state" aria-live="polite">
         {state === "searching" && translate("loading.text")}
         {state === "failed" && <span class="error">{translate("result.download_failed")}</span>}
       </div>
-    </div>
+    </>
   );
 }

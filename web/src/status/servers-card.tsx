@@ -1,29 +1,47 @@
 import { manifest } from "../ui/site.ts";
 import { translate } from "../ui/translation.ts";
 import type { Region, Status } from "../client/api-types.ts";
+import type { ElectionState } from "./snapshot.ts";
 
 /** A browser cannot connect to a live server whose certificate has expired. */
 function isOnline({ is_live, is_certificate_expired }: Region["servers"][number]): boolean {
   return is_live && !is_certificate_expired;
 }
 
-export function ServersCard({ status }: { status: Status }) {
-  const blocker = status.blocker_details.find(({ code }) => code === "no_majority");
+/** Returns the message that compares the live servers with `requiredCount`, if one is true. */
+function selectRequirement(status: Status, state: ElectionState, requiredCount: number) {
+  const servers = status.regions.flatMap((region) => region.servers);
+  const liveCount = servers.filter(({ is_live }) => is_live).length;
+  if (!status.has_quorum || liveCount < requiredCount) {
+    if (state === "counting") return "servers.counting_text";
+    return state === "preparing" ? "servers.preparing_text" : "servers.no_quorum_text";
+  }
+  const isVoting = state === "scheduled" || state === "open" || state === "grace";
+  return isVoting && servers.filter(isOnline).length >= requiredCount
+    ? "servers.quorum_text"
+    : null;
+}
+
+export function ServersCard({ status, state }: { status: Status; state: ElectionState }) {
+  // A cold start and the key generation need more servers than a commit.
+  const requiredCount = Math.max(
+    manifest.quorum,
+    ...status.blocker_details.map((blocker) => blocker.required_server_count ?? 0),
+  );
   const counts = {
     count: status.regions.flatMap(({ servers }) => servers).filter(isOnline).length,
     total: manifest.servers.length,
-    majority: blocker?.required_server_count ?? manifest.majority,
+    // Stored translations have this name for the placeholder.
+    majority: requiredCount,
   };
   const hasQuorum = status.has_quorum;
+  const requirement = selectRequirement(status, state, requiredCount);
   return (
     <section class="card">
       <h2>{translate("servers.title")}</h2>
       <div>
         <p class="figure">{translate(hasQuorum ? "servers.count" : "servers.too_few", counts)}</p>
-        {!hasQuorum && <p>{translate("servers.no_quorum_text", counts)}</p>}
-        {hasQuorum && counts.count >= counts.majority && (
-          <p>{translate("servers.quorum_text", counts)}</p>
-        )}
+        {requirement && <p>{translate(requirement, counts)}</p>}
       </div>
       <ul class="regions">
         {status.regions.map((region) => (

@@ -4,16 +4,13 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { fetchAgreedResult } from "../client/agreed-result.ts";
 import { type Conduct, type Result, Status, Turnout } from "../client/api-types.ts";
 import { fetchResource } from "../client/api.ts";
-import { ServerRotation } from "../client/failover.ts";
 import { fetchCertificate, fetchFinalFile } from "../client/final-data.ts";
 import type { Server } from "../election/manifest.ts";
 import { VerificationError } from "../errors.ts";
 import { manifest, siteUrl } from "../ui/site.ts";
+import { type SearchFailure, ServerSearch } from "./server-search.ts";
 
-const FETCH_TIMEOUT_MS = 20_000;
-const MAX_SERVERS_PER_FETCH = 3;
-// Long enough to reach another server, so that one isolated server shows no false outage.
-const PROVISIONAL_DELAY_MS = 1000;
+const RESULT_TIMEOUT_MS = 20_000;
 
 export interface Snapshot {
   /** Null if the snapshot comes from the final files. */
@@ -50,73 +47,53 @@ export async function fetchFinalSnapshot(): Promise<Snapshot | null> {
   }
 }
 
-async function fetchServerSnapshot(server: Server, signal: AbortSignal) {
+/** Returns when the grace ends if the ledger stays available. */
+export function getGraceEndS({ time_s, remaining_grace_s }: Status): number {
+  return time_s + (remaining_grace_s ?? 0);
+}
+
+async function fetchServerStatus(server: Server, signal: AbortSignal) {
   const status = await fetchResource(server, "/v1/status", Status, signal);
   if (status?.manifest_digest !== bytesToHex(manifest.digest)) {
     throw new VerificationError(`server ${server.name} runs an election with another manifest`);
   }
+  return { server, status, turnout: null };
+}
+
+async function fetchServerTurnout(server: Server, signal: AbortSignal) {
+  const { status } = await fetchServerStatus(server, signal);
   const turnout = status.phase && (await fetchResource(server, "/v1/turnout", Turnout, signal));
-  return {
-    live: { server, status },
-    conduct: status,
-    recoveryCount: status.recovery_count ?? 0,
-    turnout,
-    result: null,
-  };
+  return { server, status, turnout };
 }
 
-let rotation = new ServerRotation(manifest.servers);
+type ServerResponse = Awaited<ReturnType<typeof fetchServerTurnout>>;
 
-/**
- * Prefers a server that is in contact with a majority. Returns null if no server answers.
- *
- * If that search is slow, `onProvisional` receives the snapshot of a server without a majority.
- */
-async function findServerSnapshot(
-  onProvisional?: (snapshot: Snapshot | null) => void,
-): Promise<Snapshot | null> {
-  const minoritySnapshots: Snapshot[] = [];
-  const selectMinoritySnapshot = () =>
-    minoritySnapshots.find(({ live }) => live?.status.phase) ?? minoritySnapshots[0] ?? null;
-  const search = new AbortController();
-  let [requestCount, failureCount] = [0, 0];
-  const requestSnapshot = async (server: Server, signal: AbortSignal) => {
-    if (++requestCount > MAX_SERVERS_PER_FETCH) throw new Error("the request limit is reached");
-    try {
-      const snapshot = await fetchServerSnapshot(server, signal);
-      if (snapshot.live.status.has_quorum && snapshot.live.status.phase) return snapshot;
-      minoritySnapshots.push(snapshot);
-      setTimeout(() => {
-        if (!search.signal.aborted) onProvisional?.(selectMinoritySnapshot());
-      }, PROVISIONAL_DELAY_MS);
-      throw new Error(`server ${server.name} has no contact with a majority`);
-    } catch (error) {
-      if (++failureCount === MAX_SERVERS_PER_FETCH) search.abort();
-      throw error;
-    }
-  };
-  try {
-    const timeout = AbortSignal.timeout(FETCH_TIMEOUT_MS);
-    const signal = AbortSignal.any([search.signal, timeout]);
-    return await rotation.runHedged(requestSnapshot, signal);
-  } catch {
-    // With a fixed order, the request limit could skip the same servers in every fetch.
-    rotation = new ServerRotation(manifest.servers);
-    return selectMinoritySnapshot();
-  } finally {
-    search.abort();
-  }
+function createSnapshot({ server, status, turnout }: ServerResponse): Snapshot {
+  const recoveryCount = status.recovery_count ?? 0;
+  return { live: { server, status }, conduct: status, recoveryCount, turnout, result: null };
 }
 
-/** Returns the snapshot of `findServerSnapshot`, with the result once enough servers agree on it. */
-export async function fetchLiveSnapshot(
-  onProvisional?: (snapshot: Snapshot | null) => void,
-): Promise<Snapshot | null> {
-  const snapshot = await findServerSnapshot(onProvisional);
-  if (snapshot?.live?.status.phase !== "decrypted") return snapshot;
-  const timeout = AbortSignal.timeout(FETCH_TIMEOUT_MS);
+const search = new ServerSearch(manifest.servers);
+
+/** Returns a snapshot without the turnout and the result. */
+export async function fetchStatusSnapshot(): Promise<Snapshot | SearchFailure> {
+  const response = await search.findResponse(fetchServerStatus);
+  return typeof response === "string" ? response : createSnapshot(response);
+}
+
+/** Returns a snapshot with the turnout, and with the result once enough servers agree on it. */
+export async function fetchFullSnapshot(
+  onProvisional?: (snapshot: Snapshot) => void,
+): Promise<Snapshot | SearchFailure> {
+  const response = await search.findResponse(fetchServerTurnout, (provisionalResponse) =>
+    onProvisional?.(createSnapshot(provisionalResponse)),
+  );
+  if (typeof response === "string") return response;
+  const snapshot = createSnapshot(response);
+  if (response.status.phase !== "decrypted") return snapshot;
+  const timeout = AbortSignal.timeout(RESULT_TIMEOUT_MS);
   const result = await fetchAgreedResult(manifest, timeout).catch(() => null);
   // This server may have lied about the phase.
-  if (!result) rotation.skipServer();
+  if (!result) search.forgetServer();
   return { ...snapshot, result };
 }

@@ -3,12 +3,14 @@ import { Notice, type Tone } from "../ui/layout.tsx";
 import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, formatTime, translate } from "../ui/translation.ts";
-import { type ElectionState, getElectionState, type Snapshot } from "./snapshot.ts";
+import type { SearchFailure } from "./server-search.ts";
+import { type ElectionState, getElectionState, getGraceEndS, type Snapshot } from "./snapshot.ts";
 
-type PageState = ElectionState | "loading" | "unreachable";
+type PageState = ElectionState | SearchFailure | "loading";
 
 const STATE_TONES: Partial<Record<PageState, Tone>> = {
   unreachable: "warning",
+  busy: "warning",
   unavailable: "warning",
   paused: "warning",
   open: "success",
@@ -16,11 +18,13 @@ const STATE_TONES: Partial<Record<PageState, Tone>> = {
 
 interface StateCardProps {
   snapshot: Snapshot | undefined;
-  isUnreachable: boolean;
+  failure: SearchFailure | undefined;
+  isRetrying: boolean | undefined;
+  onRetry: () => void;
 }
 
-export function StateCard({ snapshot, isUnreachable }: StateCardProps) {
-  const state = isUnreachable ? "unreachable" : snapshot ? getElectionState(snapshot) : "loading";
+export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardProps) {
+  const state = failure ?? (snapshot ? getElectionState(snapshot) : "loading");
   const advice = getAdvice(state, snapshot?.live?.status);
   const period = {
     start: formatDateTime(manifest.opensAtS, "short"),
@@ -39,6 +43,11 @@ export function StateCard({ snapshot, isUnreachable }: StateCardProps) {
           {advice}
         </Notice>
       )}
+      {failure && (
+        <button onClick={isRetrying ? undefined : onRetry} aria-disabled={isRetrying}>
+          {translate(isRetrying ? "loading.text" : "failure.retry")}
+        </button>
+      )}
       <div>
         <h1>{questionExcerpt}</h1>
         <QuestionDisclosure />
@@ -49,7 +58,7 @@ export function StateCard({ snapshot, isUnreachable }: StateCardProps) {
 
 /** Returns what a member should know or do. The blockers' own messages are for operators. */
 function getAdvice(state: PageState, status: Status | undefined): string | null {
-  if (state === "unreachable") return translate("status.unreachable_text");
+  if (state === "unreachable" || state === "busy") return translate(`status.${state}_text`);
   if (!status || state === "final" || state === "scheduled") return null;
   const isBlocked = status.blocker_details.length > 0;
   switch (state) {
@@ -61,9 +70,7 @@ function getAdvice(state: PageState, status: Status | undefined): string | null 
     case "counting":
       return isBlocked ? translate("advice.counting") : null;
     case "grace":
-      return translate("advice.grace", {
-        time: formatTime(status.time_s + (status.remaining_grace_s ?? 0)),
-      });
+      return translate("advice.grace", { time: formatTime(getGraceEndS(status)) });
     default:
       if (isBlocked) return translate("advice.fault");
       return status.queued_device_count > 0 ? translate("advice.queue") : null;

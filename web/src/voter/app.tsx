@@ -6,9 +6,10 @@ import { CodeScreen } from "./code-screen.tsx";
 import { FailureScreen } from "./failure-screen.tsx";
 import { OwnerScreen } from "./owner-screen.tsx";
 import { ReceiptScreen } from "./receipt-screen.tsx";
-import { INITIAL_CONTEXT, SessionContext } from "./screen.tsx";
+import { INITIAL_STATE, SessionContext } from "./screen.tsx";
 import { saveTab, setCurrentMember, type TabContent } from "./tab-storage.ts";
 import { useInactivityTimeout } from "./use-inactivity-timeout.ts";
+import { isScheduleShown, usePublicSchedule } from "./use-public-schedule.ts";
 import { useSession } from "./use-session.ts";
 
 /** The views that neither show an outcome nor let anyone cast. */
@@ -27,9 +28,12 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
   const { state, updateState, isSupported, callSession } = useSession(
     content && "finalState" in content
       ? content.finalState
-      : { ...INITIAL_CONTEXT, view: { kind: code ? "loading" : "code" } },
+      : { ...INITIAL_STATE, view: { kind: code ? "loading" : "code" } },
   );
   const { view, member } = state;
+  const graceEndS = usePublicSchedule(state, (schedule) => {
+    void callSession((session) => session.followSchedule(schedule));
+  });
   const [isOwnerConfirmed, setIsOwnerConfirmed] = useState(!isRestored);
   useInactivityTimeout(view.kind, () => {
     if (member) setIsOwnerConfirmed(false);
@@ -109,5 +113,6 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
         );
     }
   };
-  return <SessionContext.Provider value={state}>{renderScreen()}</SessionContext.Provider>;
+  const context = { ...state, isScheduleShown: isScheduleShown(view), graceEndS };
+  return <SessionContext.Provider value={context}>{renderScreen()}</SessionContext.Provider>;
 }

@@ -1,12 +1,11 @@
-import { useRef, useState } from "preact/hooks";
+import { useContext, useRef, useState } from "preact/hooks";
 import { Notice } from "../ui/layout.tsx";
 import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, translate } from "../ui/translation.ts";
 import type { Schedule, SessionView } from "../worker/views.ts";
 import { CheckScreen, type CheckScreenProps } from "./check-screen.tsx";
-import { INITIAL_CONTEXT, Screen, SessionContext } from "./screen.tsx";
-import { usePublicSchedule } from "./use-public-schedule.ts";
+import { Screen, SessionContext } from "./screen.tsx";
 
 interface CodeFormProps {
   initialCode: string;
@@ -20,17 +19,17 @@ export function CodeScreen({
   checkReceipt,
   ...formProps
 }: CodeFormProps & Pick<CheckScreenProps, "checkReceipt">) {
-  const schedule = usePublicSchedule() ?? INITIAL_CONTEXT.schedule;
+  const context = useContext(SessionContext);
   const [isChecking, setIsChecking] = useState(false);
   const toggleCheck = () => {
     setIsChecking(!isChecking);
   };
   return (
-    <SessionContext.Provider value={{ member: null, schedule }}>
+    <SessionContext.Provider value={{ ...context, member: null }}>
       {isChecking ? (
         <CheckScreen checkReceipt={checkReceipt} onBack={toggleCheck} />
       ) : (
-        <CodeForm {...formProps} schedule={schedule} onCheckReceipt={toggleCheck} />
+        <CodeForm {...formProps} schedule={context.schedule} onCheckReceipt={toggleCheck} />
       )}
     </SessionContext.Provider>
   );

@@ -10,6 +10,9 @@ const MESSAGE_GROUPS = {
   not_open: "not_open",
   closed: "closed",
   ended: "ended",
+  ended_unknown: "ended_unknown",
+  revoked: "revoked",
+  revoked_unknown: "revoked_unknown",
   exposed: "exposed",
   storage: "storage",
   unsupported: "unsupported",
@@ -33,23 +36,25 @@ export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps)
   const isVoteAgain = group === "no_receipt" || group === "too_few_voters" || group === "exposed";
   const isOver = group === "closed" || group === "ended";
   const icon = isOver || group === "not_open" ? "clock" : "warning";
-  const time = formatDateTime(isOver ? closesAtS : manifest.opensAtS);
+  const time = formatDateTime(group === "not_open" ? manifest.opensAtS : closesAtS);
   const title = translate(`failure.${isOver ? "closed" : group}.title`);
-  const isLate = group === "too_few_voters" && (period === "grace" || period === "closed");
+  const selectText = () => {
+    if (group === "too_few_voters" && (period === "grace" || period === "closed"))
+      return "failure.too_few_voters.grace";
+    if (group === "ended" && period === "grace") return "failure.ended.grace";
+    return `failure.${group}.text` as const;
+  };
+  const isRevoked = group === "revoked" || group === "revoked_unknown";
   return (
     <Screen badge={{ tone: "warning", icon }} title={title}>
-      <p>
-        {translate(isLate ? "failure.too_few_voters.grace" : `failure.${group}.text`, {
-          time,
-          reason,
-        })}
-      </p>
+      <p>{translate(selectText(), { time, reason })}</p>
       {isOver ? (
         <a class="button primary" href={`status.html${location.search}`}>
           {translate("failure.view_status")}
         </a>
       ) : (
-        onRetry && (
+        onRetry &&
+        !isRevoked && (
           <button class="primary" onClick={onRetry}>
             {translate(isVoteAgain ? "failure.vote_again" : "failure.retry")}
           </button>

@@ -5,16 +5,26 @@ import { Fact, type Tone } from "../ui/layout.tsx";
 import { Message } from "../ui/message.tsx";
 import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
-import { formatDateTime, translate } from "../ui/translation.ts";
+import { formatDateTime, formatTime, translate } from "../ui/translation.ts";
 import type { SessionState } from "../worker/views.ts";
 
 const STEP_COUNT = 4;
 
-export const INITIAL_CONTEXT: Omit<SessionState, "view"> = {
+interface ScreenContext extends Omit<SessionState, "view"> {
+  /** False for a view that does not follow the schedule, whose times could thus be stale. */
+  isScheduleShown: boolean;
+  graceEndS: number | null;
+}
+
+export const INITIAL_STATE: Omit<SessionState, "view"> = {
   member: null,
   schedule: { period: null, closesAtS: manifest.closesAtS },
 };
-export const SessionContext = createContext(INITIAL_CONTEXT);
+export const SessionContext = createContext<ScreenContext>({
+  ...INITIAL_STATE,
+  isScheduleShown: true,
+  graceEndS: null,
+});
 
 interface ScreenProps {
   title: string;
@@ -25,7 +35,7 @@ interface ScreenProps {
 
 /** One state of the voter page. Its heading takes the focus, so a screen reader announces it. */
 export function Screen({ title, step, badge, children }: ScreenProps) {
-  const { member, schedule } = useContext(SessionContext);
+  const { member, schedule, isScheduleShown, graceEndS } = useContext(SessionContext);
   const heading = useRef<HTMLHeadingElement>(null);
   useLayoutEffect(() => {
     document.title = `${title} · ${translate("site.name")}`;
@@ -38,7 +48,12 @@ export function Screen({ title, step, badge, children }: ScreenProps) {
   return (
     <section class="card">
       <div class="context hint">
-        <p>{translate("site.closing_time", { time: formatDateTime(schedule.closesAtS) })}</p>
+        {isScheduleShown && (
+          <p>{translate("site.closing_time", { time: formatDateTime(schedule.closesAtS) })}</p>
+        )}
+        {isScheduleShown && graceEndS !== null && (
+          <p>{translate("site.grace_end", { time: formatTime(graceEndS) })}</p>
+        )}
         {member && (
           <p class="screen-only">
             <Message id="site.member" values={{ suffix: member.codeSuffix }} />

@@ -3,6 +3,7 @@
  * that member's tag, and when it changes, every tab without a running cast discards its member.
  */
 
+import { decodeLinkEscapes } from "../election/link-escapes.ts";
 import { siteUrl } from "../ui/site.ts";
 import type { Member, SessionState } from "../worker/views.ts";
 
@@ -32,8 +33,13 @@ function loadRecord(): TabRecord | null {
 
 /** Moves the code of a personal link out of the address bar, and returns it. */
 export function takeLinkCode(): string | null {
-  const code = new URLSearchParams(location.hash.slice(1)).get("code");
-  if (code !== null) history.replaceState(null, "", location.pathname + location.search);
+  const { pathname, search, hash } = location;
+  // A mail filter may have escaped the fragment, or moved it into the query.
+  const findCode = (part: string) => /#(?:[^#]*&)?code=([^&]*)/i.exec(decodeLinkEscapes(part))?.[1];
+  const queryCode = findCode(search);
+  const code = findCode(hash) ?? queryCode;
+  if (code === undefined) return null;
+  history.replaceState(null, "", queryCode === undefined ? pathname + search : pathname);
   return code;
 }
 

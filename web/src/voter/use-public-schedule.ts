@@ -1,25 +1,46 @@
-import { useEffect, useState } from "preact/hooks";
-import { fetchFinalSnapshot, fetchLiveSnapshot } from "../status/snapshot.ts";
-import { manifest } from "../ui/site.ts";
-import type { Schedule } from "../worker/views.ts";
+import { useEffect } from "preact/hooks";
+import { fetchStatusSnapshot, getGraceEndS, type Snapshot } from "../status/snapshot.ts";
+import { type SnapshotSource, useSnapshot } from "../status/use-snapshot.ts";
+import type { Schedule, SessionState } from "../worker/views.ts";
 
-/**
- * Returns the schedule for a page without a code, and so without a voting connection.
- *
- * It asks the servers only if the device's clock is outside the manifest's period: that clock may
- * be wrong, or the officer may have extended the period.
- */
-export function usePublicSchedule(): Schedule | undefined {
-  const [schedule, setSchedule] = useState<Schedule>();
-  const fetchSchedule = async () => {
-    const snapshot = (await fetchFinalSnapshot()) ?? (await fetchLiveSnapshot());
-    if (!snapshot) return;
-    const period = snapshot.live ? snapshot.live.status.period : "closed";
-    setSchedule({ period, closesAtS: snapshot.conduct.closes_at_s });
-  };
+// Nearly every cast ends sooner, and so costs the servers no second connection.
+const SHORT_DELAY_MS = 10_000;
+// The voting connection reports the schedule to an open ballot for longer than this.
+const LONG_DELAY_MS = 600_000;
+
+const SOURCE: SnapshotSource = {
+  fetchLive: fetchStatusSnapshot,
+  isFinal: (snapshot) => getSchedule(snapshot).period === "closed",
+};
+
+/** Calls `onSchedule` with each schedule that one server reports, and returns the grace's end. */
+export function usePublicSchedule(
+  state: SessionState,
+  onSchedule: (schedule: Schedule) => void,
+): number | null {
+  const { snapshot } = useSnapshot(SOURCE, getInitialDelayMs(state));
   useEffect(() => {
-    const nowS = Date.now() / 1000;
-    if (nowS < manifest.opensAtS || nowS >= manifest.closesAtS) void fetchSchedule();
-  }, []);
-  return schedule;
+    const schedule = snapshot && getSchedule(snapshot);
+    // A server that has not caught up knows no extension.
+    if (schedule?.period) onSchedule(schedule);
+  }, [snapshot]);
+  const status = snapshot?.live?.status;
+  return status?.period === "grace" && state.schedule.period === "grace"
+    ? getGraceEndS(status)
+    : null;
+}
+
+/** Returns whether `view` follows the schedule. A queued device must not add to the overload. */
+export function isScheduleShown(view: SessionState["view"]): boolean {
+  return !("receipt" in view) && !(view.kind === "casting" && view.waitReason === "queued");
+}
+
+function getInitialDelayMs({ view, schedule }: SessionState): number | null {
+  if (!isScheduleShown(view)) return null;
+  if (view.kind === "code" || view.kind === "failure") return 0;
+  return view.kind === "ballot" && schedule.period === "open" ? LONG_DELAY_MS : SHORT_DELAY_MS;
+}
+
+function getSchedule({ live, conduct }: Snapshot): Schedule {
+  return { period: live ? live.status.period : "closed", closesAtS: conduct.closes_at_s };
 }

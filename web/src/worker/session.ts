@@ -8,9 +8,17 @@ import { sleep } from "../client/timers.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { extractCode, parseCode } from "../election/credentials.ts";
 import type { Manifest } from "../election/manifest.ts";
+import type { Stage } from "../protocol/device.ts";
+import type { RefusalReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
 import { checkReceiptFile, type ReceiptCheck } from "./receipt-check.ts";
-import { describeError, describeRefusal, type SessionState, type SessionView } from "./views.ts";
+import {
+  describeError,
+  describeRefusal,
+  type Schedule,
+  type SessionState,
+  type SessionView,
+} from "./views.ts";
 import { minimizeStates, VoterRunner } from "./voter-runner.ts";
 
 const CODE_SUFFIX_LENGTH = 4;
@@ -22,7 +30,10 @@ export class VoterSession {
   #runner: VoterRunner | undefined;
   #memberTag: string | undefined;
   #lastView: SessionView | undefined;
-  #finalLookup = new AbortController();
+  #verifiedSchedule: Schedule | undefined;
+  /** While no operation runs, the view to show if the servers allow a cast. */
+  #idleView: SessionView | undefined;
+  #statusRequest = new AbortController();
 
   constructor(
     private readonly manifest: Manifest,
@@ -40,10 +51,11 @@ export class VoterSession {
   /** Checks `code`, then shows its receipt, resumes its unfinished cast or shows the ballot. */
   open(code: string): Promise<void> {
     return this.#reportErrors(async () => {
+      this.#leaveIdleView();
       const runner = await this.#selectMember(code);
       const outcome = await runner.resume();
       minimizeStates(runner.storageKey).catch(console.error);
-      await this.#showIdleView(runner, outcome);
+      await this.#showOutcome(runner, outcome);
     });
   }
 
@@ -51,8 +63,22 @@ export class VoterSession {
     return this.#reportErrors(async () => {
       const runner = this.#runner;
       if (!runner) throw new Error("no voting code has been opened");
-      await this.#showIdleView(runner, await runner.cast(choice));
+      this.#leaveIdleView();
+      await this.#showOutcome(runner, await runner.cast(choice));
     });
+  }
+
+  /**
+   * Takes one server's unproven `schedule` into account. It never decides whether a member can
+   * cast: for an idle member, a difference only makes the client request a verified status.
+   */
+  async followSchedule(schedule: Schedule): Promise<void> {
+    const [runner, verified] = [this.#runner, this.#verifiedSchedule];
+    if (!runner || !this.#idleView) {
+      this.updateState({ schedule });
+    } else if (verified?.period !== schedule.period || verified.closesAtS !== schedule.closesAtS) {
+      await this.#followStatus(runner, this.#idleView).catch(console.error);
+    }
   }
 
   /** Continues in this tab a cast that another tab is running. */
@@ -90,22 +116,55 @@ export class VoterSession {
   }
 
   /** Shows `outcome`, or else the ballot, for as long as the servers still allow a cast. */
-  async #showIdleView(runner: VoterRunner, outcome: SessionView | null): Promise<void> {
+  async #showOutcome(runner: VoterRunner, outcome: SessionView | null): Promise<void> {
     if (outcome) this.#showView(outcome);
-    if (outcome && (outcome.kind !== "failure" || outcome.reason === "closed")) return;
-    const idleView = outcome ?? { kind: "ballot" };
-    const showStatus = ({ period, closesAtS, receipt, refusal }: BallotStatus) =>
+    if (outcome && (outcome.kind !== "failure" || outcome.reason.startsWith("revoked"))) return;
+    const isClosed = outcome?.reason === "closed";
+    this.#idleView = outcome && !isClosed ? outcome : { kind: "ballot" };
+    await this.#followStatus(runner, this.#idleView);
+  }
+
+  #leaveIdleView(): void {
+    this.#idleView = undefined;
+    this.#statusRequest.abort();
+  }
+
+  /** Shows `idleView`, a refusal or a receipt, according to each status of the member. */
+  async #followStatus(runner: VoterRunner, idleView: SessionView): Promise<void> {
+    const { client } = runner;
+    const showStatus = (status: BallotStatus, stage = client.device.stage) =>
       void this.#reportErrors(async () => {
-        const view = receipt ? await runner.resume(receipt) : refusal && describeRefusal(refusal);
-        this.#showView(view ?? idleView, { schedule: { period, closesAtS } });
+        const { receipt, refusal } = status;
+        if (receipt) this.#leaveIdleView();
+        const view = receipt
+          ? await runner.resume(receipt)
+          : refusal && this.#describeRefusal(refusal, stage);
+        const { period, closesAtS } = status;
+        this.#verifiedSchedule = { period, closesAtS };
+        this.#showView(view ?? idleView, { schedule: this.#verifiedSchedule });
       });
-    this.#finalLookup.abort();
-    const controller = (this.#finalLookup = new AbortController());
-    const finalStatus = this.#waitForFinalStatus(runner, controller.signal);
-    const status = await Promise.race([runner.client.open(showStatus), finalStatus]);
+    this.#statusRequest.abort();
+    const controller = (this.#statusRequest = new AbortController());
+    const [status, isFinal] = await Promise.race([
+      client.open(showStatus).then((item) => [item, false] as const),
+      this.#waitForFinalStatus(runner, controller.signal).then((item) => [item, true] as const),
+    ]).catch((error: unknown) => {
+      // A cast takes over the connection, and may end it before any status arrives.
+      if (!controller.signal.aborted) throw error;
+      return [null, false] as const;
+    });
+    if (!status || controller.signal.aborted) return;
     controller.abort();
-    if (status) showStatus(status);
-    if (await finalStatus) runner.client.close();
+    // The final files list every counted ballot, so they resolve a dealt one.
+    showStatus(status, isFinal ? "idle" : client.device.stage);
+    if (isFinal) client.close();
+  }
+
+  /** Keeps the outcome "closed", which also says that the member's cast was not saved. */
+  #describeRefusal(refusal: RefusalReason, stage: Stage): SessionView {
+    const view = this.#lastView;
+    const isConfirmed = refusal === "closed" && view?.kind === "failure" && view.reason === refusal;
+    return isConfirmed ? view : describeRefusal(refusal, stage);
   }
 
   /** Polls the site's final files, since the servers may be gone. Returns null once `signal` aborts. */
@@ -126,11 +185,9 @@ export class VoterSession {
   }
 
   #showView(view: SessionView, changes: Partial<SessionState> = {}): void {
-    const status = this.#runner?.client.device.status;
     this.updateState({
       // The page leaves the ballot before `cast` arrives here, and must not be sent back to it.
       ...(view !== this.#lastView && { view }),
-      ...(status && { schedule: { period: status.period, closesAtS: status.closesAtS } }),
       ...changes,
     });
     this.#lastView = view;

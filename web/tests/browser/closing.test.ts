@@ -41,7 +41,7 @@ test("an added member votes in the grace, and finds the receipt after the server
   await reviewChoice(idlePage, election.allocateVoter(site.url).link, 1);
   await abandonCast(failedPage, election.allocateVoter(site.url).link);
   await latePage.goto(replacedVoter.link);
-  await latePage.getByText("It may have been replaced").waitFor();
+  await latePage.getByText("It was revoked or replaced").waitFor();
   await reviewChoice(page, addedLink, 1);
   const closingTime = new Date(1000 * closesAtS).toISOString().slice(11, 16);
   expect(await page.getByText("Closing time").textContent()).toContain(closingTime);
@@ -71,6 +71,9 @@ test("an added member votes in the grace, and finds the receipt after the server
   ]);
   for (const index of [0, 1, 2, 3, 4]) await election.callController("kill_server", index);
 
+  const verifyDownload = async () =>
+    runRuvera(["verify", await downloadFile(statusPage, "Download the election record")]);
+  expect(await verifyDownload()).toContain('"Yes" has 1 of 21 votes');
   await statusPage.reload();
   await statusPage.getByText("“Yes” has 1 of 21 votes.").waitFor();
   expect(await statusPage.locator(".conduct > div").allTextContents()).toEqual([
@@ -78,8 +81,10 @@ test("an added member votes in the grace, and finds the receipt after the server
     "Codes reissued1",
     "Members added1",
     expect.stringContaining("End of the grace period"),
-    "Ballots admitted in the grace period21",
+    "Ballots in groups formed after the closing time21",
   ]);
+  await statusPage.getByText("This is not a count of late ballots").waitFor();
+  expect(await verifyDownload()).toContain('"Yes" has 1 of 21 votes');
   await checkScreen(statusPage, "status-static");
   await statusPage.getByRole("link", { name: "View the certificate" }).click();
   await statusPage.getByText("The motion was rejected").waitFor();
@@ -90,7 +95,7 @@ test("an added member votes in the grace, and finds the receipt after the server
   await latePage.goto(lateLink);
   await latePage.getByText("No ballot has been saved with this code.").waitFor();
   await latePage.goto(replacedVoter.link);
-  await latePage.getByText("It may have been replaced").waitFor();
+  await latePage.getByText("It was revoked or replaced").waitFor();
   await latePage.getByText(new RegExp(`Voting closed on .*${closingTime}`)).waitFor();
   await checkScreen(latePage, "code-closed");
 }, 400_000);

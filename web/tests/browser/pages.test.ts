@@ -147,7 +147,7 @@ describe("voter page", () => {
 
   test("a pasted line opens the ballot, by one connection that also carries the cast", async () => {
     const page = await openDevice(browser);
-    await page.goto(election.siteUrl);
+    await Promise.all([page.waitForResponse("**/v1/status"), page.goto(election.siteUrl)]);
     const urls: string[] = [];
     page.context().on("request", (request) => urls.push(request.url()));
     page.on("websocket", (socket) => urls.push(socket.url()));
@@ -224,8 +224,30 @@ describe("voter page", () => {
     await page.getByText("This code has a typing error.").waitFor();
     await checkScreen(page, "code-error");
     await page.goto(`${election.siteUrl}#code=${vectors.device.code}`);
-    await page.getByText("This code does not belong to this election.").waitFor();
+    await page.getByText("This code cannot be used to vote.").waitFor();
   });
+
+  test("a code that is revoked during the cast says that the ballot was not saved", async () => {
+    const page = await openDevice(browser);
+    const voter = election.allocateVoter();
+    await joinLobby(page, voter.link);
+    await election.callController("commit_amendment", "revoke", { voter_index: voter.index });
+    await waitForHeading(page, "Not saved: this code is no longer valid");
+    await checkScreen(page, "revoked");
+    await page.goto(voter.link);
+    await page.getByText("It was revoked or replaced").waitFor();
+    await checkScreen(page, "code-refused");
+  });
+
+  test.for(["?url=https%3A%2F%2Fexample.org%2F%23code%3D", "#code%3D"])(
+    "a link that a mail filter rewrote to %s opens the ballot, and leaves the address bar",
+    async (prefix) => {
+      const page = await openDevice(browser);
+      await page.goto(election.siteUrl + prefix + election.allocateVoter().code);
+      await waitForHeading(page, QUESTION);
+      expect(page.url()).toBe(election.siteUrl);
+    },
+  );
 
   test.for([
     { reason: "too_few_voters", heading: "Not saved: please vote again", button: "Vote again" },

@@ -1,6 +1,6 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { checkScreen, openDevice, overrideSiteData } from "../support/browser.ts";
+import { checkScreen, clickButton, openDevice, overrideSiteData } from "../support/browser.ts";
 import { startSuite } from "../support/election.ts";
 
 const RULES = {
@@ -79,6 +79,53 @@ test("shows a minority's status while it still searches for a server with a quor
   await page.goto(statusUrl);
   await minorityShown;
   await page.getByText("Voting is open").waitFor();
+});
+
+test("asks every server before it reports an outage, and retries on request", async () => {
+  const page = await openDevice(browser);
+  // Without this, the next poll would hide a retry that does nothing.
+  await page.addInitScript(`setTimeout = new Proxy(setTimeout, {
+    apply: (start, _, [finish, delayMs]) => delayMs > 5000 ? 0 : start(finish, delayMs),
+  })`);
+  const failedUrls: string[] = [];
+  let maxFailureCount = Infinity;
+  await page.route("**/v1/status", (route) =>
+    failedUrls.push(route.request().url()) <= maxFailureCount ? route.abort() : route.continue(),
+  );
+  await page.goto(statusUrl);
+  await page.getByText("No tally server answers.").waitFor();
+  expect(new Set(failedUrls).size).toBe(5);
+  maxFailureCount = failedUrls.length + 4;
+  await clickButton(page, "Try again");
+  await page.getByText("Voting is open").waitFor();
+});
+
+test("does not report busy servers as silent", async () => {
+  const page = await openDevice(browser);
+  const json = { error: "busy", message: "too many requests" };
+  await page.route("**/v1/status", (route) => route.fulfill({ status: 503, json }));
+  await page.goto(statusUrl);
+  await page.getByText("The tally servers are busy").waitFor();
+  await checkScreen(page, "status-busy");
+});
+
+const closingBlocker = { code: "closing", message: "", required_server_count: 5 };
+
+test.for([
+  [4, {}, "Enough servers are online: saving a ballot takes 4."],
+  [3, {}, "New ballots can be saved once 4 of the 5"],
+  [3, { phase: "closed", has_quorum: false }, "Counting continues once 4 of the 5"],
+  [4, { phase: "closed", blocker_details: [closingBlocker] }, "Counting continues once 5 of the 5"],
+  [3, { phase: "key_generation" }, "key can be prepared once 4 of the 5"],
+] as const)("%i live servers and the status %j give: %s", async ([liveCount, changes, text]) => {
+  const page = await openDevice(browser);
+  const servers = [0, 1, 2, 3, 4].map((index) => ({
+    name: `${index}`,
+    is_live: index < liveCount,
+    is_certificate_expired: false,
+  }));
+  await openStatus(page, { regions: [{ name: "north", servers }], ...changes });
+  expect(await page.locator(".card:has(.regions) .figure + p").textContent()).toContain(text);
 });
 
 const blocker_details = [
@@ -196,6 +243,7 @@ test("polls as rarely as the server asks, backs off in an outage, and pauses whi
   const finishWait = async (minimumS: number) => {
     await expect.poll(() => page.evaluate("waits.length")).toBe(1);
     expect(await page.evaluate("waits[0].delayMs")).toBeGreaterThanOrEqual(1000 * minimumS);
+    expect(await page.evaluate("waits[0].delayMs")).toBeLessThanOrEqual(1250 * minimumS);
     await page.evaluate("waits.pop().finish()");
   };
   await openStatus(page, { refresh_after_s: 300 });
@@ -206,7 +254,7 @@ test("polls as rarely as the server asks, backs off in an outage, and pauses whi
   });
   for (const minimumS of [300, 5, 10]) await finishWait(minimumS);
   await page.evaluate('void Object.defineProperty(document, "hidden", { value: true })');
-  await finishWait(20);
+  await finishWait(10);
   await page.waitForTimeout(500);
-  expect(requestCount).toBe(9);
+  expect(requestCount).toBe(15);
 });

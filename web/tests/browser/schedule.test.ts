@@ -1,0 +1,89 @@
+/** Every screen of the voter page follows the election's period and times without a reload. */
+
+import type { Page } from "playwright-core";
+import { expect, onTestFinished, test } from "vitest";
+import {
+  checkScreen,
+  joinLobby,
+  openDevice,
+  reviewChoice,
+  waitForHeading,
+} from "../support/browser.ts";
+import { QUESTION, startElection, startSuite } from "../support/election.ts";
+
+const DURATION_S = 20;
+const EXTENSION_S = 7200;
+
+const { browser, election } = await startSuite();
+
+async function waitForClosingTime(page: Page, closesAtS: number): Promise<void> {
+  const time = new Date(1000 * closesAtS).toISOString().slice(11, 16);
+  await page.getByText(new RegExp(`Closing time: .*${time}`)).waitFor();
+}
+
+test("an extension in the grace reaches the code, review, casting and closed screens", async () => {
+  const openTab = () => openDevice(browser, { timezoneId: "UTC" });
+  const pages = await Promise.all([openTab(), openTab(), openTab(), openTab()]);
+  const [codePage, reviewPage, castingPage, latePage] = pages;
+  const shortElection = await startElection({ durationS: DURATION_S });
+  onTestFinished(shortElection.stop);
+  await Promise.all([
+    codePage.goto(shortElection.siteUrl),
+    reviewChoice(reviewPage, shortElection.allocateVoter().link, 1),
+    joinLobby(castingPage, shortElection.allocateVoter().link),
+  ]);
+  await codePage.getByText("enter your code now to finish").waitFor();
+  await latePage.goto(shortElection.allocateVoter().link);
+  await waitForHeading(latePage, "Voting has closed");
+  await Promise.all(pages.map((page) => page.getByText("Grace period: until about").waitFor()));
+
+  const closesAtS = shortElection.closesAtS + EXTENSION_S;
+  await shortElection.callController("commit_amendment", "extend", { closes_at_s: closesAtS });
+  await Promise.all(pages.map((page) => waitForClosingTime(page, closesAtS)));
+  await waitForHeading(latePage, QUESTION);
+  await waitForHeading(reviewPage, "Review your choice");
+  for (const page of pages) {
+    expect(await page.locator("main").innerText()).not.toMatch(/closed|grace/i);
+  }
+  await shortElection.castPythonBallots();
+  await waitForHeading(castingPage, "Your ballot is saved");
+  expect(await castingPage.getByText("Closing time").count()).toBe(0);
+});
+
+test("the code screen follows the opening, the grace and its end", async () => {
+  const page = await openDevice(browser);
+  let changes: object = { period: "before_opening" };
+  await page.route("**/v1/status", async (route) => {
+    const status = (await (await route.fetch()).json()) as object;
+    await route.fulfill({ json: { ...status, ...changes } });
+  });
+  await page.goto(election.siteUrl);
+  await page.getByText("Voting has not opened yet").waitFor();
+  // The page must not wait for this interval, which is longer than the rest of the period.
+  changes = { refresh_after_s: 600, time_s: election.closesAtS - 1 };
+  await page.getByText("Voting has not opened yet").waitFor({ state: "detached" });
+  changes = { refresh_after_s: 600, period: "grace", remaining_grace_s: 1 };
+  await page.getByText("Grace period: until about").waitFor();
+  await checkScreen(page, "code-grace");
+  changes = { period: "closed" };
+  await page.getByText("You can still enter your code to see your receipt").waitFor();
+  expect(await page.getByText("Grace period").count()).toBe(0);
+});
+
+test("one server's false status changes nothing for a member with a verified one", async () => {
+  await election.callController("replace_frames", { waiting: ["refused", "too_few_voters", null] });
+  onTestFinished(() => election.callController("replace_frames", {}));
+  const page = await openDevice(browser, { timezoneId: "UTC" });
+  await page.route("**/v1/status", async (route) => {
+    const status = (await (await route.fetch()).json()) as object;
+    const closesAtS = election.closesAtS + EXTENSION_S;
+    await route.fulfill({ json: { ...status, period: "grace", closes_at_s: closesAtS } });
+  });
+  await reviewChoice(page, election.allocateVoter().link, 0);
+  await page.getByRole("button", { name: "Cast my ballot" }).click();
+  await waitForHeading(page, "Not saved: please vote again");
+  await page.waitForResponse("**/v1/status");
+  await page.waitForResponse("**/v1/status");
+  expect(await page.locator("main").innerText()).not.toMatch(/has passed|grace/i);
+  await waitForClosingTime(page, election.closesAtS);
+});
