@@ -27,7 +27,7 @@ groups:
         annotations:
           summary: No server reports a majority, so no ballot can be saved.
       - alert: RuveraBlocked
-        expr: count by (code) (ruvera_condition{code=~"key_generation|closing|decryption"})
+        expr: count by (code) (ruvera_condition{code=~"key_generation|awaiting_officer|closing|decryption"})
         for: 5m
         labels: { severity: critical }
         annotations:

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from ruvera.admin.amending import Amender
+from ruvera.admin.amendment_history import AmendmentHistory
 from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.helpdesk import search_members
 from ruvera.admin.member import Member
@@ -13,7 +14,7 @@ from ruvera.client.amendments import AmendmentRejectedError
 from ruvera.client.api import ApiError
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.credentials import parse_code
-from ruvera.errors import RuveraError
+from ruvera.errors import InputError, RuveraError
 from ruvera.server.officer_api_types import AmendmentPage
 from tests.support.amendments import append_amendment
 from tests.support.elections import OFFICER_KEY, create_test_election
@@ -27,8 +28,10 @@ class ScriptedApi:
 
     required_agreement_count = 1
 
-    def __init__(self):
+    def __init__(self, directory):
         self.ledger = LedgerBuilder(create_test_election(5, 12))
+        self.history = AmendmentHistory(directory, self.ledger.manifest)
+        self.restorations = []
         self.submission_hooks = []
         self.uncommitted_amendments = []
 
@@ -48,12 +51,23 @@ class ScriptedApi:
         return {}
 
     def create_amender(self, timeout_s=60):
-        return Amender(AmendmentLog(self.ledger.manifest), OFFICER_KEY, timeout_s, print)
+        log = AmendmentLog(self.ledger.manifest)
+        return Amender(log, OFFICER_KEY, timeout_s, print, self.history, self.record_restoration)
+
+    def record_restoration(self, amendment, rejection):
+        self.restorations.append((amendment.sequence, rejection))
+
+    def recover_ledger(self, amendment_count):
+        """Replace the ledger with one that has only its first `amendment_count` amendments."""
+        amendments = self.ledger.state.amendments.entries[:amendment_count]
+        self.ledger = LedgerBuilder(self.ledger.election)
+        for amendment in amendments:
+            self.ledger.append_entry(amendment)
 
 
 @pytest.fixture
-def api(monkeypatch):
-    api = ScriptedApi()
+def api(monkeypatch, tmp_path):
+    api = ScriptedApi(tmp_path)
     monkeypatch.setattr("ruvera.client.amendments.ApiClient", lambda *_: nullcontext(api))
     monkeypatch.setattr("ruvera.client.amendments.RETRY_DELAY_S", 0)
     return api
@@ -148,3 +162,49 @@ def test_repetition_after_a_lost_response_adds_the_member_once(api, codes):
 def test_invalid_command_is_refused_before_any_request(run_command, api, codes, arguments, message):
     api.ledger.election.write(Path("other"))
     assert message in run_command(f"amend {arguments} --election other", 1).stderr
+
+
+def test_dropped_amendments_are_restored_in_order_before_a_new_one(api, codes):
+    [row], amender = codes.find_members(["A1"]), api.create_amender()
+    amender.withdraw_code(AmendmentKind.REVOKE, row)
+    amender.reissue_code(codes, row)
+    amender.withdraw_code(AmendmentKind.REVOKE, row)
+    amender.add_member(codes, NEW_MEMBER, [])
+    expected_amendments = api.ledger.state.amendments.entries
+    api.recover_ledger(1)
+    assert api.create_amender().reissue_code(codes, row)[0].sequence == 5
+    api.create_amender().restore_amendments()
+    assert api.ledger.state.amendments.entries[:-1] == expected_amendments
+    assert api.restorations == [(2, None), (3, None), (4, None)]
+
+
+def test_amendment_that_cannot_be_restored_is_reported_and_later_codes_stay_valid(api, codes):
+    first, second = codes.find_members(["A1", "A2"])
+    api.create_amender().withdraw_code(AmendmentKind.REVOKE, first)
+    grant, _ = api.create_amender().reissue_code(codes, second)
+    api.recover_ledger(0)
+    api.ledger.open_election()
+    api.ledger.count_ballots([voter for voter in range(12) if voter != second.voter_index])
+    api.create_amender().restore_amendments()
+    [amendment] = api.ledger.state.amendments.entries
+    assert (amendment.sequence, amendment.public_key) == (1, grant.public_key)
+    assert [rejection and "already counted" in rejection for _, rejection in api.restorations] == [
+        True,
+        None,
+    ]
+
+
+def test_changed_history_is_not_signed(api, codes):
+    api.create_amender().withdraw_code(AmendmentKind.REVOKE, *codes.find_members(["A1"]))
+    api.history.path.write_text(api.history.path.read_text().replace("revoke", "remove"))
+    with pytest.raises(InputError, match="was changed"):
+        api.create_amender().restore_amendments()
+    assert len(api.ledger.state.amendments.entries) == 1
+
+
+def test_slower_command_does_not_shorten_the_history(api, codes):
+    for row in codes.find_members(["A1", "A2"]):
+        api.create_amender().withdraw_code(AmendmentKind.REVOKE, row)
+    amendments = api.ledger.state.amendments.entries
+    api.history.write_amendments(amendments[:1])
+    assert api.history.read_amendments() == amendments

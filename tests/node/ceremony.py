@@ -11,7 +11,7 @@ from ruvera.node.liveness import LivenessMonitor
 from tests.simulation.world import START_WALL_TIME_S, World
 from tests.support.closing import MemoryClosingStore
 from tests.support.elections import create_test_election
-from tests.support.ledgers import add_signature, attest_subtotal, create_subtotal
+from tests.support.ledgers import add_signature, attest_subtotal, create_resumption, create_subtotal
 
 
 class CeremonyServer:
@@ -94,6 +94,9 @@ class Ceremony:
         for entry in entries:
             leader.replica.submit(encode_entry(entry))
         self.world.run_until(lambda: leader.state.size >= expected_size, timeout_s=5)
+
+    def resume_voting(self):
+        self.commit_entries(create_resumption(self.wait_for_leader().state))
 
     def create_subtotal(self, voters, yes_count):
         key = self.wait_for_leader().state.election_key

@@ -252,9 +252,30 @@ def test_recovery_by_a_bare_quorum_with_empty_disks_pauses_the_grace(empty_count
         record_recovery_consent(host.disk, ceremony.election.manifest)
         host.start()
     ceremony.wait_until_ready()
+    ceremony.resume_voting()
     check_transition(ceremony, ceremony.world.now_s + GRACE_S, Period.GRACE, Period.CLOSED, 4)
     [outage] = ceremony.wait_for_leader().state.outages
     assert outage.started_at_s - START_WALL_TIME_S == pytest.approx(CLOSE_S - 8, abs=2)
+
+
+@pytest.mark.parametrize("crash_s", [CLOSE_S - 8, CLOSE_S + 2])
+def test_wait_for_the_officer_after_a_recovery_is_an_outage(crash_s):
+    ceremony = Ceremony(8, open_s=OPEN_S, close_s=CLOSE_S, grace_s=GRACE_S)
+    ceremony.run_until_time(crash_s)
+    for host in ceremony.hosts:
+        host.crash()
+    for host in ceremony.hosts[:5]:
+        record_recovery_consent(host.disk, ceremony.election.manifest)
+        host.start()
+    ceremony.wait_until_ready()
+    leader = ceremony.wait_for_leader()
+    term, size = leader.replica.term, leader.state.size
+    ceremony.world.run_for(10 * GRACE_S)
+    assert (leader.replica.term, leader.state.size) == (term, size)
+    assert "`ruvera amend resume`" in leader.lifecycle.describe_blocker()
+    ceremony.resume_voting()
+    end_s = ceremony.world.now_s + GRACE_S - max(crash_s - CLOSE_S, 0)
+    check_transition(ceremony, end_s, Period.GRACE, Period.CLOSED, 4)
 
 
 def test_later_restarts_and_lost_disks_neither_lose_nor_prolong_a_pause(ceremony):

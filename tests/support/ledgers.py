@@ -11,7 +11,7 @@ from ruvera.crypto.group import SCALAR_SIZE, Point, generate_scalar
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.crypto.signing import SigningKey
 from ruvera.election import cluster, entries
-from ruvera.election.amendments import AmendmentKind, sign_amendment
+from ruvera.election.amendments import AmendmentKind, sign_amendment, sign_resumption
 from ruvera.election.checkpoint import (
     Checkpoint,
     ProvenEntry,
@@ -27,6 +27,7 @@ from ruvera.election.limits import (
 )
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
+from ruvera.ledger.state import ElectionState
 from tests.support.elections import OFFICER_KEY, TestElection
 
 
@@ -112,6 +113,12 @@ def create_dissolve_proof(
         for position, member in enumerate(members[:signature_count], start=1)
     )
     return cluster_id, cluster.DissolveProof(keys, signatures)
+
+
+def create_resumption(state: ElectionState) -> Entry:
+    """Return the officer's confirmation of the recovery that `state` waits for."""
+    recovery, count = state.unconfirmed_recovery, len(state.amendments.entries)
+    return sign_resumption(state.manifest, OFFICER_KEY, recovery.term, recovery.index, count)
 
 
 class LedgerBuilder:
@@ -258,6 +265,9 @@ class LedgerBuilder:
         statements = sign_as_servers(self.election, digest, server_indexes)
         return self.append_entry(entries.Recovered(1, self.state.size, statements))
 
+    def resume_voting(self) -> Verdict:
+        return self.append_entry(create_resumption(self.state))
+
     def report_downtime(self, server: int, started_at_s: float, ended_at_s: float) -> Verdict:
         sequence = self.state.outage_log.get_report_count(server)
         times_ms = map(entries.convert_to_ms, (started_at_s, ended_at_s))
@@ -339,6 +349,7 @@ def build_complete_ledger(election: TestElection) -> LedgerBuilder:
     ledger.count_ballots(range(12, 27), [7, 2], wall_time_s=1_900_000_000)
     ledger.append_signed_entry(entries.AbortRequested(ledger.open_cluster(range(26, 40)), 0), 0)
     ledger.append_recovery(range(election.manifest.quorum))
+    ledger.resume_voting()
     for server in range(3):
         ledger.report_downtime(server, 100, 200)
     ledger.append_amendment(AmendmentKind.ADD, voter_index=40, public_key=bytes(32))

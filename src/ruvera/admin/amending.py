@@ -6,17 +6,30 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from ruvera.admin.amendment_history import AmendmentHistory
 from ruvera.admin.codes_file import CodeRow, CodesFile, build_row
 from ruvera.admin.member import Member, compute_id_key, split_name
 from ruvera.admin.officer_key import derive_credential
-from ruvera.client.amendments import AmendmentSubmission
+from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
+from ruvera.client.resumption import submit_resumption
 from ruvera.crypto.signing import SigningKey
-from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, sign_amendment
-from ruvera.errors import InputError
+from ruvera.election.amendments import (
+    Amended,
+    AmendmentKind,
+    AmendmentLog,
+    sign_amendment,
+    sign_resumption,
+    verify_amendment,
+)
+from ruvera.errors import InputError, VerificationError
 
 
 class Amender:
-    """Each method returns after its amendment has committed, or raises RuveraError."""
+    """Each method returns after its amendment has committed, or raises RuveraError.
+
+    It first restores the amendments of `history` that the ledger lacks, so that they keep their
+    order, and calls `on_restore(amendment, rejection)` for each.
+    """
 
     def __init__(
         self,
@@ -24,7 +37,13 @@ class Amender:
         officer_key: SigningKey,
         timeout_s: float,
         on_delay: Callable[[str], None],
+        history: AmendmentHistory,
+        on_restore: Callable[[Amended, str | None], None],
     ) -> None:
+        self.history = history
+        self._on_restore = on_restore
+        self._is_restored = False
+        self._officer_key = officer_key
         self._log = log
         self._timeout_s = timeout_s
         self._on_delay = on_delay
@@ -76,6 +95,58 @@ class Amender:
             raise InputError(f"{member.member_id!r} is a member with a revoked code; reissue it")
         return amendment, row
 
+    def restore_amendments(self) -> None:
+        """Commit the amendments of `history` that a recovery has dropped. Codes stay the same."""
+        if self._is_restored:
+            return
+        self.history.verify_writable()
+        start = 0
+        for stored in self.history.read_amendments():
+            amendment = _find_same_change(self._log, start, stored) or self._restore_amendment(
+                stored, start
+            )
+            start = amendment.sequence if amendment else start
+        self._is_restored = True
+
+    def resume_voting(self, recovery_term: int, recovery_index: int) -> None:
+        """Sign that the log, which must have been read after that recovery, lacks no amendment."""
+        manifest, amendments = self._log.manifest, self._log.entries
+        entry = sign_resumption(
+            manifest, self._officer_key, recovery_term, recovery_index, len(amendments)
+        )
+        self.history.write_amendments(amendments)
+        asyncio.run(submit_resumption(manifest, entry, self._timeout_s))
+
+    def _restore_amendment(self, stored: Amended, start: int) -> Amended | None:
+        """Return the amendment after the first `start` with the change of `stored`, if possible."""
+        try:
+            verify_amendment(self._log.manifest, stored)
+        except VerificationError as error:
+            raise InputError(f"{self.history.path} was changed: {error}") from error
+        was_missing = False
+
+        def sign_change(log: AmendmentLog) -> Amended:
+            nonlocal was_missing
+            if amendment := _find_same_change(log, start, stored):
+                return amendment
+            was_missing = True
+            return self._sign(
+                log.next_sequence,
+                stored.kind,
+                voter_index=stored.voter_index,
+                public_key=stored.public_key,
+                closes_at_s=stored.closes_at_s,
+            )
+
+        try:
+            amendment = self._submit_amendment(sign_change)
+        except AmendmentRejectedError as error:
+            self._on_restore(stored, str(error))
+            return None
+        if was_missing:
+            self._on_restore(amendment, None)
+        return amendment
+
     def _sign_grant(
         self, kind: AmendmentKind, member: Member, sequence: int, voter_index: int
     ) -> Amended:
@@ -92,8 +163,24 @@ class Amender:
         return CodeRow(cells)
 
     def _commit_amendment(self, sign: Callable[[AmendmentLog], Amended]) -> Amended:
+        self.restore_amendments()
+        amendment = self._submit_amendment(sign)
+        self.history.write_amendments(self._log.entries)
+        return amendment
+
+    def _submit_amendment(self, sign: Callable[[AmendmentLog], Amended]) -> Amended:
         submission = AmendmentSubmission(self._log, sign)
         return asyncio.run(submission.wait_for_commit(self._timeout_s, self._on_delay))
+
+
+def _find_same_change(log: AmendmentLog, start: int, stored: Amended) -> Amended | None:
+    """Return the first amendment after `start` others that equals `stored` but for its number."""
+    candidates = (log.entries[index] for index in range(start, len(log.entries)))
+    return next((item for item in candidates if _get_change(item) == _get_change(stored)), None)
+
+
+def _get_change(amendment: Amended) -> tuple[object, ...]:
+    return amendment.kind, amendment.voter_index, amendment.public_key, amendment.closes_at_s
 
 
 def check_new_member(

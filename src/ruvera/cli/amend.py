@@ -8,11 +8,13 @@ from pathlib import Path
 import click
 
 from ruvera.admin.amending import Amender, check_new_member
+from ruvera.admin.amendment_history import AmendmentHistory
 from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile
 from ruvera.admin.member import Member, is_email_address, normalize_text, validate_member
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.audit.certificate import describe_amendment
 from ruvera.cli import officer_support
+from ruvera.cli.api_query import query_api
 from ruvera.cli.client_support import (
     format_time,
     get_election_directory,
@@ -21,6 +23,7 @@ from ruvera.cli.client_support import (
 )
 from ruvera.cli.ledger_source import open_ledger_source, record_option
 from ruvera.client.amendments import AmendmentRejectedError
+from ruvera.client.resumption import fetch_awaited_recovery
 from ruvera.election.amendments import MAX_CLOSES_AT_S, Amended, AmendmentKind, AmendmentLog
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
@@ -161,6 +164,34 @@ def add_member(
     _print_grant(codes, amendment, row, f"{member.member_id} is a member")
 
 
+@amend_group.command("resume")
+@manifest_option
+@officer_support.officer_key_option
+@click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirmed: bool) -> None:
+    """After a recovery, restore the amendments that it dropped, and let voting resume.
+
+    Repeat any missing amendment of another computer before you confirm.
+    """
+    recovery = query_api(manifest, None, fetch_awaited_recovery)
+    if recovery.term is None or recovery.index is None:
+        click.echo("No recovery awaits the officer.")
+        return
+    log = fetch_amendment_log(manifest)
+    amender = _create_amender(log, officer_key_path)
+    amender.restore_amendments()
+    if not amender.history.path.exists():
+        print_line(f"{amender.history.path} does not exist, so no amendment was restored.")
+    if not is_confirmed:
+        click.confirm(
+            f"The ledger has {len(log.entries)} amendments, which `ruvera amend list` shows. Are "
+            "these all, so that voting may resume?",
+            abort=True,
+        )
+    amender.resume_voting(recovery.term, recovery.index)
+    click.echo(f"Voting has resumed with {len(log.entries)} amendments.")
+
+
 @amend_group.command("list")
 @manifest_option
 @officer_support.optional_codes_option
@@ -214,7 +245,17 @@ def _create_amender(
         load_officer_key(key_path, log.manifest),
         timeout_s,
         lambda cause: print_line(f"Still trying: {cause}", err=True),
+        AmendmentHistory(get_election_directory().resolve().parent, log.manifest),
+        _print_restoration,
     )
+
+
+def _print_restoration(amendment: Amended, rejection: str | None) -> None:
+    description = describe_amendment(amendment)
+    if rejection is None:
+        _print_commit(amendment, f"{description}; restored after a recovery")
+    else:
+        print_line(f"Lost in a recovery: {description}; {rejection}.", err=True)
 
 
 def _parse_closing_time(text: str) -> int:

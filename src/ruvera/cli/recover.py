@@ -22,7 +22,7 @@ def recover_ledger(
 ) -> None:
     """Verify a stopped server's log, and consent to resume without the quorum of a cold start.
 
-    Once a majority of all servers run with consent, the ledger resumes from the most advanced
+    Once a quorum of all servers run with consent, the ledger resumes from the most advanced
     reachable log. Use this only if the missing servers cannot return with their data.
     """
     options = ServerOptions(election_directory, key_directory, data_directory)
@@ -33,12 +33,17 @@ def recover_ledger(
             f"Verified {summary.size} entries up to term {summary.last_term}; a stored checkpoint "
             f"covers {summary.committed_size}.\n"
             "A recovery loses the receipted ballots that only the missing servers hold, and the "
-            "election record names each server that consented."
+            "election record names each server that consented.\n"
+            "A key directory that was restored from a backup may have forgotten which total it "
+            "signed, so it counts as one of the malicious servers that this election tolerates "
+            f"({manifest.fault_limit})."
         )
         if not is_confirmed:
             click.confirm("Consent to a recovery?", abort=True)
         record_recovery_consent(storage, manifest)
     click.echo(
-        f"Consent recorded. Start this server; the ledger resumes once {manifest.majority} of "
+        f"Consent recorded. Start this server; the ledger resumes once {manifest.quorum} of "
         f"{manifest.server_count} servers run with consent."
     )
+    if manifest.officer_key is not None:
+        click.echo("Unless the grace has ended, the officer must then run `ruvera amend resume`.")

@@ -55,6 +55,30 @@ class Amended(Record, frozen=True, tag="amended"):
     signature: Signature
 
 
+class VotingResumed(Record, frozen=True, tag="voting_resumed"):
+    """The officer's statement that, after one recovery, `amendment_count` amendments are all."""
+
+    recovery_term: Index
+    recovery_index: Index
+    amendment_count: Index
+    signature: Signature
+
+
+def compute_resumption_digest(manifest_digest: bytes, entry: VotingResumed) -> bytes:
+    """Return the message that the officer signs."""
+    fields = (entry.recovery_term, entry.recovery_index, entry.amendment_count)
+    return hash_fields("voting-resumed", manifest_digest, *fields)
+
+
+def sign_resumption(
+    manifest: Manifest, officer_key: SigningKey, term: int, index: int, amendment_count: int
+) -> VotingResumed:
+    """Return the entry that ends the wait after the Recovered entry of `term` and `index`."""
+    entry = VotingResumed(term, index, amendment_count, b"")
+    signature = officer_key.sign(compute_resumption_digest(manifest.digest, entry))
+    return msgspec.structs.replace(entry, signature=signature)
+
+
 def compute_amendment_digest(manifest_digest: bytes, amendment: Amended) -> bytes:
     """Return the message that the officer signs."""
     return hash_fields(

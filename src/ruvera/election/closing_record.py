@@ -3,10 +3,7 @@
 A data directory may be lost or restored from a backup, so these promises are stored with the keys.
 """
 
-import fcntl
-import os
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
@@ -17,8 +14,9 @@ from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.files import (
     decode_versioned_json,
     encode_json_document,
+    lock_directory,
     read_bounded_file,
-    write_new_file,
+    replace_file,
 )
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
@@ -83,9 +81,9 @@ class FileClosingStore:
         An existing file keeps its bytes, so the release that wrote it can still read it.
         """
         try:
-            with self._lock_directory():
+            with lock_directory(self._path.parent):
                 data = encode_json_document(self.read_record())
-                self._write_file(self._path.read_bytes() if self._path.exists() else data)
+                replace_file(self._path, self._path.read_bytes() if self._path.exists() else data)
         except OSError as error:
             raise InputError(
                 f"cannot write {self._path}: {error.strerror}; the server needs write access to "
@@ -107,28 +105,11 @@ class FileClosingStore:
 
     def update_record(self, update: RecordUpdate) -> bool:
         """Implement ClosingStore, also for several processes that share the directory."""
-        with self._lock_directory():
+        with lock_directory(self._path.parent):
             record = update(self.read_record())
             if record is not None:
-                self._write_file(encode_json_document(record))
+                replace_file(self._path, encode_json_document(record))
         return record is not None
-
-    @contextmanager
-    def _lock_directory(self) -> Iterator[None]:
-        """Exclude other processes during the block, and make its renames durable."""
-        directory_descriptor = os.open(self._path.parent, os.O_RDONLY)
-        try:
-            fcntl.flock(directory_descriptor, fcntl.LOCK_EX)
-            yield
-            os.fsync(directory_descriptor)
-        finally:
-            os.close(directory_descriptor)
-
-    def _write_file(self, data: bytes) -> None:
-        temporary_path = self._path.with_suffix(".tmp")
-        temporary_path.unlink(missing_ok=True)
-        write_new_file(temporary_path, data)
-        temporary_path.replace(self._path)
 
 
 def list_registered_elections(key_directory: Path) -> set[str]:

@@ -7,7 +7,7 @@ import msgspec
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.threshold import Dealing
-from ruvera.election.amendments import Amended
+from ruvera.election.amendments import Amended, VotingResumed
 from ruvera.election.checkpoint import ServerSignature, verify_server_signature
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT, DissolveProof
 from ruvera.election.manifest import Manifest
@@ -230,7 +230,7 @@ _CommonEntry = (
 _AddedInVersion2 = Amended | AbortRequested | DowntimeReported | GraceStarted | GraceEnded
 Version1Entry = TermStarted | Rejoined | _CommonEntry
 Version2Entry = ConsensusEntry | _CommonEntry | _AddedInVersion2 | RosterRecorded | ClosePrepared
-Version3Entry = _CommonEntry | _AddedInVersion2
+Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed
 Entry = Version2Entry | Version3Entry
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
@@ -260,6 +260,7 @@ class Rejection(StrEnum):
     SUSPENDED = "suspended"
     TOO_MANY_CLUSTERS = "too_many_clusters"
     WRONG_PREFIX = "wrong_prefix"
+    AWAITING_OFFICER = "awaiting_officer"
 
 
 class Verdict(Record, frozen=True):

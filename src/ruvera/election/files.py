@@ -1,5 +1,6 @@
-"""Versioned JSON documents, and file creation that is durable and never overwrites."""
+"""Versioned JSON documents, and the durable creation and replacement of files."""
 
+import fcntl
 import os
 import shutil
 import tempfile
@@ -71,6 +72,26 @@ def write_new_file(path: Path, data: bytes, *, is_private: bool = False) -> None
     """Durably write `data` to the new file `path`."""
     with create_file(path, is_private=is_private) as stream:
         stream.write(data)
+
+
+def replace_file(path: Path, data: bytes) -> None:
+    """Durably and atomically make `data` the content of `path`. Hold `lock_directory`."""
+    temporary_path = path.with_suffix(".tmp")
+    temporary_path.unlink(missing_ok=True)
+    write_new_file(temporary_path, data)
+    temporary_path.replace(path)
+    sync_directory(path.parent)
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Exclude the other processes that lock `directory` during the block."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 @contextmanager

@@ -11,7 +11,7 @@ from ruvera.crypto.elgamal import encode_ciphertexts
 from ruvera.crypto.group import Point
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.threshold import Dealing, JointKey, combine_dealings, combine_decryption_shares
-from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
+from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, VotingResumed
 from ruvera.election.entries import (
     ENTRY_VERSION,
     AbortRequested,
@@ -113,6 +113,8 @@ class ElectionState:
         self.amendment_indexes = array("I")
         self._term = 0
         self.recoveries: list[Recovery] = []
+        # A recovery may have dropped amendments, so voting waits until the officer confirms it.
+        self.unconfirmed_recovery: Recovered | None = None
 
         self.dealings: dict[int, Dealing] = {}
         self.disqualified_dealers: set[int] = set()
@@ -284,8 +286,9 @@ class ElectionState:
             case TermStarted():
                 self._term = max(self._term, entry.term)
             case Recovered():
-                signers = sorted(item.server_index for item in entry.statements)
-                self.recoveries.append(Recovery(self.size, tuple(signers)))
+                self._record_recovery(entry)
+            case VotingResumed():
+                self.unconfirmed_recovery = None
             case Amended():
                 self._apply_amendment(entry)
             case DowntimeReported():
@@ -302,6 +305,13 @@ class ElectionState:
                 self.decryption_shares[entry.server] = entry.share
                 if len(self.decryption_shares) == self.manifest.majority:
                     self._decrypt_total()
+
+    def _record_recovery(self, entry: Recovered) -> None:
+        signers = sorted(item.server_index for item in entry.statements)
+        self.recoveries.append(Recovery(self.size, tuple(signers)))
+        is_amendable = self.manifest.officer_key is not None and self.grace_ended_index is None
+        if is_amendable and self.min_entry_version == ENTRY_VERSION:
+            self.unconfirmed_recovery = entry
 
     def _apply_amendment(self, entry: Amended) -> None:
         self.amendments.append(entry)

@@ -39,3 +39,8 @@ class NodeContext:
     def electorate(self) -> Electorate:
         """The voters' keys after the committed amendments."""
         return Electorate(self.roll, self.state.amendments)
+
+    @property
+    def is_voting_live(self) -> bool:
+        """Whether the ledger is live, and no wait for the officer keeps clusters from opening."""
+        return self.replica.is_live and self.state.unconfirmed_recovery is None

@@ -1,23 +1,32 @@
 """The routes that take and list the officer's amendments, and that tell who has voted."""
 
 import asyncio
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 
-from ruvera.election.amendments import Amended, judge_amendment
-from ruvera.election.entries import encode_entry
+from ruvera.election.amendments import Amended, VotingResumed, judge_amendment
+from ruvera.election.entries import Rejection, encode_entry
 from ruvera.errors import VerificationError
+from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.server.api_types import MAX_PAGE_LIMIT
 from ruvera.server.fatal import call_or_abort
-from ruvera.server.officer_api_types import VOTERS_PER_PAGE, AmendmentPage, VotedPage
+from ruvera.server.officer_api_types import (
+    VOTERS_PER_PAGE,
+    AmendmentPage,
+    AwaitedRecovery,
+    VotedPage,
+)
 from ruvera.server.responses import ApiError, build_json_response, parse_integer
 
 MAX_BODY_BYTES = 1024
 BODY_TIMEOUT_S = 5.0
+
+EntryT = TypeVar("EntryT", Amended, VotingResumed)
 
 
 class OfficerHandlers:
@@ -32,6 +41,8 @@ class OfficerHandlers:
         return [
             web.get("/v1/amendments", self._get_amendments),
             web.post("/v1/amendments", self._submit_amendment),
+            web.get("/v1/recovery", self._get_recovery),
+            web.post("/v1/recovery", self._submit_resumption),
             web.get("/v1/voted", self._get_voted),
         ]
 
@@ -44,7 +55,7 @@ class OfficerHandlers:
         return build_json_response(AmendmentPage(page, len(state.amendments.entries), last_entry))
 
     async def _submit_amendment(self, request: web.Request) -> web.Response:
-        amendment = await _read_amendment(request)
+        amendment = await _read_entry(request, Amended)
         # Only what the ledger would accept is submitted, so a replay cannot fill the ledger.
         try:
             rejection = judge_amendment(self._get_current_state(), amendment)
@@ -55,6 +66,19 @@ class OfficerHandlers:
                 409, rejection, f"amendment {amendment.sequence} is refused: {rejection}"
             )
         call_or_abort(self._submitter.submit_if_due, encode_entry(amendment))
+        return build_json_response({"status": "submitted"})
+
+    async def _get_recovery(self, _request: web.Request) -> web.Response:
+        recovery = self._get_current_state().unconfirmed_recovery
+        body = AwaitedRecovery(recovery.term, recovery.index) if recovery else AwaitedRecovery()
+        return build_json_response(body)
+
+    async def _submit_resumption(self, request: web.Request) -> web.Response:
+        entry = await _read_entry(request, VotingResumed)
+        if rejection := judge_entry(self._get_current_state(), entry).rejection:
+            status = 403 if rejection == Rejection.VERIFICATION_FAILED else 409
+            raise ApiError(status, rejection, f"the resumption is refused: {rejection}")
+        call_or_abort(self._submitter.submit_if_due, encode_entry(entry))
         return build_json_response({"status": "submitted"})
 
     async def _get_voted(self, request: web.Request) -> web.Response:
@@ -76,13 +100,13 @@ def _parse_start(request: web.Request) -> int:
     return parse_integer("start", request.query.get("start", "0"))
 
 
-async def _read_amendment(request: web.Request) -> Amended:
+async def _read_entry(request: web.Request, entry_type: type[EntryT]) -> EntryT:
     if not 0 < (request.content_length or 0) <= MAX_BODY_BYTES:
         raise ApiError(400, "bad_request", f"Content-Length must be 1 to {MAX_BODY_BYTES}")
     try:
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            return msgspec.json.decode(await request.read(), type=Amended)
+            return msgspec.json.decode(await request.read(), type=entry_type)
     except (TimeoutError, ConnectionError) as error:
         raise ApiError(400, "bad_request", "the request body is incomplete") from error
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise ApiError(400, "bad_request", f"malformed amendment: {error}") from error
+        raise ApiError(400, "bad_request", f"malformed request body: {error}") from error

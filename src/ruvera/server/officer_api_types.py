@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
+from ruvera.serialization import Index
 
 # One page takes a few milliseconds of the event loop.
 VOTERS_PER_PAGE = 32_768
@@ -15,6 +16,13 @@ class AmendmentPage(Struct, frozen=True):
     amendments: list[Amended]
     total_count: int
     last_entry: ProvenEntry | None
+
+
+class AwaitedRecovery(Struct, frozen=True):
+    """GET /v1/recovery: the recovery that awaits the officer. Both fields are None if none does."""
+
+    term: Index | None = None
+    index: Index | None = None
 
 
 class VotedPage(Struct, frozen=True):

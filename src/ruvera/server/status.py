@@ -146,6 +146,8 @@ class StatusBuilder:
                 return "catching_up", None
             return "no_majority", replica.required_server_count
         state = self._context.state
+        if state.unconfirmed_recovery is not None:
+            return "awaiting_officer", None
         match state.phase:
             case Phase.KEY_GENERATION:
                 return "key_generation", compute_opening_quorum(manifest)

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection
 from typing import Any
 
 from ruvera.election import entries
-from ruvera.election.amendments import Amended, judge_amendment
+from ruvera.election.amendments import Amended, VotingResumed, judge_amendment
 from ruvera.election.entries import (
     CONSENSUS_ENTRY_VERSION,
     ENTRY_VERSION,
@@ -18,7 +18,7 @@ from ruvera.election.entries import (
     Verdict,
 )
 from ruvera.errors import VerificationError
-from ruvera.ledger.rules import closing, clusters, keys, statements, version_1, version_2
+from ruvera.ledger.rules import closing, clusters, keys, recovery, version_1, version_2
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState, Phase
 
@@ -67,7 +67,8 @@ _OPEN = (Phase.OPEN,)
 _RULES: _Rules = {
     entries.TermStarted: (_ANY_PHASE, _accept_entry),
     entries.Rejoined: (_ANY_PHASE, _accept_entry),
-    entries.Recovered: (_ANY_PHASE, statements.judge_recovered),
+    entries.Recovered: (_ANY_PHASE, recovery.judge_recovered),
+    VotingResumed: (_KEY_GENERATION + _OPEN, recovery.judge_voting_resumed),
     entries.KeyDealt: (_KEY_GENERATION, keys.judge_key_dealt),
     entries.DealerAccused: (_KEY_GENERATION, keys.judge_dealer_accused),
     entries.KeyShareConfirmed: (_KEY_GENERATION + _OPEN, keys.judge_key_share_confirmed),

@@ -23,6 +23,8 @@ def judge_cluster_opened(
         return Verdict(Rejection.DUPLICATE)
     if state.grace_ended_index is not None:
         return Verdict(Rejection.WRONG_PHASE)
+    if state.unconfirmed_recovery is not None:
+        return Verdict(Rejection.AWAITING_OFFICER)
     verify_indexes([max(entry.coordinator, entry.lobby or 0)], state.manifest.server_count)
     verify_indexes(entry.holders, state.manifest.server_count)
     verify_indexes(entry.voter_indexes, state.amendments.index_count)

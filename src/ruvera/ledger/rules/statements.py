@@ -21,16 +21,6 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
             return len(signers) >= manifest.quorum
 
 
-def judge_recovered(state: ElectionState, entry: entries.Recovered, _version: int) -> Verdict:
-    manifest = state.manifest
-    if entry.index != state.size:
-        return Verdict(Rejection.DUPLICATE)
-    quorum = manifest.majority if manifest.version < entries.ENTRY_VERSION else manifest.quorum
-    digest = entries.compute_recovery_digest(manifest.digest, entry.term, entry.index)
-    verify_server_signatures(manifest, digest, entry.statements, quorum)
-    return Verdict()
-
-
 def judge_statements(state: ElectionState, entry: JointEntry, version: int) -> Verdict:
     """Accept `entry` if a quorum signed it. Raise VerificationError for an invalid statement."""
     if not is_statement_quorum(state, entry, [item.server_index for item in entry.statements]):

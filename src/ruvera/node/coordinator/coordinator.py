@@ -65,7 +65,7 @@ class Coordinator:
         if sender in context.state.suspended_servers:
             return
         is_stale = context.liveness.detect_backlog()
-        if is_stale or not context.replica.is_live or len(self.rounds) >= MAX_ROUND_COUNT:
+        if is_stale or not context.is_voting_live or len(self.rounds) >= MAX_ROUND_COUNT:
             return
         for ticket in () if sender == context.runtime.server_index else message.tickets:
             verify_ticket(context, ticket)

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from ruvera.election.entries import ClusterAborted
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.lifecycle.statements import Proposal, StatementExchange
+from ruvera.node.lifecycle.statements import StatementDraft, StatementExchange
 from ruvera.node.live_clock import LiveClock
 
 # Enough to finish a cluster, and then to depose a leader that ignores its subtotal.
@@ -22,9 +22,9 @@ class AbortConsent:
         self._clock = LiveClock(context)
         # When each open cluster was first seen under each of its first f + 1 leaders.
         self._start_times_s: dict[bytes, dict[int | None, float]] = {}
-        exchange.add_source(self._list_proposals)
+        exchange.add_source(self._list_drafts)
 
-    def _list_proposals(self) -> Iterator[Proposal]:
+    def _list_drafts(self) -> Iterator[StatementDraft]:
         context, state, now_s = self._context, self._context.state, self._clock.get_time_s()
         self._start_times_s = {key: self._start_times_s.get(key, {}) for key in state.open_clusters}
         for cluster_id, start_times_s in self._start_times_s.items():
@@ -34,7 +34,9 @@ class AbortConsent:
             age_s = now_s - max(start_times_s.values())
             if request := state.abort_requests.get(cluster_id):
                 voters = (request.absent_voters, request.reported_voters)
-                yield Proposal(ClusterAborted(cluster_id, None, *voters), age_s >= MIN_ABORT_AGE_S)
+                yield StatementDraft(
+                    ClusterAborted(cluster_id, None, *voters), age_s >= MIN_ABORT_AGE_S
+                )
             elif state.grace_ended_index is not None:
                 entry = ClusterAborted(cluster_id, None, (), ())
-                yield Proposal(entry, age_s >= CLOSING_ABORT_AGE_S)
+                yield StatementDraft(entry, age_s >= CLOSING_ABORT_AGE_S)

@@ -15,7 +15,7 @@ from ruvera.election.entries import (
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
-from ruvera.node.lifecycle.statements import STATEMENT_TIMEOUT_S, Proposal, StatementExchange
+from ruvera.node.lifecycle.statements import STATEMENT_TIMEOUT_S, StatementDraft, StatementExchange
 
 
 class Closing:
@@ -34,7 +34,7 @@ class Closing:
         self._store = store
         # Whether the key directory allows the closing root, once it has been asked.
         self._is_root_allowed: bool | None = None
-        exchange.add_source(self._list_proposals)
+        exchange.add_source(self._list_drafts)
         context.machine.subscribe(self._handle_entry)
 
     def describe_blocker(self) -> str | None:
@@ -62,19 +62,19 @@ class Closing:
             "that are down, from backups of their key directories if necessary"
         )
 
-    def _list_proposals(self) -> Iterator[Proposal]:
+    def _list_drafts(self) -> Iterator[StatementDraft]:
         state, clock = self._context.state, self._clock
-        if state.phase is not Phase.OPEN:
+        if state.phase is not Phase.OPEN or state.unconfirmed_recovery is not None:
             return
         if state.grace_started_index is None:
             closes_at_ms = convert_to_ms(state.closes_at_s)
-            yield Proposal(GraceStarted(closes_at_ms), clock.is_transition_due())
+            yield StatementDraft(GraceStarted(closes_at_ms), clock.is_transition_due())
         elif state.grace_ended_index is None:
             ended_at_ms = convert_to_ms(state.compute_grace_end_s())
-            yield Proposal(GraceEnded(ended_at_ms), clock.is_transition_due())
+            yield StatementDraft(GraceEnded(ended_at_ms), clock.is_transition_due())
         elif state.is_total_final:
             root = state.compute_closing_root()
-            yield Proposal(ElectionClosed(root=root), self._record_root(root))
+            yield StatementDraft(ElectionClosed(root=root), self._record_root(root))
 
     def _record_root(self, root: bytes) -> bool:
         """Return whether the key directory holds the final `root`, after trying to store it."""

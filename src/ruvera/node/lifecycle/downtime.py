@@ -78,6 +78,8 @@ class DowntimeReporter:
         # Key generation counts, since an outage may begin before this server learns of the opening.
         if state.grace_ended_index is not None or state.closed_index is not None:
             return
+        if state.unconfirmed_recovery is not None:
+            return  # The wait for the officer is part of the outage.
         downtime, now_s = self.get_recent_downtime(), self._time.get_time_s()
         self._live_monotonic_s = context.runtime.get_monotonic_s()
         if downtime != self._downtime:

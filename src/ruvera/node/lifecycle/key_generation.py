@@ -30,7 +30,7 @@ from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
-from ruvera.node.lifecycle.statements import Proposal, StatementExchange
+from ruvera.node.lifecycle.statements import StatementDraft, StatementExchange
 from ruvera.node.submission import RetryingSubmitter
 
 logger = logging.getLogger(__name__)
@@ -67,7 +67,7 @@ class KeyGeneration:
         self._dealers: tuple[int, ...] = ()
         self._key_share: int | None = None
         self._response_payload: bytes | None = None
-        exchange.add_source(self._list_proposals)
+        exchange.add_source(self._list_drafts)
 
     def start(self) -> None:
         """Poll the ledger until the election is open and this server has confirmed its share."""
@@ -173,7 +173,7 @@ class KeyGeneration:
                 return DealerAccused(self._server_index, dealer, complaint)
         raise InvariantError("the key share is invalid although every dealing is valid")
 
-    def _list_proposals(self) -> Iterator[Proposal]:
+    def _list_drafts(self) -> Iterator[StatementDraft]:
         state, manifest = self._context.state, self._context.manifest
         if state.phase is not Phase.KEY_GENERATION:
             return
@@ -184,7 +184,7 @@ class KeyGeneration:
                 self._has_waited("opening", COMPLAINT_WINDOW_S)
                 and self._clock.get_time_until_opening_s() <= OPENING_LEAD_S
             )
-            yield Proposal(ElectionOpened(joint_key.public_key.encode()), is_due)
+            yield StatementDraft(ElectionOpened(joint_key.public_key.encode()), is_due)
 
     def _has_waited(self, step_name: str, delay_s: float) -> bool:
         """Return whether `delay_s` has passed since the first call with `step_name`."""

@@ -15,6 +15,7 @@ class Lifecycle:
     """One server's election clock, key generation, closing and decryption."""
 
     def __init__(self, context: NodeContext, closing_store: ClosingStore) -> None:
+        self._context = context
         self.clock = ElectionClock(context)
         self.exchange = StatementExchange(context)
         self.key_generation = KeyGeneration(context, self.clock, self.exchange)
@@ -32,6 +33,11 @@ class Lifecycle:
 
     def describe_blocker(self) -> str | None:
         """Return what keeps the election from its next phase, or None."""
+        if self._context.state.unconfirmed_recovery is not None:
+            return (
+                "a recovery may have dropped amendments, so voting and the grace are paused until "
+                "the election officer runs `ruvera amend resume`"
+            )
         return (
             self.key_generation.describe_blocker()
             or self.closing.describe_blocker()

@@ -21,7 +21,7 @@ TICK_INTERVAL_S = RESEND_INTERVAL_S / 4
 # A statement expires unless repeated, so those that were made at different times do not add up.
 STATEMENT_TIMEOUT_S = 5 * RESEND_INTERVAL_S
 MAX_REQUEST_INTERVAL_S = timing.ROUND_TIMEOUT_S
-MAX_PROPOSAL_COUNT = 256
+MAX_DRAFT_COUNT = 256
 
 
 class Statement(Record, frozen=True):
@@ -34,14 +34,14 @@ class Statement(Record, frozen=True):
 class StatementBatch(Record, frozen=True, tag="statement_batch"):
     """Every statement that the sender currently makes."""
 
-    statements: Annotated[tuple[Statement, ...], msgspec.Meta(max_length=MAX_PROPOSAL_COUNT)]
+    statements: Annotated[tuple[Statement, ...], msgspec.Meta(max_length=MAX_DRAFT_COUNT)]
 
 
 class StatementRequest(Record, frozen=True, tag="statement_request"):
     """Asks for the receiver's StatementBatch."""
 
 
-class Proposal(NamedTuple):
+class StatementDraft(NamedTuple):
     """An `entry` that lacks only its statements, and whether this server makes one."""
 
     entry: JointEntry
@@ -69,23 +69,23 @@ class StatementExchange:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._sources: list[Callable[[], Iterable[Proposal]]] = []
+        self._sources: list[Callable[[], Iterable[StatementDraft]]] = []
         self._collections: dict[bytes, _Collection] = {}
         self._last_sent: tuple[int, StatementBatch] | None = None
         self._resend_at_s = 0.0
         context.runtime.subscribe(StatementBatch, self._handle_batch)
         context.runtime.subscribe(StatementRequest, self._handle_request)
 
-    def add_source(self, list_proposals: Callable[[], Iterable[Proposal]]) -> None:
-        """Call `list_proposals` on every tick while this server follows a leader."""
-        self._sources.append(list_proposals)
+    def add_source(self, list_drafts: Callable[[], Iterable[StatementDraft]]) -> None:
+        """Call `list_drafts` on every tick while this server follows a leader."""
+        self._sources.append(list_drafts)
 
     def start(self) -> None:
         """Start the timer."""
         call_periodically(self._context.runtime, TICK_INTERVAL_S, self.send_statements)
 
     def send_statements(self) -> None:
-        """Update the proposals, and send the statements, requests and entries that are due."""
+        """Update the drafts, and send the statements, requests and entries that are due."""
         runtime, replica = self._context.runtime, self._context.replica
         # A server that the leader cannot hear is not live, but a closing quorum may need it.
         if not replica.is_ready or replica.leader_index is None:
@@ -101,9 +101,9 @@ class StatementExchange:
 
     def _update_collections(self, now_s: float) -> None:
         context = self._context
-        proposals = [proposal for source in self._sources for proposal in source()]
+        drafts = [draft for source in self._sources for draft in source()]
         previous_collections, self._collections = self._collections, {}
-        for entry, is_endorsed in proposals[:MAX_PROPOSAL_COUNT]:
+        for entry, is_endorsed in drafts[:MAX_DRAFT_COUNT]:
             digest = compute_statement_digest(context.manifest.digest, entry)
             collection = previous_collections.get(digest)
             collection = collection or _Collection(entry, RetryingSubmitter(context))

@@ -84,7 +84,7 @@ class Lobby:
         if sender in (self._placement.get_previous_root(), self._placement.get_root_lobby()):
             for ticket, wait_ms in zip(message.tickets, message.lobby_waits_ms, strict=False):
                 self._pool.backdate_arrival(ticket.voter_index, now_s - wait_ms / 1000)
-        if self.voter_count >= self._trigger_count and self._context.replica.is_live:
+        if self.voter_count >= self._trigger_count and self._context.is_voting_live:
             self._pool.remove_stale_tickets(now_s)
             self._form_rosters(now_s)
 
@@ -112,7 +112,7 @@ class Lobby:
         if self._pool.expire_penalties(now_s):
             self._reserve.record_arrival(now_s)
         self._watch_clusters(now_s)
-        if has_backlog or not context.replica.is_live:
+        if has_backlog or not context.is_voting_live:
             self._reserve.record_arrival(now_s)
             self._wait_reason = WaitReason.LEDGER_DOWN
         elif self._pool.voters:

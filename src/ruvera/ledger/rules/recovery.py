@@ -1,0 +1,31 @@
+"""The rules of a recovery, and of the officer's confirmation that it lost no amendment."""
+
+from ruvera.crypto.signing import verify_signature
+from ruvera.election import entries
+from ruvera.election.amendments import AmendmentRejection, VotingResumed, compute_resumption_digest
+from ruvera.election.checkpoint import verify_server_signatures
+from ruvera.election.entries import Rejection, Verdict
+from ruvera.ledger.state import ElectionState
+
+
+def judge_recovered(state: ElectionState, entry: entries.Recovered, _version: int) -> Verdict:
+    manifest = state.manifest
+    if entry.index != state.size:
+        return Verdict(Rejection.DUPLICATE)
+    quorum = manifest.majority if manifest.version < entries.ENTRY_VERSION else manifest.quorum
+    digest = entries.compute_recovery_digest(manifest.digest, entry.term, entry.index)
+    verify_server_signatures(manifest, digest, entry.statements, quorum)
+    return Verdict()
+
+
+def judge_voting_resumed(state: ElectionState, entry: VotingResumed, _version: int) -> Verdict:
+    manifest, recovery = state.manifest, state.unconfirmed_recovery
+    if recovery is None or (recovery.term, recovery.index) != (
+        entry.recovery_term,
+        entry.recovery_index,
+    ):
+        return Verdict(Rejection.WRONG_PHASE)
+    digest = compute_resumption_digest(manifest.digest, entry)
+    verify_signature(manifest.officer_key or b"", digest, entry.signature)
+    is_complete = len(state.amendments.entries) >= entry.amendment_count
+    return Verdict(None if is_complete else AmendmentRejection.WRONG_SEQUENCE)

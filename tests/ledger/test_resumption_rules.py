@@ -1,0 +1,84 @@
+"""After a recovery, voting waits until the officer confirms that no amendment is missing."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.amendments import AmendmentKind, AmendmentRejection, sign_resumption
+from ruvera.election.entries import Rejection
+from tests.ledger.test_suspension_rules import append_opening
+from tests.support.elections import OFFICER_KEY, create_test_election
+from tests.support.ledgers import create_resumption, open_ledger
+from tests.support.legacy_ledgers import open_legacy_ledger
+
+ELECTION = create_test_election(5, 40)
+QUORUM = range(4)
+
+
+@pytest.fixture
+def ledger():
+    return open_ledger(ELECTION)
+
+
+def test_no_cluster_opens_until_the_ledger_has_the_officers_number_of_amendments(ledger):
+    cluster_id = ledger.open_cluster(range(10))
+    ledger.append_recovery(QUORUM)
+    resumption = sign_resumption(ledger.manifest, OFFICER_KEY, 1, len(ledger.log) - 1, 1)
+    assert ledger.append_entry(resumption).rejection == AmendmentRejection.WRONG_SEQUENCE
+    assert append_opening(ledger, 1, range(10, 20)).rejection == Rejection.AWAITING_OFFICER
+    assert ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10))).is_accepted
+    ledger.append_amendment(AmendmentKind.REVOKE, voter_index=10)
+    assert ledger.append_entry(resumption).is_accepted
+    assert append_opening(ledger, 1, range(10, 20)).unreserved_voters == (10,)
+
+
+def test_grace_neither_starts_nor_ends_before_the_confirmation(ledger):
+    for append_transition in (ledger.start_grace, ledger.end_grace):
+        ledger.append_recovery(QUORUM)
+        assert append_transition().rejection == Rejection.AWAITING_OFFICER
+        assert ledger.resume_voting().is_accepted
+        assert append_transition().is_accepted
+
+
+def test_confirmation_cannot_be_forged_or_reused_for_another_recovery(ledger):
+    ledger.append_amendment(AmendmentKind.REVOKE, voter_index=0)
+    ledger.append_recovery(QUORUM)
+    first = create_resumption(ledger.state)
+    ledger.append_recovery(QUORUM)
+    second = create_resumption(ledger.state)
+    other_term = sign_resumption(ledger.manifest, OFFICER_KEY, 2, second.recovery_index, 1)
+    for entry in (first, other_term):
+        assert ledger.append_entry(entry).rejection == Rejection.WRONG_PHASE
+    for entry in (
+        replace(second, signature=first.signature),
+        replace(second, signature=other_term.signature),
+        replace(second, amendment_count=0),
+    ):
+        assert ledger.append_entry(entry).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_entry(second).is_accepted
+    assert ledger.append_entry(second).rejection == Rejection.WRONG_PHASE
+
+
+def test_close_after_the_grace_needs_no_officer(ledger):
+    ledger.end_grace()
+    assert ledger.append_recovery(QUORUM).is_accepted
+    assert ledger.state.unconfirmed_recovery is None
+    assert ledger.close_election().is_accepted
+
+
+def test_election_without_an_officers_key_resumes_by_itself():
+    manifest = replace(ELECTION.manifest, officer_key=None)
+    ledger = open_ledger(dataclasses.replace(ELECTION, manifest=manifest))
+    assert ledger.append_recovery(QUORUM).is_accepted
+    assert append_opening(ledger, 1, range(10)).is_accepted
+
+
+def test_older_election_waits_only_for_a_recovery_after_its_upgrade():
+    ledger = open_legacy_ledger(ELECTION, 2)
+    for version in (2, 3):
+        assert ledger.append_recovery(QUORUM).is_accepted
+        ledger.version = version
+        assert append_opening(ledger, 1).is_accepted
+    assert ledger.append_recovery(QUORUM).is_accepted
+    assert append_opening(ledger, 1).rejection == Rejection.AWAITING_OFFICER
