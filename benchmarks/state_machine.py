@@ -17,15 +17,18 @@ from tests.support.elections import TestElection, create_test_election
 from tests.support.ledgers import LedgerBuilder
 
 CLUSTER_SIZE = 25
+MODES = ("all rules", "vouched", "known verdicts")
 SLOT_VALUES = (12, 4, 3, 2, 1, 1, 0)
 
 
 @contextmanager
-def measure_cpu_time(label: str) -> Iterator[None]:
-    """Print the CPU time of the block under `label`."""
+def measure_cpu_time(label: str, cluster_count: int = 0) -> Iterator[None]:
+    """Print the CPU time of the block under `label`, and for each of `cluster_count` clusters."""
     start_s = process_time()
     yield
-    click.echo(f"{label:<44}{process_time() - start_s:9.3f} s")
+    duration_s = process_time() - start_s
+    suffix = f"{duration_s / cluster_count * 1e6:9.1f} us a cluster" if cluster_count else ""
+    click.echo(f"{label:<44}{duration_s:9.3f} s{suffix}")
 
 
 def build_ledger(server_count: int, subtotal_count: int, option_count: int) -> LedgerBuilder:
@@ -45,21 +48,22 @@ def build_ledger(server_count: int, subtotal_count: int, option_count: int) -> L
     return ledger
 
 
-def replay_ledger(ledger: LedgerBuilder, *, uses_known_verdicts: bool) -> tuple[int, ...] | None:
+def replay_ledger(ledger: LedgerBuilder, mode: str) -> tuple[int, ...] | None:
     """Replay `ledger` on a new machine with empty caches, and return the counts."""
     combine_dealings.cache_clear()
     compute_lagrange_weights.cache_clear()
     machine = ElectionMachine(ledger.manifest)
-    mode = "known verdicts" if uses_known_verdicts else "all rules"
     phase_sizes = {
         "key generation": ledger.state.opened_index + 1,
         "voting": ledger.state.closed_index,
         "close and decryption": len(ledger.log),
     }
     for phase_name, size in phase_sizes.items():
-        with measure_cpu_time(f"{phase_name}, {mode}"):
+        cluster_count = len(ledger.state.subtotal_indexes) if phase_name == "voting" else 0
+        with measure_cpu_time(f"{phase_name}, {mode}", cluster_count):
             for payload, verdict in ledger.log[machine.size : size]:
-                machine.append(payload, verdict if uses_known_verdicts else None)
+                known_verdict = verdict if mode == "known verdicts" else None
+                machine.append(payload, known_verdict, is_vouched=mode == "vouched")
                 machine.commit(machine.size)
     machine.append(b"")
     with measure_cpu_time("truncation"):
@@ -75,7 +79,7 @@ def replay_ledger(ledger: LedgerBuilder, *, uses_known_verdicts: bool) -> tuple[
 def run_benchmark(
     server_count: int, subtotal_count: int, option_count: int, repeat_count: int
 ) -> None:
-    """Build one election's ledger, then replay it alternately with and without the rules."""
+    """Build one election's ledger, then replay it in each of MODES in turn."""
     ledger = build_ledger(server_count, subtotal_count, option_count)
     byte_count = sum(len(payload) + len(verdict) for payload, verdict in ledger.log)
     click.echo(f"{len(ledger.log)} entries, {byte_count / 1e6:.1f} MB")
@@ -86,8 +90,8 @@ def run_benchmark(
         ledger.recover_key_share(server_count - 1)
     slot_totals = [value * subtotal_count for value in SLOT_VALUES[: option_count - 1]]
     expected = (subtotal_count * CLUSTER_SIZE - sum(slot_totals), *slot_totals)
-    for uses_known_verdicts in [False, True] * repeat_count:
-        counts = replay_ledger(ledger, uses_known_verdicts=uses_known_verdicts)
+    for mode in MODES * repeat_count:
+        counts = replay_ledger(ledger, mode)
         if counts != expected:
             raise click.ClickException(f"counts are {counts}, expected {expected}")
 
