@@ -177,7 +177,7 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
     if recovery.term is None or recovery.index is None:
         click.echo("No recovery awaits the officer.")
         return
-    log = fetch_amendment_log(manifest)
+    log = open_ledger_source(manifest).get_amendments()
     amender = _create_amender(log, officer_key_path)
     amender.restore_amendments()
     if not amender.history.path.exists():
