@@ -5,6 +5,7 @@ from random import Random
 from ruvera.consensus.replica import Replica, initialize_storage
 from ruvera.election.entries import ClusterOpened, decode_entry, encode_entry
 from ruvera.ledger.machine import ElectionMachine
+from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.services import Lifecycle
 from ruvera.node.liveness import LivenessMonitor
@@ -32,6 +33,7 @@ class CeremonyServer:
             self.replica,
             machine,
             LivenessMonitor(runtime, self.replica),
+            ConnectivityMonitor(runtime, manifest, self.replica, machine),
         )
         self.lifecycle = Lifecycle(self.context, ceremony.closing_stores[runtime.server_index])
         self.clock, self.key_generation = self.lifecycle.clock, self.lifecycle.key_generation

@@ -9,6 +9,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import ElectionState
+from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.protocol.frames import Join
 from ruvera.protocol.join import BallotPoints
@@ -27,6 +28,7 @@ class NodeContext:
     replica: Replica
     machine: ElectionMachine
     liveness: LivenessMonitor
+    connectivity: ConnectivityMonitor
     # The latest joins that this server verified as a gateway, and need not verify as an attester.
     verified_joins: dict[Join, BallotPoints] = field(default_factory=dict)
 

@@ -7,6 +7,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.election.roll import Roll
 from ruvera.ledger.machine import ElectionMachine
+from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.coordinator import Coordinator
 from ruvera.node.coordinator.roster_cache import RosterCache
@@ -46,9 +47,10 @@ class TallyNode:
             is_admissible=machine.is_admissible,
         )
         liveness = LivenessMonitor(runtime, replica)
+        connectivity = ConnectivityMonitor(runtime, manifest, replica, machine)
         runtime = RoutingRuntime(runtime, manifest, identity.signing_key, replica, liveness)
         context = NodeContext(
-            runtime, storage, manifest, roll, identity, replica, machine, liveness
+            runtime, storage, manifest, roll, identity, replica, machine, liveness, connectivity
         )
         rosters = RosterCache(context)
         self.context = context

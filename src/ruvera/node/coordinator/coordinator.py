@@ -64,22 +64,27 @@ class Coordinator:
         context = self._context
         if sender in context.state.suspended_servers:
             return
+        for ticket in () if sender == context.runtime.server_index else message.tickets:
+            verify_ticket(context, ticket)
+        joins = [ticket.join for ticket in message.tickets]
+        deals = DealCollector(context.manifest, message.nonce, joins)
+        # Members who deal in a region that is cut off must dissolve before they can join again.
+        context.connectivity.call_when_connected(lambda: self._start_round(sender, message, deals))
+
+    def _start_round(self, lobby: int, message: StartCluster, deals: DealCollector) -> None:
+        context = self._context
         is_stale = context.liveness.detect_backlog()
         if is_stale or not context.is_voting_live or len(self.rounds) >= MAX_ROUND_COUNT:
             return
-        for ticket in () if sender == context.runtime.server_index else message.tickets:
-            verify_ticket(context, ticket)
         voters = [ticket.voter_index for ticket in message.tickets]
         if sum(context.state.get_receipt_index(voter) is None for voter in voters) < MIN_SET_SIZE:
             return  # Replayed tickets could otherwise use up MAX_ROUND_COUNT.
-        joins = [ticket.join for ticket in message.tickets]
-        deals = DealCollector(context.manifest, message.nonce, joins)
         cluster_id = deals.cluster.cluster_id
         is_known = cluster_id in self.rounds or cluster_id in context.state.open_clusters
         if is_known or not self._is_responsible(cluster_id):
             return
         cluster_round = self._create_round(cluster_id, message.tickets)
-        cluster_round.enter_stage(Dealing(cluster_round, sender, message, deals))
+        cluster_round.enter_stage(Dealing(cluster_round, lobby, message, deals))
 
     def _handle_reply(self, sender: int, message: ForwardReply) -> None:
         reply = decode_device_frame(message.frame)

@@ -1,0 +1,83 @@
+"""A server's own test of whether it reaches another region. Times are virtual."""
+
+import pytest
+
+from ruvera.node.connectivity import RegionProbe
+from ruvera.node.lobby.messages import StartCluster
+from ruvera.protocol import frames
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.observers import record_frames, record_messages
+
+pytestmark = pytest.mark.parametrize("server_count", [8])
+
+
+def measure_isolation_delay_s(election, server, duration_s=3.0):
+    """Ask on every tick, as a gateway does. Return None if `server` stays connected."""
+    connectivity, start_s = (
+        election.world.hosts[server].program.context.connectivity,
+        election.world.now_s,
+    )
+    while election.world.now_s - start_s < duration_s:
+        if connectivity.is_isolated():
+            return election.world.now_s - start_s
+        election.world.run_for(0.05)
+    return None
+
+
+def get_regional_peer(server):
+    return (server + 4) % 8
+
+
+@pytest.mark.parametrize("leader_offset", [0, 1, 4, 5])
+def test_server_of_a_cut_region_is_isolated_within_half_a_second(election, leader_offset):
+    server = (election.find_leader() + leader_offset) % 8
+    election.world.run_for(1)
+    election.world.isolate_servers([server, get_regional_peer(server)])
+    assert measure_isolation_delay_s(election, server) < 0.5
+    election.world.heal_partitions()
+    election.world.run_for(0.3)
+    assert measure_isolation_delay_s(election, server) is None
+
+
+def test_loss_of_the_leaders_region_isolates_no_other_server(election):
+    leader = election.find_leader()
+    election.world.isolate_servers([leader, get_regional_peer(leader)])
+    assert measure_isolation_delay_s(election, (leader + 1) % 8) is None
+
+
+def test_server_that_reaches_only_a_leader_in_its_region_is_connected(election):
+    leader = election.find_leader()
+    server = get_regional_peer(leader)
+    election.world.block_links([server], set(range(8)) - {leader, server})
+    assert measure_isolation_delay_s(election, server) is None
+
+
+def test_own_pause_does_not_isolate_a_server(election):
+    host = election.world.hosts[get_regional_peer(election.find_leader())]
+    election.world.run_for(1)
+    assert not host.program.context.connectivity.is_isolated()
+    host.pause()
+    election.world.run_for(1)
+    assert not host.program.context.connectivity.is_isolated()
+
+
+def test_timeout_adapts_to_a_slow_network(election):
+    server = (election.find_leader() + 1) % 8
+    for delay_s in (0.1, 0.2):
+        election.world.conditions.remote_delay_s = delay_s
+        assert measure_isolation_delay_s(election, server) is None
+
+
+def test_coordinator_without_contact_sends_no_roster_then_or_later(election):
+    rosters = record_frames(election, frames.Roster)
+    starts = record_messages(election, StartCluster)
+    record_messages(election, RegionProbe, lambda _: bool(starts) and not is_healed)
+    is_healed = False
+    devices = election.add_devices(20, rtt_ms=50)
+    election.wait_until(lambda: starts, 15, "roster")
+    election.world.run_for(1)
+    is_healed = True
+    election.world.run_for(0.5)
+    assert rosters == []
+    wait_for_receipts(election, devices, timeout_s=40)
+    assert election.list_exposed_voters() == []
