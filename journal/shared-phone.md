@@ -29,3 +29,20 @@ Each screen also names the code's last four characters, which are its checksum.
 Back, as it should. With the unmounting, the reload rule, the tab comparison, the lock check and the
 reduction all removed in one copy, all six tests of `shared-device.test.ts` failed. I did not remove
 them one at a time. The history test requires that one page really came from the cache.
+
+## 0.4.0: ask whose code it is
+
+The last cost above was a fault: the next member opened the plain address and cast under the first
+one's code. "Only a reload restores a receipt" was a wrong guess too, since the navigation type does
+not say who holds the device.
+
+| Option | Verdict |
+| --- | --- |
+| Store the code only during a cast | A change of language, a look at the status page or a discarded tab would lose it, and a restored cast would still end in the next member's "vote again". |
+| Restore the code only on a reload | The next member can reload as well. |
+| Ask before any ballot or outcome of a restored code | Chosen. It costs the owner one tap after a reload. |
+
+A restored cast resumes before the answer, or it would stall its cluster. A tab that is simply left
+open is the same fault without a page load, so 10 minutes without input also bring the question and
+erase the choice. That time is twice the longest cast, and was not tuned with users. A member who
+answers "yes" wrongly is not stopped.

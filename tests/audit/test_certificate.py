@@ -84,7 +84,7 @@ def test_site_links_to_a_record_url_instead_of_a_copy(tmp_path):
     write_amended_record(tmp_path / "record")
     url = "https://example.org/record.zip"
     assert run_certificate_command(tmp_path, options=f"--record-url {url}").exit_code == 0
-    assert json.loads((tmp_path / "site/final/record.json").read_text()) == {"url": url}
+    assert json.loads((tmp_path / "site/final/record.json").read_text())["url"] == url
     assert not (tmp_path / "site/final/record.zip").exists()
 
 

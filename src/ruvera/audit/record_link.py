@@ -12,6 +12,7 @@ from ruvera.errors import InputError
 
 _ARCHIVE_FILE = "record.zip"
 _LINK_FILE = "record.json"
+_LINK_VERSION = 1
 
 
 def check_record_url(url: str) -> None:
@@ -28,7 +29,8 @@ def write_record_link(record_path: Path, record_url: str | None, directory: Path
     """Write a link to `record_url` to `directory`, or to a copy of the record if that is None."""
     if record_url is None:
         _write_archive(record_path, directory / _ARCHIVE_FILE)
-    (directory / _LINK_FILE).write_bytes(msgspec.json.encode({"url": record_url or _ARCHIVE_FILE}))
+    link = {"version": _LINK_VERSION, "url": record_url or _ARCHIVE_FILE}
+    (directory / _LINK_FILE).write_bytes(msgspec.json.encode(link))
 
 
 def _write_archive(record_path: Path, archive_path: Path) -> None:

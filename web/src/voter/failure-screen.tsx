@@ -10,9 +10,8 @@ const MESSAGE_GROUPS = {
   not_open: "not_open",
   closed: "closed",
   ended: "ended",
-  ended_unknown: "ended_unknown",
+  too_late: "too_late",
   revoked: "revoked",
-  revoked_unknown: "revoked_unknown",
   exposed: "exposed",
   storage: "storage",
   unsupported: "unsupported",
@@ -34,27 +33,26 @@ export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps)
   const { period, closesAtS } = useContext(SessionContext).schedule;
   const group = MESSAGE_GROUPS[reason];
   const isVoteAgain = group === "no_receipt" || group === "too_few_voters" || group === "exposed";
-  const isOver = group === "closed" || group === "ended";
+  const isOver = group === "closed" || group === "ended" || group === "too_late";
   const icon = isOver || group === "not_open" ? "clock" : "warning";
   const time = formatDateTime(group === "not_open" ? manifest.opensAtS : closesAtS);
   const title = translate(`failure.${isOver ? "closed" : group}.title`);
-  const selectText = () => {
-    if (group === "too_few_voters" && (period === "grace" || period === "closed"))
-      return "failure.too_few_voters.grace";
-    if (group === "ended" && period === "grace") return "failure.ended.grace";
-    return `failure.${group}.text` as const;
-  };
-  const isRevoked = group === "revoked" || group === "revoked_unknown";
+  const isLate = group === "too_few_voters" && (period === "grace" || period === "closed");
   return (
     <Screen badge={{ tone: "warning", icon }} title={title}>
-      <p>{translate(selectText(), { time, reason })}</p>
+      <p>
+        {translate(isLate ? "failure.too_few_voters.grace" : `failure.${group}.text`, {
+          time,
+          reason,
+        })}
+      </p>
       {isOver ? (
         <a class="button primary" href={`status.html${location.search}`}>
           {translate("failure.view_status")}
         </a>
       ) : (
         onRetry &&
-        !isRevoked && (
+        group !== "revoked" && (
           <button class="primary" onClick={onRetry}>
             {translate(isVoteAgain ? "failure.vote_again" : "failure.retry")}
           </button>

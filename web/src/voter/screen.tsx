@@ -47,7 +47,7 @@ export function Screen({ title, step, badge, children }: ScreenProps) {
   }, [title]);
   return (
     <section class="card">
-      <div class="context hint">
+      <div class={`context hint ${isScheduleShown ? "" : "screen-only"}`}>
         {isScheduleShown && (
           <p>{translate("site.closing_time", { time: formatDateTime(schedule.closesAtS) })}</p>
         )}

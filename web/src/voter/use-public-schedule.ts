@@ -10,7 +10,7 @@ const LONG_DELAY_MS = 600_000;
 
 const SOURCE: SnapshotSource = {
   fetchLive: fetchStatusSnapshot,
-  isFinal: (snapshot) => getSchedule(snapshot).period === "closed",
+  isFinal: ({ live }) => live?.status.phase === "closed" || live?.status.phase === "decrypted",
 };
 
 /** Calls `onSchedule` with each schedule that one server reports, and returns the grace's end. */

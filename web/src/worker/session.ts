@@ -8,7 +8,6 @@ import { sleep } from "../client/timers.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { extractCode, parseCode } from "../election/credentials.ts";
 import type { Manifest } from "../election/manifest.ts";
-import type { Stage } from "../protocol/device.ts";
 import type { RefusalReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
 import { checkReceiptFile, type ReceiptCheck } from "./receipt-check.ts";
@@ -74,9 +73,16 @@ export class VoterSession {
    */
   async followSchedule(schedule: Schedule): Promise<void> {
     const [runner, verified] = [this.#runner, this.#verifiedSchedule];
+    const isChanged =
+      verified?.period !== schedule.period || verified.closesAtS !== schedule.closesAtS;
+    // Another device's cluster may end after the grace does.
+    const isPending =
+      schedule.period === "closed" &&
+      this.#lastView?.kind === "failure" &&
+      this.#lastView.reason === "too_late";
     if (!runner || !this.#idleView) {
       this.updateState({ schedule });
-    } else if (verified?.period !== schedule.period || verified.closesAtS !== schedule.closesAtS) {
+    } else if (isChanged || isPending) {
       await this.#followStatus(runner, this.#idleView).catch(console.error);
     }
   }
@@ -118,8 +124,9 @@ export class VoterSession {
   /** Shows `outcome`, or else the ballot, for as long as the servers still allow a cast. */
   async #showOutcome(runner: VoterRunner, outcome: SessionView | null): Promise<void> {
     if (outcome) this.#showView(outcome);
-    if (outcome && (outcome.kind !== "failure" || outcome.reason.startsWith("revoked"))) return;
-    const isClosed = outcome?.reason === "closed";
+    if (outcome && (outcome.kind !== "failure" || outcome.reason === "revoked")) return;
+    // An extension supersedes these outcomes.
+    const isClosed = outcome?.reason === "closed" || outcome?.reason === "too_late";
     this.#idleView = outcome && !isClosed ? outcome : { kind: "ballot" };
     await this.#followStatus(runner, this.#idleView);
   }
@@ -132,13 +139,13 @@ export class VoterSession {
   /** Shows `idleView`, a refusal or a receipt, according to each status of the member. */
   async #followStatus(runner: VoterRunner, idleView: SessionView): Promise<void> {
     const { client } = runner;
-    const showStatus = (status: BallotStatus, stage = client.device.stage) =>
+    const showStatus = (status: BallotStatus) =>
       void this.#reportErrors(async () => {
         const { receipt, refusal } = status;
         if (receipt) this.#leaveIdleView();
         const view = receipt
           ? await runner.resume(receipt)
-          : refusal && this.#describeRefusal(refusal, stage);
+          : refusal && this.#describeRefusal(refusal);
         const { period, closesAtS } = status;
         this.#verifiedSchedule = { period, closesAtS };
         this.#showView(view ?? idleView, { schedule: this.#verifiedSchedule });
@@ -155,16 +162,15 @@ export class VoterSession {
     });
     if (!status || controller.signal.aborted) return;
     controller.abort();
-    // The final files list every counted ballot, so they resolve a dealt one.
-    showStatus(status, isFinal ? "idle" : client.device.stage);
+    showStatus(status);
     if (isFinal) client.close();
   }
 
   /** Keeps the outcome "closed", which also says that the member's cast was not saved. */
-  #describeRefusal(refusal: RefusalReason, stage: Stage): SessionView {
+  #describeRefusal(refusal: RefusalReason): SessionView {
     const view = this.#lastView;
     const isConfirmed = refusal === "closed" && view?.kind === "failure" && view.reason === refusal;
-    return isConfirmed ? view : describeRefusal(refusal, stage);
+    return isConfirmed ? view : describeRefusal(refusal);
   }
 
   /** Polls the site's final files, since the servers may be gone. Returns null once `signal` aborts. */

@@ -5,7 +5,7 @@ import { StorageError } from "../client/state-store.ts";
 import type { CastProgress } from "../client/voter.ts";
 import { type CodeDefect, InvalidCodeError } from "../election/credentials.ts";
 import { encodeReceipt, type Receipt, type ReceiptDetails } from "../election/receipt.ts";
-import type { CastResult, FailureReason, Stage } from "../protocol/device.ts";
+import type { CastResult, FailureReason } from "../protocol/device.ts";
 import type { RefusalReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
 
@@ -19,16 +19,12 @@ export interface ReceiptView {
   fileContent: string;
 }
 
-/**
- * "closed" and "revoked" end a cast, whereas "ended" is what a member without a cast sees. The
- * suffix "_unknown" marks a dealt ballot that no ledger entry has resolved, and that may count.
- */
+/** "closed" and "revoked" end a cast, whereas "ended" is what a member without a cast sees. */
 export type PageFailure =
   | Exclude<FailureReason, "wrong_code">
+  | "too_late"
   | "ended"
-  | "ended_unknown"
   | "revoked"
-  | "revoked_unknown"
   | "storage"
   | "unsupported"
   | "internal";
@@ -72,26 +68,15 @@ export function describeReceipt(receipt: Receipt, details: ReceiptDetails): Rece
   };
 }
 
-/** Returns the view of a failure that leaves a dealt ballot unresolved, or null if none is. */
-function describeUnresolved(reason: FailureReason, stage: Stage): SessionView | null {
-  if (stage !== "dealt" && stage !== "confirmed" && stage !== "released") return null;
-  if (reason === "wrong_code") return { kind: "failure", reason: "revoked_unknown" };
-  return { kind: "failure", reason: reason === "closed" ? "ended_unknown" : "no_receipt" };
-}
-
-/** `stage` is the device's stage after `result`. */
-export function describeResult(result: CastResult, stage: Stage): SessionView {
+export function describeResult(result: CastResult): SessionView {
   if ("receipt" in result) {
     return { kind: result.reason, receipt: describeReceipt(result.receipt, result.details) };
   }
-  const reason = result.reason === "wrong_code" ? "revoked" : result.reason;
-  return describeUnresolved(result.reason, stage) ?? { kind: "failure", reason };
+  return { kind: "failure", reason: result.reason === "wrong_code" ? "revoked" : result.reason };
 }
 
 /** Returns the view of a member who is refused while no cast runs. */
-export function describeRefusal(refusal: RefusalReason, stage: Stage): SessionView {
-  const unresolvedView = describeUnresolved(refusal, stage);
-  if (unresolvedView) return unresolvedView;
+export function describeRefusal(refusal: RefusalReason): SessionView {
   if (refusal === "wrong_code") return { kind: "code", defect: "refused" };
   return { kind: "failure", reason: refusal === "closed" ? "ended" : refusal };
 }

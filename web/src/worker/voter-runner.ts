@@ -60,7 +60,7 @@ export class VoterRunner {
       });
       // The tabs that already wait for the lock read the receipt before it is deleted.
       if (result && "receipt" in result) minimizeState(this.storageKey, {}).catch(console.error);
-      return result && describeResult(result, this.client.device.stage);
+      return result && describeResult(result);
     } catch (error) {
       if (!(error instanceof SupersededError)) throw error;
       return this.#followSuccessor();
