@@ -186,7 +186,7 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
         'The motion passed: "Yes" has 17 of 20 votes (4/5 majority required).',
         "Electorate: 25 members (30 before amendments)",
         "Quorum: 20 ballots",
-        "extended: 2; code revoked: 2; code reissued: 2; member added: 1; member removed: 6",
+        "time: 2; Codes revoked: 2; Codes reissued: 2; Members added: 1; Members removed: 6",
         "Grace: ended",
     ):
         assert text in output
@@ -208,4 +208,5 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     run_command("certificate record --output certificate")
     certificate = json.loads(Path("certificate/certificate.json").read_text())
     assert certificate["member_list_digest"] in run_command("roll check members.csv").stdout
+    assert certificate["rules"]["quorum_ballot_count"] == 20
     assert certificate["grace_ended_at_s"] >= certificate["closes_at_s"] + manifest.grace_s

@@ -65,7 +65,9 @@ async def test_result_needs_agreement_and_no_status(ledger, bodies, run_command)
     for false_body in (false_counts, replace(result, grace_ballot_count=9), NO_RESULT):
         bodies["/v1/result"] = [false_body, NOT_READY, result, result]
         output = (await asyncio.to_thread(run_command, "result --election election")).stdout
-        assert result.outcome.summary in output and "admitted 3" in output and "60.0%" in output
+        assert (
+            result.outcome.summary in output and "closing time: 3" in output and "60.0%" in output
+        )
     bodies["/v1/result"] = [false_counts, result]
     error = (await asyncio.to_thread(run_command, "result --election election", 1)).stderr
     assert "2 servers must agree" in error

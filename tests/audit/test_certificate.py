@@ -8,21 +8,31 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from ruvera.audit.certificate import CertifiedOutage, CertifiedRecovery
-from ruvera.audit.certificate_files import write_certificate
 from ruvera.audit.verify import verify_record
 from ruvera.cli.main import main
 from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.credentials import generate_credential
 from ruvera.election.electorate import Electorate, verify_member_keys
+from ruvera.election.entries import TermStarted
+from ruvera.election.manifest import MajorityRule, Rules
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, verify_receipt
+from ruvera.election.result import build_result
 from ruvera.errors import VerificationError
+from ruvera.page.certificate_files import write_certificate
+from ruvera.page.site import build_site
+from ruvera.page.translation import load_english
 from tests.support.amendments import append_amendment
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.records import RecordWriter, commit_subtotal, create_evidence
 
 ELECTION = create_test_election(5, 12)
+
+
+def read_page(path):
+    """Return the page without the characters that isolate the direction of its values."""
+    return path.read_text().replace("\u2068", "").replace("\u2069", "")
 
 
 def write_amended_record(path, *, uses_old_code=False):
@@ -48,8 +58,11 @@ def write_amended_record(path, *, uses_old_code=False):
     RecordWriter(ledger, {subtotal.cluster_id: evidence}).write_directory(path)
 
 
-def run_certificate_command(directory, site_election=ELECTION, options=""):
-    site_election.write(directory / "site")
+def run_certificate_command(directory, site_election=ELECTION, options="", translations=()):
+    (directory / "site").mkdir()
+    urls = [f"https://s{index}.example.org" for index in range(5)]
+    for name, data in build_site(site_election.manifest, urls, translations).items():
+        (directory / "site" / name).write_bytes(data)
     arguments = f"certificate {directory}/record --output {directory}/out --site {directory}/site"
     return CliRunner().invoke(main, f"{arguments} {options}".split(), catch_exceptions=False)
 
@@ -133,7 +146,7 @@ def test_page_states_the_incidents_and_keeps_text_as_text(record_path):
         recoveries=[CertifiedRecovery(7, ["north-1", "east-1"])],
     )
     write_certificate(certificate, record_path)
-    page = (record_path / "certificate.html").read_text()
+    page = read_page(record_path / "certificate.html")
     assert "&lt;script&gt;$counts" in page and "<b>" not in page
     assert "00:01:00 UTC to 1970-01-01 00:02:30 UTC (0:01:30)" in page
     assert "ledger entry 7, with the consent of north-1, east-1" in page
@@ -144,5 +157,92 @@ def test_percentages_exclude_the_blank_ballots_that_the_rule_excludes(record_pat
     certificate = verify_record(record_path).certificate
     rules = replace(certificate.rules, blank_option=2)
     write_certificate(replace(certificate, rules=rules), record_path)
-    page = (record_path / "certificate.html").read_text()
+    page = read_page(record_path / "certificate.html")
     assert "<td>12</td><td>52.17%</td>" in page and "(blank)</th><td>11</td><td></td>" in page
+
+
+def test_records_of_different_lengths_give_one_certificate_whose_root_verify_prints(tmp_path):
+    ledger = LedgerBuilder(ELECTION)
+    ledger.open_election()
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {}).write_directory(tmp_path / "first")
+    ledger.append_entry(TermStarted(9, 0))
+    RecordWriter(ledger, {}).write_directory(tmp_path / "second")
+    first, second = (verify_record(tmp_path / name) for name in ("first", "second"))
+    assert first.entry_count < second.entry_count and first.certificate == second.certificate
+    output = CliRunner().invoke(main, ["verify", str(tmp_path / "second")]).stdout
+    assert f"Ledger ({first.entry_count} entries): {first.certificate.ledger_root}" in output
+
+
+def test_certificate_has_one_quorum_after_amendments(tmp_path):
+    rules = Rules(quorum_ballot_count=6, quorum_fraction=(1, 2))
+    ledger = LedgerBuilder(create_test_election(5, 12, rules=rules))
+    ledger.open_election()
+    append_amendment(ledger, "add", voter_index=12, public_key=bytes(32))
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {}).write_directory(tmp_path)
+    certificate = verify_record(tmp_path).certificate
+    assert certificate.rules.quorum_ballot_count == certificate.result.quorum_ballot_count == 7
+
+
+def test_certificate_has_the_site_languages_the_organization_and_the_time_zone(tmp_path):
+    english = load_english()
+    messages = english.messages | {"certificate.title": "Ergebnis <amtlich>"}
+    german = replace(english, language="de", name="Deutsch", messages=messages)
+    write_amended_record(tmp_path / "record")
+    options = "--organization Hus&Hem --time-zone Asia/Kolkata"
+    translations = [german, english, replace(english, language="qaa", direction="rtl")]
+    result = run_certificate_command(tmp_path, options=options, translations=translations)
+    assert result.exit_code == 0
+    for directory in (tmp_path / "out", tmp_path / "site/final"):
+        page = read_page(directory / "certificate.html")
+        assert "Ergebnis &lt;amtlich&gt;" in page and "91,67\N{NO-BREAK SPACE}%" in page
+        assert "Hus&amp;Hem" in page and "UTC+05:30" in page and "certificate-en.html" in page
+        assert "91.67%" in read_page(directory / "certificate-en.html")
+        assert 'dir="rtl"' in read_page(directory / "certificate-qaa.html")
+
+
+def test_result_precedes_a_long_question(record_path):
+    certificate = verify_record(record_path).certificate
+    result = replace(certificate.result, question="word " * 999 + "end")
+    write_certificate(replace(certificate, result=result), record_path)
+    before, _, after = read_page(record_path / "certificate.html").partition("Most votes")
+    assert before.count("word ") == 60 and result.question in after
+
+
+@pytest.mark.parametrize(
+    ("changes", "texts"),
+    [
+        ({"majority_fraction": (6667, 10000)}, ["did not pass", "66.667%", "Votes needed: 17"]),
+        ({"majority_fraction": (1, 1)}, ["did not pass", "needs all of the votes"]),
+        ({"is_of_all_members": True}, ["16 of 40 votes", "2/3 of all members", "needed: 27"]),
+        ({"quorum_ballot_count": 25}, ["below the quorum", "24 of 40", "quorum of 25 ballots"]),
+    ],
+)
+def test_page_explains_the_decision(record_path, changes, texts):
+    report = verify_record(record_path)
+    rules = replace(Rules(majority=MajorityRule.FRACTION, majority_fraction=(2, 3)), **changes)
+    result = build_result(replace(report.manifest, rules=rules), (16, 8, 0))
+    write_certificate(replace(report.certificate, rules=rules, result=result), record_path)
+    page = read_page(record_path / "certificate.html")
+    assert [text for text in texts if text not in page] == []
+
+
+def test_lost_evidence_is_certified_as_unverified_and_is_never_valid(record_path, tmp_path):
+    path = record_path / "evidence.jsonl"
+    lines = [json.loads(line) for line in path.read_text().splitlines()]
+    lines[1]["evidence"] = ""
+    path.write_text("".join(f"{json.dumps(line)}\n" for line in lines))
+    index = lines[1]["ledger_index"]
+    warning = f"lacks the proofs of 12 ballots (ledger entries {index})"
+    with pytest.raises(VerificationError, match=f"evidence of ledger entry {index} is lost"):
+        verify_record(record_path)
+    result = CliRunner().invoke(main, ["verify", str(record_path)])
+    assert result.exit_code == 3 and warning in result.stdout and "is valid" not in result.stdout
+    result = CliRunner().invoke(main, f"certificate {record_path} --output {tmp_path}/out".split())
+    assert result.exit_code == 0 and warning in result.stdout
+    assert warning in read_page(tmp_path / "out/certificate.html")
+    document = json.loads((tmp_path / "out/certificate.json").read_text())
+    assert document["unverified_subtotals"] == [{"ledger_index": index, "ballot_count": 12}]

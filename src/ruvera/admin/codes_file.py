@@ -3,7 +3,7 @@
 import csv
 import fcntl
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
 from io import TextIOWrapper
 from itertools import takewhile
@@ -101,8 +101,9 @@ def get_amendments_path(codes_path: Path) -> Path:
 class CodesFile:
     """The file at `path`, its further parts, and its file of amendments."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, on_slow_indexing: Callable[[], None] = lambda: None) -> None:
         self.path = path
+        self._on_slow_indexing = on_slow_indexing
         self.amendments_path = get_amendments_path(path)
         rows = _read_csv(path)
         self.columns = [unescape_cell(name) for name in next(rows)[1]]
@@ -119,7 +120,7 @@ class CodesFile:
             for offset, row in self._read_part(path)
         )
         index_path = self.path.with_name(f"{self.path.stem}-index.sqlite")
-        return CodesIndex(index_path, self._part_paths, entries)
+        return CodesIndex(index_path, self._part_paths, entries, self._on_slow_indexing)
 
     def check_election(self, manifest: Manifest, roll: Roll) -> None:
         """Raise InputError for another import's file, whose voter indexes are other members."""

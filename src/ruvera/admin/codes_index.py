@@ -5,7 +5,7 @@ It yields the locations of candidate rows. The caller reads those rows, and comp
 
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -36,17 +36,27 @@ class IndexEntry(NamedTuple):
 
 
 class CodesIndex:
-    """The index at `path`. `entries` is consumed only if `part_paths` have changed since."""
+    """The index at `path`. `entries` is consumed only if `part_paths` have changed since.
+
+    Calls `on_slow_build()` before it indexes large files.
+    """
 
     def __init__(
-        self, path: Path, part_paths: Sequence[Path], entries: Iterable[IndexEntry]
+        self,
+        path: Path,
+        part_paths: Sequence[Path],
+        entries: Iterable[IndexEntry],
+        on_slow_build: Callable[[], None],
     ) -> None:
         stats = [part_path.stat() for part_path in part_paths]
         source_key = repr([INDEX_VERSION, *((item.st_size, item.st_mtime_ns) for item in stats)])
         is_large = sum(item.st_size for item in stats) >= MIN_STORED_SOURCE_BYTES
         if _read_source_key(path) == source_key:
             self._connection = sqlite3.connect(path)
-        elif is_large and os.access(path.parent, os.W_OK):
+            return
+        if is_large:
+            on_slow_build()
+        if is_large and os.access(path.parent, os.W_OK):
             _write_index(path, source_key, entries)
             self._connection = sqlite3.connect(path)
         else:

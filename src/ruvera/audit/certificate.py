@@ -1,17 +1,14 @@
-"""The certificate of a result: its JSON document, and its English wording."""
-
-from collections.abc import Iterable
-from datetime import timedelta
+"""The certificate of a result, which every valid record of the election gives."""
 
 import msgspec
 
+from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.election.amendments import Amended, AmendmentKind
 from ruvera.election.manifest import Rules
 from ruvera.election.result import ElectionResult, describe_majority
-from ruvera.ledger.state import ElectionState
-from ruvera.time_format import format_time
+from ruvera.time_format import format_time, load_time_zone
 
-CERTIFICATE_VERSION = 1
+CERTIFICATE_VERSION = 2
 _AMENDMENT_LABELS = {
     AmendmentKind.EXTEND: "closing time extended",
     AmendmentKind.REVOKE: "code revoked",
@@ -49,10 +46,15 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     """What a verified record establishes. Times are Unix seconds; digests are hexadecimal.
 
     `grace_ended_at_s` is None for a ledger of version 1, which records no grace and no outage.
+    `rules` has the quorum of the amended electorate. `ledger_size` and `ledger_root` end at the
+    entry that completes the decryption, since the ledger grows until the servers stop.
     """
 
     version: int = CERTIFICATE_VERSION
+    organization: str
+    time_zone: str
     result: ElectionResult
+    unverified_subtotals: list[UnverifiedSubtotal]
     rules: Rules
     majority_description: str
     opens_at_s: float
@@ -75,10 +77,9 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     ledger_root: str
 
 
-def build_certificate(
-    state: ElectionState, result: ElectionResult, ledger_root: bytes
-) -> ResultCertificate:
-    """Return the certificate of the verified final `state` and its `result`."""
+def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCertificate:
+    """Return the certificate of the finished `replay` and its verified `result`."""
+    state, ledger_size = replay.state, replay.size_at_result
     manifest, log = state.manifest, state.amendments
     amendments = []
     for item, ledger_index in zip(log.entries, state.amendment_indexes, strict=True):
@@ -89,8 +90,13 @@ def build_certificate(
             )
         )
     return ResultCertificate(
+        organization=manifest.organization,
+        time_zone=manifest.time_zone,
         result=result,
-        rules=manifest.rules,
+        unverified_subtotals=replay.unverified_subtotals,
+        rules=msgspec.structs.replace(
+            manifest.rules, quorum_ballot_count=manifest.rules.compute_quorum(log.member_count)
+        ),
         majority_description=describe_majority(manifest),
         opens_at_s=manifest.opens_at_s,
         original_closes_at_s=manifest.closes_at_s,
@@ -105,78 +111,21 @@ def build_certificate(
         recoveries=[
             CertifiedRecovery(index, [manifest.servers[server].name for server in servers])
             for index, servers in state.recoveries
+            if index < ledger_size
         ],
         server_count=manifest.server_count,
         malicious_server_count=manifest.fault_limit,
         member_list_digest=(manifest.member_list_digest or b"").hex() or None,
         roll_root=manifest.roll_root.hex(),
         officer_key=(manifest.officer_key or b"").hex() or None,
-        ledger_size=state.size,
-        ledger_root=ledger_root.hex(),
+        ledger_size=ledger_size,
+        ledger_root=replay.tree.get_root(ledger_size).hex(),
     )
 
 
-def describe_amendment(amendment: Amended | CertifiedAmendment) -> str:
+def describe_amendment(amendment: Amended | CertifiedAmendment, time_zone: str) -> str:
     """Return the effect of `amendment` in English."""
     label = _AMENDMENT_LABELS[amendment.kind]
     if amendment.closes_at_s:
-        return f"{label} to {format_time(amendment.closes_at_s)}"
+        return f"{label} to {format_time(amendment.closes_at_s, load_time_zone(time_zone))}"
     return f"{label} (voter {amendment.voter_index})"
-
-
-def describe_conduct(certificate: ResultCertificate) -> dict[str, list[str]]:
-    """Return the lines of text, by label, on the rule, the electorate, the times and incidents."""
-    result = certificate.result
-    turnout = result.ballot_count / (result.member_count or 1)
-    closing_times = [format_time(certificate.closes_at_s)]
-    if certificate.closes_at_s != certificate.original_closes_at_s:
-        closing_times.append(f"originally {format_time(certificate.original_closes_at_s)}")
-    grace = outages = ["not recorded in this ledger version"]
-    if certificate.grace_ended_at_s is not None:
-        grace = [
-            f"ended {format_time(certificate.grace_ended_at_s)}, the legal deadline",
-            f"ballots admitted in the grace: {certificate.grace_ballot_count:,}",
-        ]
-        outages = _list_or_none(map(_describe_outage, certificate.outages))
-    return {
-        "Majority": [certificate.majority_description],
-        "Electorate": [
-            f"{result.member_count:,} members ({certificate.roll_size:,} before amendments)"
-        ],
-        "Turnout": [f"{result.ballot_count:,} ballots ({turnout:.2%})"],
-        "Quorum": [f"{result.quorum_ballot_count:,} ballots"],
-        "Opened": [format_time(certificate.opens_at_s)],
-        "Closed": closing_times,
-        "Grace": grace,
-        "Amendments": _list_or_none(
-            f"{_AMENDMENT_LABELS[kind]}: {count:,}"
-            for kind, count in certificate.amendment_counts.items()
-            if count
-        ),
-        "Outages": outages,
-        "Recoveries": _list_or_none(
-            f"ledger entry {item.ledger_index:,}, with the consent of "
-            f"{', '.join(item.server_names)}. Ballots from before it may be missing: check receipts"
-            for item in certificate.recoveries
-        ),
-    }
-
-
-def describe_fingerprints(certificate: ResultCertificate) -> dict[str, list[str]]:
-    """Return the fingerprints by label."""
-    return {
-        "Manifest": [certificate.result.manifest_digest],
-        "Member list": [certificate.member_list_digest or "not in the manifest"],
-        "Roll": [certificate.roll_root],
-        "Officer's key": [certificate.officer_key or "not in the manifest"],
-        f"Ledger ({certificate.ledger_size:,} entries)": [certificate.ledger_root],
-    }
-
-
-def _describe_outage(outage: CertifiedOutage) -> str:
-    duration = timedelta(seconds=round(outage.ended_at_s - outage.started_at_s))
-    return f"{format_time(outage.started_at_s)} to {format_time(outage.ended_at_s)} ({duration})"
-
-
-def _list_or_none(lines: Iterable[str]) -> list[str]:
-    return list(lines) or ["none"]

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+import msgspec
+
 from ruvera.audit.evidence_check import SubtotalEvidence
 from ruvera.audit.record_reader import RecordReader
 from ruvera.crypto.merkle import MerkleTree
@@ -38,12 +40,24 @@ from ruvera.protocol.evidence import verify_evidence
 _MAX_LISTED_CLUSTERS = 5
 
 
+class UnverifiedSubtotal(msgspec.Struct, frozen=True):
+    """A counted subtotal whose evidence is empty in the record, because no server had a copy."""
+
+    ledger_index: int
+    ballot_count: int
+
+
 class LedgerReplay:
-    """One pass over the ledger and the evidence, which are in the same order."""
+    """One pass over the ledger and the evidence, which are in the same order.
+
+    `size_at_result` is the ledger's size after the entry that completes the decryption.
+    """
 
     def __init__(self, reader: RecordReader, roll: Roll) -> None:
         self.state = ElectionState(reader.manifest)
         self.tree = MerkleTree()
+        self.size_at_result = 0
+        self.unverified_subtotals: list[UnverifiedSubtotal] = []
         self._reader = reader
         self.electorate = Electorate(roll, self.state.amendments)
         self._evidence_lines = reader.read_lines(EVIDENCE_FILE, EvidenceLine)
@@ -55,7 +69,14 @@ class LedgerReplay:
         for line in self._reader.read_lines(LEDGER_FILE, LedgerLine):
             entry = self._replay_line(line)
             if isinstance(entry, SubtotalCommitted):
-                yield self._take_evidence(line.index, entry)
+                item = self._take_evidence(line.index, entry)
+                if item.evidence:
+                    yield item
+                else:
+                    ballot_count = len(entry.subtotal.voter_indexes)
+                    self.unverified_subtotals.append(UnverifiedSubtotal(line.index, ballot_count))
+            if not self.size_at_result and self.state.counts is not None:
+                self.size_at_result = self.state.size
         self._check_end()
 
     def _replay_line(self, line: LedgerLine) -> Entry | None:

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from ruvera.audit.certificate_files import write_certificate
 from ruvera.audit.verify import VerifiedRecord
 from ruvera.election.record import LEDGER_FILE
 from ruvera.election.record_lines import LedgerLine, restore_ledger_entry
@@ -19,8 +18,7 @@ ENTRIES_PER_FILE = 64
 
 
 def write_final_data(record: VerifiedRecord, directory: Path) -> None:
-    """Write the content of a site's FINAL_DIRECTORY to `directory`."""
-    write_certificate(record.report.certificate, directory)
+    """Write the result and the receipts of a site's FINAL_DIRECTORY to `directory`."""
     for name, document in _generate_documents(record):
         path = directory / f"{name}.json"
         path.parent.mkdir(exist_ok=True)

@@ -54,15 +54,20 @@ def verify_record(
     *,
     expected_manifest_digest: bytes | None = None,
     receipts: Sequence[Receipt] = (),
+    allows_lost_evidence: bool = False,
 ) -> VerificationReport:
     """Verify the record directory or archive at `path`, and that it counts each of `receipts`.
 
     Calls `on_progress(verified_ballot_count, ballot_count)`. Raises a VerificationError that
-    names the first faulty item found.
+    names the first faulty item found. With `allows_lost_evidence`, a subtotal with empty evidence
+    is no fault, and the caller must report the certificate's `unverified_subtotals`.
     """
     with open_verified_record(path, on_progress, expected_manifest_digest) as record:
         for receipt in receipts:
             _verify_receipt_is_counted(record.report.manifest, record.tree, receipt)
+        subtotals = record.report.certificate.unverified_subtotals
+        if subtotals and not allows_lost_evidence:
+            raise VerificationError(f"evidence of ledger entry {subtotals[0].ledger_index} is lost")
         return record.report
 
 
@@ -70,7 +75,7 @@ def verify_record(
 def open_verified_record(
     path: Path, on_progress: ProgressCallback | None, expected_manifest_digest: bytes | None
 ) -> Iterator[VerifiedRecord]:
-    """Verify the record as `verify_record` does, and keep its files open for the context."""
+    """Verify the record, allowing lost evidence, and keep its files open for the context."""
     with open_record(path) as reader:
         manifest = reader.manifest
         ballot_count = manifest.roll_size if reader.result is None else reader.result.ballot_count
@@ -87,7 +92,7 @@ def open_verified_record(
             if on_progress is not None:
                 on_progress(verified_ballot_count, ballot_count)
         result = _verify_result(reader.result, state)
-        certificate = build_certificate(state, result, reader.checkpoint.root)
+        certificate = build_certificate(replay, result)
         subtotal_count = len(state.subtotal_indexes)
         report = VerificationReport(manifest, result, state.size, subtotal_count, certificate)
         yield VerifiedRecord(report, reader, replay.electorate, state, replay.tree)

@@ -27,6 +27,7 @@ from ruvera.client.resumption import fetch_awaited_recovery
 from ruvera.election.amendments import MAX_CLOSES_AT_S, Amended, AmendmentKind, AmendmentLog
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
+from ruvera.time_format import load_time_zone
 
 # A cluster that reserves the member ends within this time.
 MEMBER_TIMEOUT_S = 300.0
@@ -49,22 +50,22 @@ def extend_voting(
 
     This is possible until the grace ends. In an outage, the command waits for the servers.
     """
-    closes_at_s = _parse_closing_time(time_text)
+    closes_at_s, time_zone = _parse_closing_time(time_text), load_time_zone(manifest.time_zone)
     amender = _create_amender(AmendmentLog(manifest), officer_key_path, closes_at_s - time.time())
     if closes_at_s <= manifest.closes_at_s:
         raise InputError(
-            f"TIME is not after the manifest's {format_time(manifest.closes_at_s)}, and the "
-            "closing time can never be brought forward"
+            f"TIME is not after the manifest's {format_time(manifest.closes_at_s, time_zone)}, "
+            "and the closing time can never be brought forward"
         )
     if not is_confirmed:
         click.confirm(
-            f"Close at {format_time(closes_at_s)}, which is "
+            f"Close at {format_time(closes_at_s, time_zone)}, which is "
             f"{timedelta(seconds=round(closes_at_s - manifest.closes_at_s))} after the manifest's "
             "time? This cannot be undone.",
             abort=True,
         )
     amendment = amender.extend_voting(closes_at_s)
-    _print_commit(amendment, f"voting closes at {format_time(closes_at_s)}")
+    _print_commit(amendment, f"voting closes at {format_time(closes_at_s, time_zone)}")
 
 
 _member_ids_argument = click.argument("member_ids", metavar="MEMBER_ID...", nargs=-1, required=True)
@@ -207,8 +208,8 @@ def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Pa
     for amendment in log.entries:
         member_id = member_ids.get(amendment.sequence)
         suffix = f", member_id {member_id}" if member_id else ""
-        _print_commit(amendment, describe_amendment(amendment) + suffix)
-    click.echo(f"Closes: {format_time(log.closes_at_s)}")
+        _print_commit(amendment, describe_amendment(amendment, manifest.time_zone) + suffix)
+    click.echo(f"Closes: {format_time(log.closes_at_s, load_time_zone(manifest.time_zone))}")
     quorum = manifest.rules.compute_quorum(log.member_count)
     click.echo(f"Quorum: {quorum:,} ballots of {log.member_count:,} members")
 

@@ -6,12 +6,16 @@ from pathlib import Path
 
 import click
 
-from ruvera.audit.certificate import describe_amendment, describe_conduct
+from ruvera.audit.certificate import describe_amendment
 from ruvera.audit.verify import ProgressCallback, VerificationReport, verify_record
 from ruvera.cli.client_support import print_line
 from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
 from ruvera.election.receipt import load_receipt
+from ruvera.page.certificate_text import CertificateText
+from ruvera.page.translation import load_english
 
+# Click uses 1 for an error and 2 for wrong usage.
+LOST_EVIDENCE_EXIT_CODE = 3
 _PROGRESS_INTERVAL_S = 2.0
 # The pages print the fingerprint in groups that are separated by spaces.
 _FINGERPRINT_PATTERN = re.compile(r" *([0-9a-fA-F]{2} *){32}")
@@ -47,25 +51,35 @@ def verify_election(
 ) -> None:
     """Verify an election record offline.
 
-    RECORD is a directory from `ruvera export`, or the ZIP archive from the status page.
+    RECORD is a directory from `ruvera export`, or the ZIP archive from the status page. The exit
+    status is 0 for a valid record, and 3 if its only defect is lost evidence.
     """
     report = verify_record(
         record_path,
         create_progress_printer(),
         expected_manifest_digest=fingerprint,
         receipts=[load_receipt(path) for path in receipt_paths],
+        allows_lost_evidence=True,
     )
     print_report(report, is_expected=fingerprint is not None)
     for amendment in report.certificate.amendments:
-        click.echo(f"Amendment {amendment.sequence}: {describe_amendment(amendment)}")
+        description = describe_amendment(amendment, report.manifest.time_zone)
+        click.echo(f"Amendment {amendment.sequence}: {description}")
     for path in receipt_paths:
         print_line(f"Receipt {path} is counted.")
+    if report.certificate.unverified_subtotals:
+        click.get_current_context().exit(LOST_EVIDENCE_EXIT_CODE)
 
 
 def print_report(report: VerificationReport, *, is_expected: bool) -> None:
     """Print the result and the conduct. `is_expected` says whether the manifest was pinned."""
+    text = CertificateText(report.certificate, load_english(), isolates_values=False)
+    warning = text.describe_unverified_ballots()
+    if warning:
+        click.echo(warning)
     click.echo(
-        f"The record is valid: {report.result.ballot_count:,} ballots in "
+        f"{'No other defect was found' if warning else 'The record is valid'}: "
+        f"{report.result.ballot_count:,} ballots in "
         f"{report.subtotal_count:,} subtotals, {report.entry_count:,} ledger entries."
     )
     remark = "as expected" if is_expected else "compare it with the published one"
@@ -75,8 +89,11 @@ def print_report(report: VerificationReport, *, is_expected: bool) -> None:
         print_line(f"  {option}: {count:,}")
     print_line(report.result.outcome.summary)
     click.echo()
-    for label, lines in describe_conduct(report.certificate).items():
+    for label, lines in text.describe_conduct().items():
         print_line(f"{label}: {'; '.join(lines)}")
+    click.echo("\nFingerprints:")
+    for label, fingerprint in text.describe_fingerprints().items():
+        click.echo(f"  {label}: {fingerprint}")
 
 
 def create_progress_printer() -> ProgressCallback:

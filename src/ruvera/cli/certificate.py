@@ -4,17 +4,22 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
-from ruvera.audit.certificate_files import CERTIFICATE_PAGE_FILE, write_certificate
 from ruvera.audit.publication import FINAL_DIRECTORY, write_final_data
 from ruvera.audit.record_link import check_record_url, write_record_link
 from ruvera.audit.verify import open_verified_record
 from ruvera.cli.audit import create_progress_printer, fingerprint_option, print_report
+from ruvera.cli.page import translation_option
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_PATH
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.files import stage_directory
 from ruvera.election.manifest import load_manifest
 from ruvera.errors import InputError
+from ruvera.page.certificate_files import CERTIFICATE_PAGE_FILE, write_certificate
+from ruvera.page.site import load_site_translations
+from ruvera.page.translation import Translation, complete_translations
+from ruvera.time_format import load_time_zone
 
 
 @click.command("certificate")
@@ -39,15 +44,25 @@ from ruvera.errors import InputError
     help="HTTPS address at which you publish the record. The site then links to it, and receives "
     "no copy.",
 )
+@click.option("--organization", help="The federation's name.  [default: the manifest's]")
+@click.option("--time-zone", help="Such as Europe/Stockholm.  [default: the manifest's]")
+@translation_option
 @fingerprint_option
 def certify_result(
     record_path: Path,
     output_directory: Path,
     site_directory: Path | None,
     record_url: str | None,
+    organization: str | None,
+    time_zone: str | None,
+    translations: list[Translation],
     fingerprint: bytes | None,
 ) -> None:
-    """Verify a record, and write the certificate of its result."""
+    """Verify a record, and write the certificate of its result.
+
+    With --site and without --translation, the certificate has the languages of the site.
+    """
+    load_time_zone(time_zone or "")
     if record_url is not None:
         if site_directory is None:
             raise InputError("--record-url requires --site")
@@ -63,11 +78,19 @@ def certify_result(
             fingerprint = site_fingerprint
             final_path = site_directory / FINAL_DIRECTORY
             final_directory = stack.enter_context(stage_directory(final_path))
+            translations = translations or load_site_translations(site_directory)
+        translations = complete_translations(translations)
         record = stack.enter_context(
             open_verified_record(record_path, create_progress_printer(), fingerprint)
         )
-        write_certificate(record.report.certificate, certificate_directory)
+        certificate = replace(
+            record.report.certificate,
+            organization=organization or record.report.manifest.organization,
+            time_zone=time_zone or record.report.manifest.time_zone,
+        )
+        write_certificate(certificate, certificate_directory, translations)
         if site_directory is not None:
+            write_certificate(certificate, final_directory, translations)
             write_final_data(record, final_directory)
             write_record_link(record_path, record_url, final_directory)
     print_report(record.report, is_expected=fingerprint is not None)

@@ -16,13 +16,18 @@ from ruvera.errors import InputError
 FILE = click.Path(dir_okay=False, path_type=Path)
 
 
-def _open_codes(
+def open_codes_file(path: Path) -> CodesFile:
+    """Return the codes files at `path`, which report on stderr when they are indexed."""
+    return CodesFile(path, lambda: click.echo(f"Indexing {path} for look-ups...", err=True))
+
+
+def _load_codes_option(
     context: click.Context, _parameter: click.Parameter, path: Path | None
 ) -> CodesFile | None:
     """Open the codes files, and check them against the command's --election if it has one."""
     if path is None:
         return None
-    codes = CodesFile(path)
+    codes = open_codes_file(path)
     if manifest := context.params.get("manifest"):
         codes.check_election(manifest, Roll.open(get_election_directory()))
     return codes
@@ -32,7 +37,7 @@ _create_codes_option = partial(
     click.option,
     "--codes",
     type=EXISTING_FILE,
-    callback=_open_codes,
+    callback=_load_codes_option,
     help="The private CSV of codes. Its further parts and its amendments are read too.",
 )
 codes_option = _create_codes_option(required=True)

@@ -37,7 +37,7 @@ def _read_translation(path: Path) -> Translation:
     return translation
 
 
-_translation_option = click.option(
+translation_option = click.option(
     "--translation",
     "translations",
     type=EXISTING_FILE,
@@ -72,7 +72,7 @@ def page_group() -> None:
     help="Fetch the election key from the running servers, verify its certificate, and pin it. "
     "Devices then neither download nor verify that certificate.",
 )
-@_translation_option
+@translation_option
 def write_site(
     manifest: Manifest,
     url_template: str,
@@ -108,7 +108,7 @@ def write_site(
 @click.option(
     "--port", type=click.IntRange(0, 65535), default=0, help="Port on 127.0.0.1. [default: any]"
 )
-@_translation_option
+@translation_option
 def serve_site(manifest: Manifest, port: int, translations: list[Translation]) -> None:
     """Serve the site to this machine only. The servers need no public certificates."""
 

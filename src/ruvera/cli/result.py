@@ -18,6 +18,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.election.result import compute_vote_percentages
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.server.api_types import ResultResponse
+from ruvera.time_format import load_time_zone
 
 
 @click.command()
@@ -45,10 +46,9 @@ def show_result(
         print_line(f"  {option:{label_width}} {result.counts[index]:10,}{percentage}")
     print_line(f"Turnout: {result.ballot_count:,} of {result.member_count:,}")
     if result.grace_ended_at_s is not None:
-        print_line(
-            f"Grace: ended {format_time(result.grace_ended_at_s)}, and admitted "
-            f"{result.grace_ballot_count} of the ballots"
-        )
+        end = format_time(result.grace_ended_at_s, load_time_zone(manifest.time_zone))
+        print_line(f"Grace: ended {end}")
+        print_line(f"Ballots in groups formed after the closing time: {result.grace_ballot_count}")
     print_line(result.outcome.summary)
 
 

@@ -13,7 +13,13 @@ from ruvera.admin.codes_file import MEMBER_COLUMNS, CodesFile
 from ruvera.admin.doubts import Decisions, UndecidedRowsError, write_report
 from ruvera.admin.member_list import DEFAULT_ENCODING, MemberList, ReadOptions, read_member_list
 from ruvera.cli.client_support import print_line
-from ruvera.cli.officer_support import FILE, codes_option, parse_assignments, print_fields
+from ruvera.cli.officer_support import (
+    FILE,
+    codes_option,
+    open_codes_file,
+    parse_assignments,
+    print_fields,
+)
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.roll import ROLL_FILE
@@ -141,7 +147,7 @@ def import_roll(
     for path in paths:
         click.echo(f"Private codes: {path} (keep it secret; it cannot be recreated)")
     # This builds the index, for which the helpdesk's first look-up would otherwise wait.
-    CodesFile(codes_path).check_parts(roll.size)
+    open_codes_file(codes_path).check_parts(roll.size)
 
 
 @roll_group.command("lookup")

@@ -7,14 +7,16 @@ from base64 import b64encode
 from collections.abc import Sequence
 from hashlib import sha256
 from importlib.resources import files
+from pathlib import Path
 from string import Template
 
 import msgspec
 
 from ruvera.crypto.group import Point
+from ruvera.election.files import read_bounded_file
 from ruvera.election.manifest import MANIFEST_FILE, MajorityRule, Manifest, Rules, encode_manifest
 from ruvera.errors import InputError
-from ruvera.page.translation import Translation, complete_translation, load_english
+from ruvera.page.translation import Translation, complete_translations, decode_translation
 
 INDEX_FILE = "index.html"
 
@@ -23,6 +25,12 @@ _STYLE_FILE = "style.css"
 _PAGE_SCRIPTS = {INDEX_FILE: "voter.js", "status.html": "status.js"}
 # Only what a Content Security Policy can name: it has no syntax for an IPv6 address.
 _SERVER_URL_PATTERN = re.compile(r"https://[A-Za-z0-9.-]+(:[0-9]{1,5})?(/[A-Za-z0-9._~-]+)*")
+_SITE_DATA_PATTERN = re.compile(rb'<script id="site" type="application/json">([^<]*)')
+_MAX_PAGE_BYTES = 2**26
+
+
+class _SiteData(msgspec.Struct):
+    translations: list[msgspec.Raw]
 
 
 def expand_server_urls(manifest: Manifest, url_template: str) -> list[str]:
@@ -61,10 +69,7 @@ def build_site(
     is the default language; with none, the site is in English. The page trusts `election_key`, so
     the caller must have verified it. Without one, each device verifies the key of its gateway.
     """
-    translations = list(map(complete_translation, translations)) or [load_english()]
-    languages = [translation.language for translation in translations]
-    if len(set(languages)) != len(languages):
-        raise InputError(f"translations must have distinct languages, got {languages}")
+    translations = complete_translations(translations)
     site = {path.name: path.read_bytes() for path in (_PACKAGE / "static").iterdir()}
     site[MANIFEST_FILE] = encode_manifest(manifest)
     pinned_manifest = pin_manifest(manifest, server_urls, election_key)
@@ -88,6 +93,17 @@ def build_site(
             escaped_fields, site_json=site_json, script=script, style=style
         ).encode()
     return site
+
+
+def load_site_translations(site_directory: Path) -> list[Translation]:
+    """Return the translations with which the site in `site_directory` was built."""
+    path = site_directory / INDEX_FILE
+    match = _SITE_DATA_PATTERN.search(read_bounded_file(path, "voter page", _MAX_PAGE_BYTES))
+    try:
+        documents = msgspec.json.decode(match[1] if match else b"", type=_SiteData).translations
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path} is not an output of `ruvera page build`: {error}") from error
+    return [decode_translation(bytes(item), f"translation in {path}") for item in documents]
 
 
 def pin_manifest(

@@ -1,6 +1,7 @@
 """Translation files, which hold every text of the pages."""
 
 import re
+from collections.abc import Mapping, Sequence
 from importlib.resources import files
 from pathlib import Path
 from typing import Annotated, Literal
@@ -55,10 +56,12 @@ def load_translation(path: Path) -> Translation:
 
     A file of an earlier version may lack messages, which `complete_translation` adds.
     """
-    description = f"translation {path}"
-    translation = decode_versioned_json(
-        read_bounded_file(path, "translation"), Translation, TRANSLATION_VERSION, description
-    )
+    return decode_translation(read_bounded_file(path, "translation"), f"translation {path}")
+
+
+def decode_translation(data: bytes, description: str) -> Translation:
+    """Return the translation in `data`, after the checks of `load_translation`."""
+    translation = decode_versioned_json(data, Translation, TRANSLATION_VERSION, description)
     messages, english_messages = translation.messages, load_english().messages
     if translation.version < TRANSLATION_VERSION:
         for key in _RETIRED_KEYS:
@@ -85,6 +88,19 @@ def complete_translation(translation: Translation) -> Translation:
     """Return `translation` in the current version, with English for each missing message."""
     messages = load_english().messages | translation.messages
     return msgspec.structs.replace(translation, version=TRANSLATION_VERSION, messages=messages)
+
+
+def complete_translations(translations: Sequence[Translation]) -> list[Translation]:
+    """Return the completed `translations`, or English if there is none."""
+    languages = [translation.language for translation in translations]
+    if len(set(languages)) != len(languages):
+        raise InputError(f"translations must have distinct languages, got {languages}")
+    return list(map(complete_translation, translations)) or [load_english()]
+
+
+def format_message(translation: Translation, key: str, values: Mapping[str, str]) -> str:
+    """Return the message `key`, with each `{name}` replaced by `values[name]`."""
+    return _PLACEHOLDER_PATTERN.sub(lambda match: values[match[0][1:-1]], translation.messages[key])
 
 
 def _find_placeholders(message: str) -> list[str]:

@@ -1,0 +1,197 @@
+"""The wording of a certificate in one language, for its page and for `ruvera verify`."""
+
+from collections.abc import Iterable
+from datetime import timedelta
+from decimal import Decimal
+
+from babel import Locale, UnknownLocaleError
+from babel.numbers import format_decimal, format_percent
+
+from ruvera.audit.certificate import CertifiedOutage, ResultCertificate
+from ruvera.election.manifest import MajorityRule, Rules
+from ruvera.election.result import Decision, compute_required_votes, compute_turnout_percentage
+from ruvera.page.translation import Translation, format_message
+from ruvera.time_format import format_time, load_time_zone
+
+PERCENTAGE_DECIMAL_COUNT = 2
+_MAX_LISTED_SUBTOTALS = 20
+_RULE_NAMES = {"1/2": "simple", "2/3": "two-thirds", "3/4": "three-quarters", "1": "unanimous"}
+
+
+class CertificateText:
+    """Plain text about `certificate` in the complete `translation`.
+
+    With `isolates_values`, an inserted text of another direction cannot reorder its sentence.
+    """
+
+    def __init__(
+        self, certificate: ResultCertificate, translation: Translation, *, isolates_values: bool
+    ) -> None:
+        self.certificate = certificate
+        self.translation = translation
+        self._value_format = "\u2068{}\u2069" if isolates_values else "{}"
+        self._time_zone = load_time_zone(certificate.time_zone)
+        try:
+            self._locale = Locale.parse(translation.language, sep="-")
+        except UnknownLocaleError:
+            self._locale = Locale("en")
+
+    def translate(self, key: str, **values: str | int) -> str:
+        """Return the message `key` with `values` in its placeholders."""
+        texts = {
+            name: self.format_count(value) if isinstance(value, int) else self._isolate(value)
+            for name, value in values.items()
+        }
+        return format_message(self.translation, key, texts)
+
+    def format_count(self, count: int) -> str:
+        """Return `count` with the language's separators."""
+        return format_decimal(count, locale=self._locale)
+
+    def format_percentage(self, percentage: Decimal) -> str:
+        """Return `percentage` with all of its decimals."""
+        zeros = "0" * len(f"{percentage:f}".partition(".")[2])
+        pattern = self._locale.percent_formats[None].pattern.replace("0", f"0.{zeros}")
+        return format_percent(percentage / 100, pattern, self._locale)
+
+    def describe_decision(self) -> str:
+        """Return the decision as a heading."""
+        result = self.certificate.result
+        option = result.options[result.outcome.winning_option or 0]
+        return self.translate(f"result.{result.outcome.decision.value}", option=option)
+
+    def describe_figure(self) -> str:
+        """Return the counts that decide, and the count that was needed."""
+        result, rules = self.certificate.result, self.certificate.rules
+        figure = result.deciding_figure
+        if figure is None or result.outcome.decision is Decision.NO_QUORUM:
+            turnout = self.translate(
+                "turnout.count", count=result.ballot_count, total=result.member_count or 0
+            )
+            quorum = self.translate("turnout.quorum_missing", quorum=rules.quorum_ballot_count)
+            return f"{turnout} {quorum}"
+        sentences = [
+            self.translate(
+                "result.figure",
+                option=result.options[option],
+                count=figure.count,
+                total=figure.vote_count,
+            )
+            for option in figure.options
+        ]
+        if rules.required_fraction is not None:
+            count = compute_required_votes(rules, figure.vote_count)
+            sentences.append(self.translate("result.required", count=count))
+        return " ".join(sentences)
+
+    def describe_unverified_ballots(self) -> str | None:
+        """Return the warning about subtotals without evidence, if there are any."""
+        subtotals = self.certificate.unverified_subtotals
+        if not subtotals:
+            return None
+        indexes = [str(item.ledger_index) for item in subtotals]
+        ellipsis = ["…"] if len(indexes) > _MAX_LISTED_SUBTOTALS else []
+        return self.translate(
+            "certificate.unverified",
+            count=sum(item.ballot_count for item in subtotals),
+            entries=", ".join(indexes[:_MAX_LISTED_SUBTOTALS] + ellipsis),
+        )
+
+    def describe_conduct(self) -> dict[str, list[str]]:
+        """Return the lines, by label, on the rule, the electorate, the times and the incidents."""
+        certificate, translate = self.certificate, self.translate
+        result, rules = certificate.result, certificate.rules
+        member_count = result.member_count or 0
+        turnout = compute_turnout_percentage(
+            rules, result.ballot_count, member_count, PERCENTAGE_DECIMAL_COUNT
+        )
+        closing_times = [self._isolate(self._format_time(certificate.closes_at_s))]
+        if certificate.closes_at_s != certificate.original_closes_at_s:
+            time = self._format_time(certificate.original_closes_at_s)
+            closing_times.append(translate("certificate.closed.original", time=time))
+        grace = outages = [translate("certificate.not_recorded")]
+        if certificate.grace_ended_at_s is not None:
+            time = self._format_time(certificate.grace_ended_at_s)
+            grace = [
+                translate("certificate.grace.end", time=time),
+                translate("certificate.grace.ballots", count=certificate.grace_ballot_count),
+            ]
+            outages = self._list_or_none(map(self._describe_outage, certificate.outages))
+        lines_by_key = {
+            "majority": [self._describe_rule()],
+            "electorate": [
+                translate(
+                    "certificate.electorate.count",
+                    count=member_count,
+                    original=certificate.roll_size,
+                )
+            ],
+            "turnout": [
+                f"{translate('certificate.ballot_count', count=result.ballot_count)} "
+                f"({self.format_percentage(turnout)})"
+            ],
+            "quorum": [translate("certificate.ballot_count", count=rules.quorum_ballot_count)],
+            "opened": [self._isolate(self._format_time(certificate.opens_at_s))],
+            "closed": closing_times,
+            "grace": grace,
+            "amendments": self._list_or_none(
+                f"{translate(f'conduct.{kind}')}: {self.format_count(count)}"
+                for kind, count in certificate.amendment_counts.items()
+                if count
+            ),
+            "outages": outages,
+            "recoveries": self._list_or_none(
+                translate(
+                    "certificate.recovery",
+                    entry=str(item.ledger_index),
+                    servers=", ".join(item.server_names),
+                )
+                for item in certificate.recoveries
+            ),
+        }
+        return {translate(f"certificate.{key}"): lines for key, lines in lines_by_key.items()}
+
+    def describe_fingerprints(self) -> dict[str, str]:
+        """Return the fingerprints by label."""
+        certificate, translate = self.certificate, self.translate
+        missing = translate("certificate.not_recorded")
+        return {
+            translate("certificate.manifest"): certificate.result.manifest_digest,
+            translate("certificate.member_list"): certificate.member_list_digest or missing,
+            translate("certificate.roll"): certificate.roll_root,
+            translate("certificate.officer_key"): certificate.officer_key or missing,
+            translate("certificate.ledger", count=certificate.ledger_size): certificate.ledger_root,
+        }
+
+    def _describe_rule(self) -> str:
+        rules = self.certificate.rules
+        fraction = str(rules.required_fraction)
+        text = self.translate(f"result.rule.{_get_rule_name(rules)}", fraction=fraction)
+        if fraction == "1/2":
+            text += " " + self.translate(f"result.tie.{rules.tie.value}")
+        return text
+
+    def _describe_outage(self, outage: CertifiedOutage) -> str:
+        return self.translate(
+            "certificate.outage",
+            start=self._format_time(outage.started_at_s),
+            end=self._format_time(outage.ended_at_s),
+            duration=str(timedelta(seconds=round(outage.ended_at_s - outage.started_at_s))),
+        )
+
+    def _format_time(self, time_s: float) -> str:
+        return format_time(time_s, self._time_zone)
+
+    def _isolate(self, text: str) -> str:
+        return self._value_format.format(text)
+
+    def _list_or_none(self, lines: Iterable[str]) -> list[str]:
+        return list(lines) or [self.translate("certificate.none")]
+
+
+def _get_rule_name(rules: Rules) -> str:
+    if rules.is_of_all_members:
+        return "members"
+    if rules.majority is MajorityRule.FRACTION:
+        return _RULE_NAMES.get(str(rules.required_fraction), "fraction")
+    return str(rules.majority.value)
