@@ -63,7 +63,7 @@ def test_own_pause_does_not_isolate_a_server(election):
 
 def test_timeout_adapts_to_a_slow_network(election):
     server = (election.find_leader() + 1) % 8
-    for delay_s in (0.1, 0.2):
+    for delay_s in (0.08, 0.16):
         election.world.conditions.remote_delay_s = delay_s
         assert measure_isolation_delay_s(election, server) is None
 

@@ -13,11 +13,11 @@ from ruvera.serialization import Record
 
 # Above the usual time between two commits at peak, so that a busy server sends no probes.
 CONTACT_LIFETIME_S = 2 * TICK_INTERVAL_S
-# The first probe that TCP does not have to resend returns within this time.
+# Three sets of probes, since TCP may have to resend any one of them.
 MIN_PROBE_TIMEOUT_S = 3 * TICK_INTERVAL_S
-# On a slow network or under overload, the timeout is this multiple of the longest recent wait.
-WAIT_FACTOR = 3
-WAIT_DECAY_FACTOR = 0.9
+# On a slow network or under overload, the timeout is a multiple of the longest recent round trip.
+ROUND_TRIP_FACTOR = 3
+ROUND_TRIP_DECAY_FACTOR = 0.8
 MAX_CALLBACK_COUNT = 256
 
 
@@ -42,17 +42,17 @@ class ConnectivityMonitor:
         self._replica = replica
         self._regions = [server.region for server in manifest.servers]
         self._own_region = self._regions[runtime.server_index]
-        self._contact_s = -inf
+        self._contact_s = self._probe_start_s = -inf
         # Summed over ticks, so that this server's own stalls do not count. None without probes.
         self._wait_s: float | None = None
-        self._peak_wait_s = 0.0
+        self._peak_round_trip_s = 0.0
         self._callbacks: deque[Callable[[], None]] = deque(maxlen=MAX_CALLBACK_COUNT)
         self._timer = ConditionalTimer(
             runtime, TICK_INTERVAL_S, self._handle_tick, lambda: self._wait_s is not None
         )
         runtime.subscribe(RegionProbe, self._handle_probe)
-        runtime.subscribe(RegionReply, lambda *_: self._record_contact())
-        machine.subscribe(lambda *_: self._record_contact())
+        runtime.subscribe(RegionReply, lambda *_: self._handle_reply())
+        machine.subscribe(lambda *_: self._handle_commit())
 
     def is_isolated(self) -> bool:
         """Return whether the probes have timed out. A call starts them if contact is not recent."""
@@ -72,14 +72,18 @@ class ConnectivityMonitor:
     def _confirm_contact(self) -> bool:
         if self._runtime.get_monotonic_s() - self._contact_s < CONTACT_LIFETIME_S:
             return True
-        if self._wait_s is None:
-            self._wait_s = 0.0
-            self._timer.start()
-            self._send_probes()
+        self._start_probes()
         return self._wait_s is None
 
+    def _start_probes(self) -> None:
+        if self._wait_s is None:
+            self._wait_s, self._probe_start_s = 0.0, self._runtime.get_monotonic_s()
+            self._timer.start()
+            self._send_probes()
+
     def _get_timeout_s(self) -> float:
-        return min(max(MIN_PROBE_TIMEOUT_S, WAIT_FACTOR * self._peak_wait_s), FAILURE_DETECTION_S)
+        timeout_s = max(MIN_PROBE_TIMEOUT_S, ROUND_TRIP_FACTOR * self._peak_round_trip_s)
+        return min(timeout_s, FAILURE_DETECTION_S)
 
     def _is_timeout_near(self) -> bool:
         return (self._wait_s or 0.0) + TICK_INTERVAL_S >= self._get_timeout_s()
@@ -99,7 +103,7 @@ class ConnectivityMonitor:
             if self._regions[server] != self._own_region:
                 remote_servers.setdefault(self._regions[server], []).append(server)
         if not remote_servers:
-            self._record_contact()  # This region is a quorum by itself.
+            self._handle_reply()  # This region is a quorum by itself.
             return
         receivers = {runtime.rng.choice(group) for group in remote_servers.values()}
         if replica.leader_index is not None and not replica.is_leader:
@@ -112,12 +116,23 @@ class ConnectivityMonitor:
         elif self._replica.is_leader:
             self.call_when_connected(lambda: self._runtime.send(sender, RegionReply()))
 
+    def _handle_commit(self) -> None:
+        self._record_contact()
+        if self._wait_s is not None:
+            self._wait_s = 0.0
+        elif self._probe_start_s == -inf and self._replica.is_ready:
+            self._start_probes()  # Measures the round trip before a timeout depends on it.
+
+    def _handle_reply(self) -> None:
+        self._record_contact()
+        round_trip_s = self._contact_s - self._probe_start_s
+        # A longer wait was an outage, not a delay.
+        if self._wait_s is not None and round_trip_s < FAILURE_DETECTION_S:
+            decayed_s = ROUND_TRIP_DECAY_FACTOR * self._peak_round_trip_s
+            self._peak_round_trip_s = max(round_trip_s, decayed_s)
+        self._wait_s = None
+
     def _record_contact(self) -> None:
         self._contact_s = self._runtime.get_monotonic_s()
-        if self._wait_s is None:
-            return
-        if self._wait_s < FAILURE_DETECTION_S:  # A longer wait was an outage, not a delay.
-            self._peak_wait_s = max(self._wait_s, WAIT_DECAY_FACTOR * self._peak_wait_s)
-        self._wait_s = None
         while self._callbacks:
             self._runtime.call_later(0, self._callbacks.popleft())
