@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from ruvera.node.coordinator.round import Round, Stage
+from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.simulator import server_main
 
 BREAKPOINT_FILE = "breakpoint"
@@ -18,8 +18,8 @@ HIT_PREFIX = "breakpoint-hit-"
 
 # Step name: (stage class, whether the stage's messages are sent before the process stops).
 COORDINATOR_STEPS = {
-    "roster-sealed": ("Dealing", False),
-    "roster-sent": ("Dealing", True),
+    "roster-sealed": ("CollectingDeals", False),
+    "roster-sent": ("CollectingDeals", True),
     "deals-collected": ("Confirming", False),
     "proposal-sent": ("Confirming", True),
     "confirmations-collected": ("Releasing", False),
@@ -40,7 +40,7 @@ def install_breakpoint(cluster_directory: Path) -> None:
         while hit_path.exists():
             time.sleep(0.01)
 
-    def enter_stage_and_stop(self: Round, stage: Stage) -> None:
+    def enter_stage_and_stop(self: Round, stage: RoundStage) -> None:
         server_index = self.context.runtime.server_index
         try:
             stage_name, is_after_send = COORDINATOR_STEPS[path.read_text()]

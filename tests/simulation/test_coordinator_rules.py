@@ -7,7 +7,7 @@ from ruvera.crypto.proofs import prove_sealed
 from ruvera.election.entries import ClusterAborted, ClusterReassigned
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
-from ruvera.node.coordinator.round import Round, Stage
+from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.supervisor import request_adoption
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lobby.messages import StartCluster
@@ -175,7 +175,7 @@ def test_live_coordinator_that_withholds_its_round_is_replaced(election, monkeyp
     devices = election.add_devices(20, rtt_ms=300)
     cluster_id, coordinator = wait_for_cluster(election)
     cluster_round = election.world.hosts[coordinator].program.coordinator.rounds[cluster_id]
-    cluster_round.stage = Stage(cluster_round)
+    cluster_round.stage = RoundStage(cluster_round)
     monkeypatch.setattr(cluster_round, "check_timers", lambda: None)
     wait_for_receipts(election, devices, timeout_s=90)
     assert len(list_entries(election, ClusterReassigned)) == 1

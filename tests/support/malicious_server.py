@@ -17,7 +17,7 @@ from ruvera.election.checkpoint import ServerSignature, pack_signatures
 from ruvera.election.entries import Verdict, encode_entry, encode_verdict
 from ruvera.node.coordinator.finishing import Attesting, Dissolving
 from ruvera.node.coordinator.messages import ForwardReply
-from ruvera.node.coordinator.round import Ending, Stage
+from ruvera.node.coordinator.round import Ending, RoundStage
 from ruvera.node.lifecycle.statements import StatementBatch
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.node import TallyNode
@@ -210,7 +210,7 @@ class MaliciousServer:
             stage = cluster_round.stage
             if ServerAttack.STALL_CLUSTERS in self._attacks:
                 if isinstance(stage, Attesting):
-                    cluster_round.stage = Stage(cluster_round)
+                    cluster_round.stage = RoundStage(cluster_round)
             elif ServerAttack.DISSOLVE_CLUSTERS in self._attacks and not isinstance(
                 stage, Dissolving | Ending
             ):

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from ruvera.election.limits import compute_confirmation_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
-from ruvera.node.coordinator.round import Round, Stage
+from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector
@@ -19,7 +19,7 @@ VERIFICATION_DELAY_S = TICK_INTERVAL_S / 50
 MIN_REPORT_COUNT = 2
 
 
-class Confirming(Stage):
+class Confirming(RoundStage):
     """Waits for the confirmation quorum, because after a certificate it is too late to dissolve."""
 
     def __init__(

@@ -5,11 +5,11 @@ from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.coordinator.dealing import Dealing
+from ruvera.node.coordinator.dealing import CollectingDeals
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply
 from ruvera.node.coordinator.roster_cache import RosterCache
-from ruvera.node.coordinator.round import Round, Stage
+from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.takeover import Polling
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.messages import EvidenceStored
@@ -84,7 +84,7 @@ class Coordinator:
         if is_known or not self._is_responsible(cluster_id):
             return
         cluster_round = self._create_round(cluster_id, message.tickets)
-        cluster_round.enter_stage(Dealing(cluster_round, lobby, message, deals))
+        cluster_round.enter_stage(CollectingDeals(cluster_round, lobby, message, deals))
 
     def _handle_reply(self, sender: int, message: ForwardReply) -> None:
         reply = decode_device_frame(message.frame)
@@ -118,7 +118,7 @@ class Coordinator:
             stage = cluster_round.stage
             if not self._is_responsible(cluster_id):
                 # Dropping the stage frees the encrypted shares without waiting for the collector.
-                self.rounds.pop(cluster_id).stage = Stage(cluster_round)
+                self.rounds.pop(cluster_id).stage = RoundStage(cluster_round)
                 cluster_round.replication = None
             elif (
                 isinstance(stage, Dissolving)

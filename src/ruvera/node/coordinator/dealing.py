@@ -7,7 +7,7 @@ from ruvera.election.exposure import is_balanced
 from ruvera.election.limits import compute_confirmation_quorum, compute_holder_count
 from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.finishing import Dissolving
-from ruvera.node.coordinator.round import Round, Stage
+from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.node.timing import DEVICE_TIMEOUT_S, ROSTER_TIMEOUT_S
@@ -38,7 +38,7 @@ def trim_set(exposure_counts: Mapping[int, int]) -> tuple[int, ...] | None:
     return tuple(sorted(positions)) or None
 
 
-class Dealing(Stage):
+class CollectingDeals(RoundStage):
     """Collects deals until every member has dealt or timed out."""
 
     is_roster = True

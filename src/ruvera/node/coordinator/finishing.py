@@ -1,6 +1,6 @@
 """The stages that finish or dissolve a cluster, under its first coordinator or a successor."""
 
-from ruvera.node.coordinator.round import Ending, Round, Stage
+from ruvera.node.coordinator.round import Ending, Round, RoundStage
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.timing import DEVICE_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector, ReleaseCollector
@@ -9,7 +9,7 @@ from ruvera.protocol.roster import map_positions
 from ruvera.serialization import encode
 
 
-class Certifying(Stage):
+class Certifying(RoundStage):
     """Withholds the certificate until a successor could finish the cluster with it."""
 
     def __init__(
@@ -29,7 +29,7 @@ class Certifying(Stage):
             self._replication.retry_if_overdue()
 
 
-class Releasing(Stage):
+class Releasing(RoundStage):
     """Sends the certificate and waits for a threshold of correct releases."""
 
     stall_timeout_s = 1.5 * DEVICE_TIMEOUT_S
@@ -64,7 +64,7 @@ class Releasing(Stage):
             self.round.enter_stage(Attesting(self.round, self._replication))
 
 
-class Attesting(Stage):
+class Attesting(RoundStage):
     """Waits until the evidence is durable and attested."""
 
     def __init__(self, cluster_round: Round, replication: EvidenceReplication) -> None:
@@ -78,7 +78,7 @@ class Attesting(Stage):
             self._replication.retry_if_overdue()
 
 
-class Dissolving(Stage):
+class Dissolving(RoundStage):
     """Asks every member for its Dissolve statement."""
 
     stall_timeout_s = DEVICE_TIMEOUT_S

@@ -32,7 +32,7 @@ BUSY_BALLOT_COUNT = 50
 MAX_ROUTES_PER_GATEWAY = 2 * MAX_CLUSTER_SIZE
 
 
-class Stage:
+class RoundStage:
     """One step of a round. The base class requests nothing and ignores replies."""
 
     is_roster = False
@@ -75,7 +75,7 @@ class Stage:
         """Enter the next stage if its conditions hold. Called after every event and on a timer."""
 
 
-class Ending(Stage):
+class Ending(RoundStage):
     """Submits the entry that ends the cluster until the ledger holds it."""
 
     def __init__(self, cluster_round: "Round", entry: SubtotalCommitted | ClusterAborted) -> None:
@@ -106,7 +106,7 @@ class Round:
         self.dissolve_signatures: dict[int, MemberSignature] = {}
         self.absent_voters: tuple[int, ...] = ()
         self.reported_voters: tuple[int, ...] = ()
-        self.stage = Stage(self)
+        self.stage = RoundStage(self)
         # Each member's join ID on each gateway. A route is never replaced, since any server could.
         self._routes = {item.voter_index: {item.gateway: item.join_id} for item in tickets}
         self._route_counts: Counter[int] = Counter()
@@ -116,7 +116,7 @@ class Round:
         self._abort_submitter = RetryingSubmitter(context)
         self._deadline_s = clock.get_time_s() + ROUND_TIMEOUT_S
 
-    def enter_stage(self, stage: Stage) -> None:
+    def enter_stage(self, stage: RoundStage) -> None:
         """Make `stage` current and send its requests."""
         self.stage = stage
         self._silent_voters, self._handled_replies = set(), set()

@@ -14,7 +14,7 @@ from ruvera.errors import VerificationError
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.roster_cache import RosterCache
-from ruvera.node.coordinator.round import Round, Stage
+from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.evidence.fetcher import EvidenceFetcher, Search
 from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.replication import EvidenceReplication
@@ -30,7 +30,7 @@ DRAFT_WAIT_S = 3 * PEER_TIMEOUT_S
 SEARCH_INTERVAL_S = 2 * PEER_TIMEOUT_S
 
 
-class Polling(Stage):
+class Polling(RoundStage):
     """Takes a step only if the members who answered can complete it.
 
     A certificate that too few can release, or a dissolve that too few can sign, would split the
