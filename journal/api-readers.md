@@ -41,3 +41,18 @@ With eight stalled roll downloads on each of three servers and a roll of 250,000
 The first run with every limit in place reached 455 MB with status pages. Each failed TLS handshake
 left a cycle of exception, traceback and transport, which held its buffers until one of the server's
 rare garbage collections. Dropping the traceback alone took the peak to about 140 MB.
+
+## Export against faulty servers
+
+| Fault | 0.3.0 | Now |
+| --- | --- | --- |
+| A server sends the roll slowly | Hangs: the only timeout was between two reads | The roll comes in hedged ranges of 512 KiB |
+| A server sends 1 GB | All of it is written | A range has an exact size, and evidence at most 4 MiB |
+| Empty, slow or huge ledger pages | Loops, crawls or fills the memory | A page must advance; a slow server is replaced; a size limit doubles with each restart |
+| Evidence is lost everywhere | Retries for 5 minutes, then fails | After `f + 1` refusals and one wait of 30 s, the record has an empty line for it |
+| SIGTERM or SIGKILL | A rerun refuses the directory | SIGTERM cleans up, and a rerun deletes what SIGKILL left |
+
+After false data the client shuffles its servers. Rotating them, as before, demoted the server that
+answered last, which need not be the one that lied. My first SIGTERM handler raised
+`KeyboardInterrupt`, as the synchronous commands do, and the export hung in both test runs. It now
+cancels the task from the event loop.

@@ -1,6 +1,8 @@
 import asyncio
+import signal
 import socket
-from contextlib import AsyncExitStack
+import sys
+from contextlib import AsyncExitStack, suppress
 
 import msgspec
 import pytest
@@ -8,29 +10,34 @@ from aiohttp import web
 
 from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
-from ruvera.client.api import ApiError, UnreachableError
+from ruvera.client.api import ApiClient, ApiError, UnreachableError
+from ruvera.election.manifest import encode_manifest
 from ruvera.election.result import build_result
 from ruvera.errors import InputError
 from ruvera.server.api_types import LedgerEntry, LedgerPage, StatusResponse
-from tests.server.support import wait_until
+from tests.server.support import TIMEOUT_S, wait_until
 from tests.support.elections import create_test_election
 from tests.support.https import start_https_server
 from tests.support.ledgers import LedgerBuilder
 from tests.support.records import commit_subtotal, create_evidence
 
 PAGE_SIZE = 4
+ROLL_PART_BYTES = 1000
+MIB = 2**20
 
 
 class MockApi:
     """Serves a finished election. `statuses[port, resource]` overrides a response's status.
 
-    The next response for each of `false_resources` has a changed byte.
+    The next response for each of `false_resources` has a changed byte. The first server that is
+    asked for a resource in `faulty_handlers` always answers it with that handler.
     """
 
     def __init__(self, ports):
         self.election = election = create_test_election(3, 30, ports=[(port, 0) for port in ports])
         self.manifest, self.ports, self.statuses = election.manifest, ports, {}
         self.false_resources, self.should_interrupt_roll, self.roll_offsets = set(), False, []
+        self.faulty_handlers, self.faulty_ports = {}, {}
         self.ledger = ledger = LedgerBuilder(election)
         self.bodies = {"/v1/roll": bytes(election.roll.data)}
         ledger.open_election()
@@ -52,14 +59,18 @@ class MockApi:
         port, resource = request.url.port, request.path.split("/")[2]
         if status := self.statuses.get((port, resource)):
             return web.json_response({"error": "error", "message": f"no {resource}"}, status=status)
+        handler = self.faulty_handlers.get(resource)
+        if handler and self.faulty_ports.setdefault(resource, port) == port:
+            return await handler(request)
+        if resource == "evidence" and request.path not in self.bodies:
+            return web.json_response({"error": "evidence_unreachable", "message": ""}, status=503)
         if resource == "ledger":
             return web.Response(body=self._encode_ledger_page(int(request.query["start"])))
         if resource == "status":
             return web.Response(body=self._encode_status(self.ports.index(port)))
-        body = self._falsify_once(resource, self.bodies[request.path])
-        return (
-            await self._send_roll(request, body) if resource == "roll" else web.Response(body=body)
-        )
+        if resource == "roll":
+            return await self._send_roll(request, self.bodies[request.path][request.http_range])
+        return web.Response(body=self._falsify_once(resource, self.bodies[request.path]))
 
     def _falsify_once(self, resource, data):
         if resource not in self.false_resources:
@@ -70,9 +81,10 @@ class MockApi:
 
     async def _send_roll(self, request, body):
         self.roll_offsets.append(offset := request.http_range.start or 0)
-        if offset or not self.should_interrupt_roll:
-            return web.Response(body=body[offset:], status=206 if offset else 200)
-        response = web.StreamResponse(headers={"Content-Length": str(len(body))})
+        if not offset or not self.should_interrupt_roll:
+            return web.Response(body=self._falsify_once("roll", body), status=206)
+        self.should_interrupt_roll = False
+        response = web.StreamResponse(status=206, headers={"Content-Length": str(len(body))})
         await response.prepare(request)
         await response.write(body[:100])
         await asyncio.sleep(0.1)
@@ -95,6 +107,7 @@ class MockApi:
 @pytest.fixture
 async def api(tmp_path, monkeypatch):
     monkeypatch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0,))
+    monkeypatch.setattr("ruvera.audit.export._ROLL_PART_BYTES", ROLL_PART_BYTES)
     async with AsyncExitStack() as exit_stack:
         listeners = [
             exit_stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)
@@ -150,7 +163,8 @@ async def test_export_replaces_a_false_part(api, tmp_path, resource):
 async def test_export_resumes_an_interrupted_roll(api, tmp_path):
     api.should_interrupt_roll = True
     await export_record(api.manifest, tmp_path / "record")
-    assert api.roll_offsets == [0, 100]
+    assert api.roll_offsets[:3] == [0, ROLL_PART_BYTES, ROLL_PART_BYTES]
+    assert api.roll_offsets.count(0) == 1
     assert verify_record(tmp_path / "record").result.counts == (10, 20)
 
 
@@ -162,3 +176,102 @@ async def test_export_waits_while_every_server_is_busy(api, tmp_path, monkeypatc
     api.statuses = {}
     await export
     assert verify_record(tmp_path / "record").result.counts == (10, 20)
+
+
+async def export_despite_fault(api, tmp_path, monkeypatch, resource, handler):
+    monkeypatch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0,) * 30)
+    api.faulty_handlers[resource] = handler
+    assert not await asyncio.wait_for(export_record(api.manifest, tmp_path / "record"), TIMEOUT_S)
+    assert verify_record(tmp_path / "record").result.counts == (10, 20)
+
+
+def create_stream_handler(chunk, chunk_count, delay_s):
+    async def send_stream(request):
+        response = web.StreamResponse(status=206 if "Range" in request.headers else 200)
+        await response.prepare(request)
+        with suppress(ConnectionError):
+            for _ in range(chunk_count):
+                await response.write(chunk)
+                send_stream.sent_bytes += len(chunk)
+                await asyncio.sleep(delay_s)
+        return response
+
+    send_stream.sent_bytes = 0
+    return send_stream
+
+
+@pytest.mark.parametrize("resource", ["roll", "ledger", "evidence", "checkpoint"])
+async def test_export_leaves_a_server_that_sends_slowly(api, tmp_path, monkeypatch, resource):
+    monkeypatch.setattr("ruvera.audit.export._CHECKPOINT_TIMEOUT_S", 1)
+    handler = create_stream_handler(b" ", 1000, 0.1)
+    await export_despite_fault(api, tmp_path, monkeypatch, resource, handler)
+
+
+@pytest.mark.parametrize("resource", ["roll", "evidence"])
+async def test_export_stops_reading_an_oversized_part(api, tmp_path, monkeypatch, resource):
+    handler = create_stream_handler(bytes(MIB), 200, 0)
+    await export_despite_fault(api, tmp_path, monkeypatch, resource, handler)
+    assert 0 < handler.sent_bytes < 100 * MIB
+
+
+@pytest.mark.parametrize(
+    ("entry_count", "payload_bytes", "delay_s"), [(0, 0, 0), (1, 1, 0.3), (1, 2 * MIB, 0)]
+)
+async def test_export_leaves_a_server_with_empty_slow_or_oversized_ledger_pages(
+    api, tmp_path, monkeypatch, entry_count, payload_bytes, delay_s
+):
+    monkeypatch.setattr("ruvera.audit.export._MIN_RATE_WINDOW_S", 0.1)
+    monkeypatch.setattr("ruvera.audit.export._BASE_LEDGER_BYTES", MIB)
+    # A fixed order makes the number of requests to the faulty server exact.
+    monkeypatch.setattr(ApiClient, "shuffle_servers", ApiClient.rotate_servers)
+    starts = []
+
+    async def send_page(request):
+        starts.append(start := int(request.query["start"]))
+        await asyncio.sleep(delay_s)
+        payload, verdict = api.ledger.log[start]
+        entries = [LedgerEntry(start, payload.ljust(payload_bytes), verdict)] * entry_count
+        return web.Response(body=msgspec.json.encode(LedgerPage(entries, 99, start + entry_count)))
+
+    await export_despite_fault(api, tmp_path, monkeypatch, "ledger", send_page)
+    assert starts == [0]
+
+
+async def test_export_finishes_when_evidence_is_lost_everywhere(api, tmp_path, monkeypatch):
+    monkeypatch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0.01,) * 10**5)
+    monkeypatch.setattr("ruvera.audit.export._MISSING_EVIDENCE_WAIT_S", 0.1)
+    path = [path for path in api.bodies if "evidence" in path][1]
+    del api.bodies[path]
+    [entry] = await asyncio.wait_for(export_record(api.manifest, tmp_path / "record"), TIMEOUT_S)
+    assert path.endswith(entry.subtotal.cluster_id.hex())
+    lines = (tmp_path / "record/evidence.jsonl").read_bytes().splitlines()
+    assert [bool(msgspec.json.decode(line)["evidence"]) for line in lines] == [True, False, True]
+
+
+async def test_export_waits_for_a_holder_that_restarts(api, tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0.01,) * 1000)
+    bodies = api.bodies
+    api.bodies = {path: body for path, body in bodies.items() if "evidence" not in path}
+    export = asyncio.create_task(export_record(api.manifest, tmp_path / "record"))
+    await wait_until(lambda: "Retrying" in caplog.text)
+    api.bodies = bodies
+    assert not await export
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+async def test_export_can_be_repeated_after_a_signal(api, tmp_path, signal_number):
+    manifest_path, output_directory = tmp_path / "manifest.json", tmp_path / "record"
+    manifest_path.write_bytes(encode_manifest(api.manifest))
+    api.statuses = {(port, "evidence"): 503 for port in api.ports}
+    arguments = ["export", "--election", manifest_path, "--output", output_directory]
+    process = await asyncio.create_subprocess_exec(sys.executable, "-m", "ruvera", *arguments)
+    try:
+        await wait_until(lambda: any(output_directory.glob("*/ledger.jsonl")))
+    finally:
+        process.send_signal(signal_number)
+        await process.wait()
+    assert output_directory.exists() == (signal_number == signal.SIGKILL)
+    api.statuses = {}
+    await export_record(api.manifest, output_directory)
+    assert all(path.is_file() for path in output_directory.iterdir())
+    assert verify_record(output_directory).result.counts == (10, 20)

@@ -2,21 +2,23 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, ExitStack, aclosing, suppress
 from itertools import cycle
+from math import inf
 from pathlib import Path
 from tempfile import NamedTemporaryFile
-from typing import BinaryIO, TypeVar, cast
+from typing import TypeVar
 
-from ruvera.client.api import ApiClient, ApiError, UnreachableError
+from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.files import create_file, stage_directory
 from ruvera.election.manifest import Manifest
 from ruvera.election.record import RecordChunk, generate_record
-from ruvera.election.roll import Roll
+from ruvera.election.roll import Roll, compute_roll_file_size
 from ruvera.errors import InputError, VerificationError
 
 logger = logging.getLogger(__name__)
@@ -28,13 +30,26 @@ _MAX_CLIENT_COUNT = 8
 # election, and only they apply to the first request.
 _RETRY_DELAYS_S = (0.25, 0.5, 1, 2, 4, *[10] * 30)
 _INITIAL_RETRY_COUNT = 5
+# Evidence counts as lost this long after the servers first agreed that some is missing.
+_MISSING_EVIDENCE_WAIT_S = 30.0
+_CHECKPOINT_TIMEOUT_S = 10.0
+# Each part is one hedged request, so a slow server delays only that part.
+_ROLL_PART_BYTES = 512 * 2**10
+# A server whose ledger pages arrive below this rate is replaced.
+_MIN_LEDGER_BYTES_PER_S = 128 * 2**10
+_MIN_RATE_WINDOW_S = 5.0
+# A ledger is verified only once it is complete. A download above this size starts again with
+# twice the limit, probably from another server.
+_BASE_LEDGER_BYTES = 32 * 2**20
+_LEDGER_BYTES_PER_ENTRY = 2 * 2**10
 
 
 async def export_record(
     manifest: Manifest, output_directory: Path, *, include_result: bool = True
-) -> None:
+) -> list[SubtotalCommitted]:
     """Write the record to `output_directory`, which must be missing or empty.
 
+    Returns the subtotals whose evidence no server has. Their evidence in the record is empty.
     Raises ApiError if `include_result` is true and there is no result yet. The roll, ledger and
     evidence are compared with their digests; `verify_record` checks the rest.
     """
@@ -53,6 +68,7 @@ async def export_record(
         await source.download_ledger(checkpoint)
         chunks = generate_record(manifest, roll, checkpoint, counts, source)
         await write_record(chunks, directory)
+    return source.subtotals_without_evidence
 
 
 async def write_record(chunks: AsyncGenerator[RecordChunk, None], directory: Path) -> None:
@@ -72,33 +88,50 @@ class _ApiSource:
     """A RecordSource over the HTTP API. An interrupted download resumes; a false one restarts."""
 
     def __init__(self, clients: Sequence[ApiClient]) -> None:
+        self.subtotals_without_evidence: list[SubtotalCommitted] = []
         self._clients = cycle(clients)
         self._entries: list[tuple[bytes, bytes]] = []
+        self._evidence_deadline_s = inf
 
     async def download_roll(self, manifest: Manifest, directory: Path) -> Roll:
+        file_size = compute_roll_file_size(manifest)
         with NamedTemporaryFile(dir=directory) as stream:
 
             async def resume_download(client: ApiClient) -> Roll:
-                with suppress(ApiError, InputError):
-                    await client.download("/v1/roll", cast(BinaryIO, stream), stream.tell())
-                    stream.flush()
+                while part_size := min(_ROLL_PART_BYTES, file_size - stream.tell()):
+                    stream.write(await client.get_roll_part(stream.tell(), part_size))
+                stream.flush()
+                with suppress(InputError):
                     roll = Roll.open(Path(stream.name)).rehash_keys()
                     if (roll.size, roll.root) == (manifest.roll_size, manifest.roll_root):
                         return roll
                 stream.seek(0)
-                stream.truncate()
                 raise VerificationError("the downloaded roll is not the one in the manifest")
 
             return await self._fetch_part(resume_download)
 
     async def download_ledger(self, checkpoint: Checkpoint) -> None:
         entries = self._entries
+        max_bytes = _BASE_LEDGER_BYTES + _LEDGER_BYTES_PER_ENTRY * checkpoint.size
 
         async def resume_download(client: ApiClient) -> None:
+            nonlocal max_bytes
+            total_bytes = sum(len(payload) + len(verdict) for payload, verdict in entries)
+            due_s = time.monotonic() + _MIN_RATE_WINDOW_S
             async for entry in client.iterate_ledger(len(entries)):
                 entries.append((entry.payload, entry.verdict))
+                entry_bytes = len(entry.payload) + len(entry.verdict)
+                total_bytes += entry_bytes
+                if total_bytes > max_bytes:
+                    max_bytes *= 2
+                    entries.clear()
+                    raise VerificationError(f"the downloaded ledger has over {total_bytes} bytes")
                 if len(entries) == checkpoint.size:
                     break
+                due_s += entry_bytes / _MIN_LEDGER_BYTES_PER_S
+                if time.monotonic() > due_s:
+                    client.shuffle_servers()
+                    due_s = time.monotonic() + _MIN_RATE_WINDOW_S
             else:
                 raise VerificationError(f"the server has not sent ledger entry {len(entries)}")
             tree = MerkleTree(hash_ledger_leaf(*pair) for pair in entries)
@@ -112,8 +145,20 @@ class _ApiSource:
         return self._entries[first_index : first_index + limit]
 
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
+        async def request_evidence(client: ApiClient) -> bytes:
+            try:
+                return await client.get_committed_evidence(entry)
+            except MissingEvidenceError:
+                now_s = time.monotonic()
+                deadline_s = min(self._evidence_deadline_s, now_s + _MISSING_EVIDENCE_WAIT_S)
+                self._evidence_deadline_s = deadline_s
+                if now_s < deadline_s:
+                    raise
+            self.subtotals_without_evidence.append(entry)
+            return b""
+
         try:
-            return await self._fetch_part(lambda client: client.get_committed_evidence(entry))
+            return await self._fetch_part(request_evidence)
         except UnreachableError as error:
             raise UnreachableError(
                 f"evidence of cluster {entry.subtotal.cluster_id.hex()} is unavailable; start one "
@@ -127,8 +172,8 @@ class _ApiSource:
             try:
                 return await request(client)
             except (ApiError, VerificationError) as error:
-                # The checkpoint proves that the part exists, so this server is behind or faulty.
-                client.rotate_servers()
+                # The checkpoint proves that the part exists, so a server is behind or faulty.
+                client.shuffle_servers()
                 raise UnreachableError(str(error)) from error
 
         return await _call_with_retries(run_request)
@@ -142,9 +187,13 @@ async def _fetch_final_state(
     result = await client.get_result()
     status = await client.get_status()
     # A checkpoint covers the result only if the same server reports it after the result.
-    async with ApiClient(manifest, status.server_index) as server_client:
-        await server_client.get_result()
-        return result.counts, await server_client.get_checkpoint()
+    try:
+        async with ApiClient(manifest, status.server_index, _CHECKPOINT_TIMEOUT_S) as server_client:
+            await server_client.get_result()
+            return result.counts, await server_client.get_checkpoint()
+    except (ApiError, InputError, UnreachableError) as error:
+        client.shuffle_servers()
+        raise UnreachableError(str(error)) from error
 
 
 async def _call_with_retries(

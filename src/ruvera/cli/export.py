@@ -1,6 +1,5 @@
 """`ruvera export`: download the record."""
 
-import asyncio
 from pathlib import Path
 
 import click
@@ -8,6 +7,7 @@ import click
 from ruvera.audit.export import export_record
 from ruvera.cli.client_support import manifest_option
 from ruvera.cli.path_types import DIRECTORY
+from ruvera.cli.termination import run_until_terminated
 from ruvera.election.manifest import Manifest
 
 
@@ -27,5 +27,16 @@ from ruvera.election.manifest import Manifest
 )
 def export_election(manifest: Manifest, output_directory: Path, without_result: bool) -> None:
     """Download the record of a finished election."""
-    asyncio.run(export_record(manifest, output_directory, include_result=not without_result))
+    entries = run_until_terminated(
+        export_record(manifest, output_directory, include_result=not without_result)
+    )
+    if entries:
+        holders = sorted({holder for entry in entries for holder in entry.holders})
+        click.echo(
+            f"Warning: no reachable server has the evidence of {len(entries):,} subtotals, so "
+            "their ballots cannot be verified. If one of these servers is stopped and has its "
+            "disk, start it and export again: "
+            f"{', '.join(manifest.servers[holder].name for holder in holders)}",
+            err=True,
+        )
     click.echo(f"Wrote the record. Check it with: ruvera verify {output_directory}")

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from http import HTTPStatus
@@ -40,13 +41,17 @@ from ruvera.server.api_types import (
     TurnoutResponse,
 )
 
-__all__ = ["ApiClient", "ApiError", "UnreachableError"]
+__all__ = ["ApiClient", "ApiError", "MissingEvidenceError", "UnreachableError"]
 
 T = TypeVar("T")
 V = TypeVar("V")
+PageT = TypeVar("PageT", LedgerPage, SubtotalPage)
 
 DEFAULT_TIMEOUT_S = 30.0
-MAX_RESPONSE_BYTES = 64 * 1024 * 1024
+MAX_RESPONSE_BYTES = 64 * 2**20
+# No line of a record is longer.
+MAX_EVIDENCE_BYTES = 4 * 2**20
+_MAX_ERROR_BYTES = 2**16
 
 
 class ApiError(RuveraError):
@@ -56,6 +61,20 @@ class ApiError(RuveraError):
         super().__init__(message)
         self.status = status
         self.code = code
+
+
+class MissingEvidenceError(ApiError, UnreachableError):
+    """The servers agree that they reach no copy of a subtotal's evidence."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Request:
+    """A `body` makes it a POST. `max_bytes` replaces MAX_RESPONSE_BYTES."""
+
+    path: str
+    body: bytes | None = None
+    byte_range: str | None = None
+    max_bytes: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -110,7 +129,7 @@ class ApiClient:
                 raise VerificationError("it runs an election with another manifest")
             return status
 
-        return await self._fetch_value("/v1/status", parse_status)
+        return await self._fetch_value(_Request("/v1/status"), parse_status)
 
     async def get_turnout(self) -> TurnoutResponse:
         """Return the number of stored ballots over time."""
@@ -119,7 +138,7 @@ class ApiClient:
     async def get_election_key(self) -> Point:
         """Return the verified election key. Raises ApiError during key generation."""
         return await self._fetch_value(
-            "/v1/election-key",
+            _Request("/v1/election-key"),
             lambda data: verify_election_key(self._manifest, _decode_json(data, ProvenEntry)),
         )
 
@@ -131,7 +150,7 @@ class ApiClient:
             verify_checkpoint(self._manifest, checkpoint)
             return checkpoint
 
-        return await self._fetch_value("/v1/checkpoint", parse_checkpoint)
+        return await self._fetch_value(_Request("/v1/checkpoint"), parse_checkpoint)
 
     async def is_on_roll(self, credential: Credential) -> bool:
         """Return whether the roll has the key of `credential`. Only its voter index is sent."""
@@ -144,7 +163,9 @@ class ApiClient:
             return member.public_key
 
         try:
-            public_key = await self._fetch_value(f"/v1/roll/{voter_index}", parse_public_key)
+            public_key = await self._fetch_value(
+                _Request(f"/v1/roll/{voter_index}"), parse_public_key
+            )
         except ApiError as error:
             if error.code == "not_on_roll":
                 return False
@@ -162,7 +183,7 @@ class ApiClient:
             return receipt
 
         try:
-            return await self._fetch_value(f"/v1/receipts/{voter_index}", parse_receipt)
+            return await self._fetch_value(_Request(f"/v1/receipts/{voter_index}"), parse_receipt)
         except ApiError as error:
             if error.code == "no_receipt":
                 return None
@@ -194,7 +215,7 @@ class ApiClient:
         return await self.get_bytes(f"/v1/evidence/{cluster_id.hex()}")
 
     async def get_committed_evidence(self, entry: SubtotalCommitted) -> bytes:
-        """Return the evidence with the digests in `entry`."""
+        """Return the evidence with the digests in `entry`, or raise MissingEvidenceError."""
 
         def check_evidence(data: bytes) -> bytes:
             parts = decode_evidence(data)
@@ -203,39 +224,53 @@ class ApiClient:
             return data
 
         path = f"/v1/evidence/{entry.subtotal.cluster_id.hex()}"
-        return await self._fetch_value(path, check_evidence)
+        request = _Request(path, max_bytes=MAX_EVIDENCE_BYTES)
+        try:
+            return await self._fetch_value(request, check_evidence)
+        except MissingEvidenceError:
+            # This client may reach a holder that is cut off from the other servers.
+            servers = enumerate(self._manifest.servers)
+            others = {server.name for index, server in servers if index not in entry.holders}
+            with suppress(ApiError, UnreachableError):
+                send_request = partial(self._request_value, request, check_evidence)
+                return await self._run_request(send_request, _Responders(others))
+            raise
 
     async def iterate_subtotals(self, start: int = 0) -> AsyncIterator[StoredSubtotal]:
         """Yield the stored subtotals in ledger order, after skipping `start` of them."""
-        next_start: int | None = start
-        while next_start is not None:
-            path = f"/v1/subtotals?start={next_start}&limit={MAX_PAGE_LIMIT}"
-            page = await self.fetch_json(path, SubtotalPage)
+        async for page in self._iterate_pages("/v1/subtotals", SubtotalPage, start):
             for subtotal in page.subtotals:
                 yield subtotal
-            next_start = page.next_start
 
     async def iterate_ledger(self, start: int = 0) -> AsyncIterator[LedgerEntry]:
         """Yield the committed ledger entries from index `start` on."""
-        next_start: int | None = start
-        while next_start is not None:
-            path = f"/v1/ledger?start={next_start}&limit={MAX_PAGE_LIMIT}"
-            page = await self.fetch_json(path, LedgerPage)
+        async for page in self._iterate_pages("/v1/ledger", LedgerPage, start):
             for entry in page.entries:
                 yield entry
-            next_start = page.next_start
 
     async def get_bytes(self, path: str) -> bytes:
         """Return the response body of `path`, of at most MAX_RESPONSE_BYTES."""
-        return await self._fetch_value(path, bytes)
+        return await self._fetch_value(_Request(path), bytes)
+
+    async def get_roll_part(self, offset: int, size: int) -> bytes:
+        """Return exactly `size` unverified bytes of the roll file, from `offset` on."""
+
+        def check_size(data: bytes) -> bytes:
+            if len(data) != size:
+                raise VerificationError(f"it sent {len(data)} bytes of the roll, expected {size}")
+            return data
+
+        request = _Request("/v1/roll", byte_range=f"{offset}-{offset + size - 1}", max_bytes=size)
+        return await self._fetch_value(request, check_size)
 
     async def download(self, path: str, stream: BinaryIO, offset: int = 0) -> None:
         """Write the response body of `path`, of any size, to `stream`.
 
         An `offset` resumes an interrupted download of the roll, from any server.
         """
+        request = _Request(path, byte_range=f"{offset}-" if offset else None)
         response = await self._run_request(
-            lambda server: self._open_response(server, path, offset), _Responders(), _close_response
+            partial(self._open_response, request), _Responders(), _close_response
         )
         async with response:
             try:
@@ -249,10 +284,16 @@ class ApiClient:
         """Give the server that answered last the lowest priority."""
         self._servers.append(self._servers.pop(0))
 
+    def shuffle_servers(self) -> None:
+        """Choose new priorities, after a fault that cannot be attributed to one server."""
+        SystemRandom().shuffle(self._servers)
+
     async def fetch_json(self, path: str, body_type: type[T], request_body: object = None) -> T:
         """Return the decoded response. A `request_body` makes it a POST, which may be repeated."""
         body = None if request_body is None else msgspec.json.encode(request_body)
-        return await self._fetch_value(path, lambda data: _decode_json(data, body_type), body)
+        return await self._fetch_value(
+            _Request(path, body), partial(_decode_json, body_type=body_type)
+        )
 
     async def fetch_agreed_value(
         self,
@@ -271,7 +312,7 @@ class ApiClient:
             check_body(body)
             return body
 
-        request = partial(self._request_value, path, parse_body, None)
+        request = partial(self._request_value, _Request(path), parse_body)
         bodies: list[T] = []
         responders = _Responders()
         while True:
@@ -279,17 +320,24 @@ class ApiClient:
             if (value := find_agreed_value(bodies)) is not None:
                 return value
 
-    async def _fetch_value(
-        self, path: str, parse: Callable[[bytes], T], request_body: bytes | None = None
-    ) -> T:
-        request = partial(self._request_value, path, parse, request_body)
-        return await self._run_request(request, _Responders())
+    async def _iterate_pages(
+        self, path: str, page_type: type[PageT], start: int
+    ) -> AsyncIterator[PageT]:
+        next_start: int | None = start
+        while next_start is not None:
+            request = _Request(f"{path}?start={next_start}&limit={MAX_PAGE_LIMIT}")
+            page = await self._fetch_value(request, partial(_decode_page, page_type, next_start))
+            yield page
+            next_start = page.next_start
+
+    async def _fetch_value(self, request: _Request, parse: Callable[[bytes], T]) -> T:
+        return await self._run_request(partial(self._request_value, request, parse), _Responders())
 
     async def _request_value(
-        self, path: str, parse: Callable[[bytes], T], request_body: bytes | None, server: ServerInfo
+        self, request: _Request, parse: Callable[[bytes], T], server: ServerInfo
     ) -> T:
-        response = await self._open_response(server, path, request_body=request_body)
-        return parse(await _read_body(response))
+        response = await self._open_response(request, server)
+        return parse(await _read_body(response, request.max_bytes or MAX_RESPONSE_BYTES))
 
     async def _run_request(
         self,
@@ -324,7 +372,7 @@ class ApiClient:
         except TimeoutError:
             raise UnreachableError(f"no server answered within {self._timeout_s:g} s") from None
         except UnreachableError as error:
-            if not responders.names:
+            if not responders.names or isinstance(error, MissingEvidenceError):
                 raise
             raise UnreachableError(
                 f"{self.required_agreement_count} servers must agree, but the only valid responses "
@@ -335,21 +383,21 @@ class ApiClient:
         self._servers.sort(key=lambda other: other is not server)
         return value
 
-    async def _open_response(
-        self, server: ServerInfo, path: str, offset: int = 0, request_body: bytes | None = None
-    ) -> aiohttp.ClientResponse:
-        url = build_url(server, path)
+    async def _open_response(self, request: _Request, server: ServerInfo) -> aiohttp.ClientResponse:
+        url = build_url(server, request.path)
         context = get_pinned_context(server.certificate)
-        headers = {"Range": f"bytes={offset}-"} if offset else None
-        method = "GET" if request_body is None else "POST"
+        headers = {"Range": f"bytes={request.byte_range}"} if request.byte_range else None
+        method = "GET" if request.body is None else "POST"
         response = await self._session.request(
-            method, url, data=request_body, headers=headers, ssl=context, allow_redirects=False
+            method, url, data=request.body, headers=headers, ssl=context, allow_redirects=False
         )
         status = response.status
-        if status == (HTTPStatus.PARTIAL_CONTENT if offset else HTTPStatus.OK):
+        if status == (HTTPStatus.PARTIAL_CONTENT if request.byte_range else HTTPStatus.OK):
             return response
-        body = _decode_json(await _read_body(response), ErrorResponse)
+        body = _decode_json(await _read_body(response, _MAX_ERROR_BYTES), ErrorResponse)
         message = remove_control_characters(body.message)
+        if body.error == "evidence_unreachable":
+            raise MissingEvidenceError(status, body.error, message)
         if status >= HTTPStatus.INTERNAL_SERVER_ERROR or status == HTTPStatus.TOO_MANY_REQUESTS:
             raise ConnectionError(message)
         raise ApiError(status, body.error, message)
@@ -365,18 +413,28 @@ def _describe_connect_error(server: ServerInfo, error: aiohttp.ClientConnectorEr
     return f"server {server.name} at {server.host}:{server.port}: {cause}"
 
 
-async def _read_body(response: aiohttp.ClientResponse) -> bytes:
+async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytes:
     body = BytesIO()
     async with response:
         async for chunk in response.content.iter_any():
             body.write(chunk)
-            if body.tell() > MAX_RESPONSE_BYTES:
-                raise VerificationError(f"response is larger than {MAX_RESPONSE_BYTES} bytes")
+            if body.tell() > max_bytes:
+                raise VerificationError(f"response is larger than {max_bytes} bytes")
     return body.getvalue()
 
 
 async def _close_response(response: aiohttp.ClientResponse) -> None:
     response.close()
+
+
+def _decode_page(page_type: type[PageT], start: int, data: bytes) -> PageT:
+    page = _decode_json(data, page_type)
+    item_count = len(page.entries if isinstance(page, LedgerPage) else page.subtotals)
+    if page.next_start is not None and not start < page.next_start == start + item_count:
+        raise VerificationError(
+            f"its page has start {start}, {item_count} items and next_start {page.next_start}"
+        )
+    return page
 
 
 def _decode_json(data: bytes, body_type: type[T]) -> T:

@@ -17,6 +17,7 @@ from ruvera.errors import InputError
 T = TypeVar("T")
 
 MAX_SMALL_FILE_BYTES = 2**20
+_STAGING_PREFIX = "incomplete-ruvera-"
 
 
 class _VersionedDocument(msgspec.Struct):
@@ -98,15 +99,19 @@ def lock_directory(directory: Path) -> Iterator[None]:
 def stage_directory(output_directory: Path) -> Iterator[Path]:
     """Yield a staging directory whose files move into `output_directory` on success.
 
-    `output_directory` must be missing or empty. After a failure it holds no partial output.
+    `output_directory` must be missing or empty. After a failure it holds no partial output, and
+    the staging directory of a killed process is deleted.
     """
     is_new = not output_directory.exists()
     # The root of an empty ext4 volume holds lost+found.
-    if not is_new and any(path.name != "lost+found" for path in output_directory.iterdir()):
+    paths = [] if is_new else [p for p in output_directory.iterdir() if p.name != "lost+found"]
+    if not all(path.name.startswith(_STAGING_PREFIX) for path in paths):
         raise InputError(f"output directory {output_directory} is not empty; nothing was written")
+    for path in paths:
+        shutil.rmtree(path)
     output_directory.mkdir(parents=True, exist_ok=True)
     # Staging inside the output works for a mount point and for a read-only parent.
-    staging_directory = Path(tempfile.mkdtemp(prefix="incomplete-", dir=output_directory))
+    staging_directory = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=output_directory))
     try:
         yield staging_directory
     except BaseException:

@@ -193,7 +193,8 @@ async def _check_record(
 ) -> list[Violation]:
     """Export and verify the record, which proves that the tally is the sum of the subtotals."""
     try:
-        await export_record(manifest, record_directory)
+        if entries := await export_record(manifest, record_directory):
+            return [Violation("P6", f"the record lacks the evidence of {len(entries)} subtotals")]
         verification = await asyncio.to_thread(verify_record, record_directory)
     except RuveraError as error:
         return [Violation("P6", f"the record cannot be verified: {error}")]
