@@ -2,6 +2,7 @@
 
 import math
 from copy import copy
+from functools import lru_cache
 
 from ruvera.crypto.elgamal import Ciphertext, decode_ciphertexts, sum_ciphertexts
 from ruvera.crypto.group import IDENTITY
@@ -9,6 +10,7 @@ from ruvera.election.manifest import Manifest
 
 MAX_TURNOUT_BUCKET_COUNT = 288
 _SUM_BATCH_SIZE = 64
+_CACHED_BATCH_COUNT = 16
 
 
 class EncryptedTotal:
@@ -36,11 +38,16 @@ class EncryptedTotal:
         return result
 
     def _flush_batch(self) -> None:
-        slot_count = len(self._sums)
-        items = decode_ciphertexts(b"".join(self._batch), slot_count * len(self._batch))
-        items.extend(self._sums)
-        self._sums = tuple(sum_ciphertexts(items[slot::slot_count]) for slot in range(slot_count))
+        batch_sums = _sum_batch(tuple(self._batch), len(self._sums))
+        self._sums = tuple(map(sum_ciphertexts, zip(self._sums, batch_sums, strict=True)))
         self._batch = []
+
+
+# The committed state sums the same batches as the speculative one, shortly afterwards.
+@lru_cache(maxsize=_CACHED_BATCH_COUNT)
+def _sum_batch(batch: tuple[bytes, ...], slot_count: int) -> tuple[Ciphertext, ...]:
+    items = decode_ciphertexts(b"".join(batch), slot_count * len(batch))
+    return tuple(sum_ciphertexts(items[slot::slot_count]) for slot in range(slot_count))
 
 
 class TurnoutHistogram:
