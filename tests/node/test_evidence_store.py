@@ -16,7 +16,7 @@ from ruvera.runtime import DeleteRange, Put, Table
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.support.elections import OFFICER_KEY
-from tests.support.ledgers import add_signature
+from tests.support.ledgers import add_signature, create_subtotal
 
 CLUSTER_ID = b"c" * 32
 DELETE_ALL_EVIDENCE = DeleteRange(Table.EVIDENCE, b"", b"\xff" * 80)
@@ -70,6 +70,17 @@ def record_acknowledgements(election):
 
     election.world.message_filters.append(record_message)
     return acknowledgements
+
+
+def test_no_subtotal_is_attested_with_a_voter_whose_key_can_still_change(election):
+    open_cluster(election, 1)
+    context = election.world.hosts[0].program.context
+    voters = context.state.open_clusters[CLUSTER_ID].reserved_voters
+    subtotal = create_subtotal(context.state.election_key, CLUSTER_ID, voters, [0], election.rng)
+    assert store.attest_subtotal(context, subtotal, bytes(32))
+    for fields in ({"voter_indexes": (*voters, 0)}, {"cluster_id": bytes(32)}):
+        with pytest.raises(VerificationError, match="does not reserve"):
+            store.attest_subtotal(context, replace(subtotal, **fields), bytes(32))
 
 
 def has_valid_copy(host, entry):

@@ -87,7 +87,7 @@ class StatementExchange:
     def send_statements(self) -> None:
         """Update the drafts, and send the statements, requests and entries that are due."""
         runtime, replica = self._context.runtime, self._context.replica
-        # A server that the leader cannot hear is not live, but a closing quorum may need it.
+        # A server that the leader cannot hear is not live, but a quorum may need it.
         if not replica.is_ready or replica.leader_index is None:
             return
         now_s = runtime.get_monotonic_s()
