@@ -22,7 +22,7 @@ from tests.support.ledgers import LedgerBuilder
 from tests.support.records import commit_subtotal, create_evidence
 
 PAGE_SIZE = 4
-ROLL_PART_BYTES = 1000
+ROLL_PART_BYTES = 400
 MIB = 2**20
 
 
