@@ -43,7 +43,7 @@ def test_double_invalid_and_late_votes_get_their_own_outcomes(tmp_path):
     rows[21] = replace(rows[21], arrival_s=8)
     rows.append(replace(rows[0], choice=1 - rows[0].choice))
     result = run_scenario(Scenario(rows=rows, server_count=3, close_s=6), tmp_path)
-    expected_reasons = {"saved": 20, "already_voted": 1, "invalid_ballot": 1, "closed": 1}
+    expected_reasons = {"saved": 20, "already_voted": 1, "invalid_ballot": 1, "too_late": 1}
     assert result.summary["reasons"] == expected_reasons
     assert (result.summary["stored_ballot_count"], result.summary["violations"]) == (20, [])
 

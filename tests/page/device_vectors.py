@@ -137,7 +137,7 @@ def record_lobby(recorder: Recorder) -> None:
     recorder.add_valid("repeated refusal", *[frames.Refused(frames.RefusalReason.NOT_OPEN)] * 2)
     recorder.add_invalid("unknown tag", ["unknown"])
     recorder.add_invalid("missing field", ["waiting", 1])
-    recorder.add_invalid("extra field", ["waiting", 1, True, "idle", 1])
+    recorder.add_invalid("extra field", ["waiting", 1, True, "idle", 1, 1])
     recorder.add_invalid("delay out of range", ["retry_after", 60_001])
     recorder.add_invalid("truncated array", msgspec.Raw(b"\xdd\xff\xff\xff\xff"))
     recorder.add_invalid("request before the roster", frames.Poll(cluster.cluster_id))
@@ -191,8 +191,12 @@ def record_welcomes(recorder: Recorder) -> None:
     recorder.add_valid("reissued code", *[create_welcome(ledger)] * 2)
     ledger.end_grace()
     begin_voter(closes_at_s - 10)
-    recorder.add_valid("end of the grace", replace(grace, grace_entry=prove_last_entry()))
-    recorder.add_valid("proven refusal", replace(refusal, entry=prove_last_entry()), choice=1)
+    ended = replace(grace, grace_entry=prove_last_entry())
+    refusal = replace(refusal, entry=prove_last_entry())
+    recorder.add_valid("one end of the grace", ended)
+    recorder.add_valid("end of the grace", ended, ended)
+    recorder.add_valid("one proven refusal", refusal, choice=1)
+    recorder.add_valid("proven refusal", refusal, refusal, choice=1)
 
 
 def record_grants(recorder: Recorder) -> None:
@@ -250,6 +254,8 @@ def record_complete_round(recorder: Recorder) -> None:
     recorder.add_invalid("request for another cluster", frames.Poll(bytes(32)))
     recorder.add_valid("poll after the deal", poll)
     recorder.add_valid("proposal", proposal)
+    heartbeat = frames.Waiting(5000, False, default_next_frame_ms=500)
+    recorder.add_valid("proposal after an announced frame interval", heartbeat, proposal)
     recorder.add_valid("proposal after a dissolve", dissolve, proposal)
     recorder.add_valid("wrong challenge", replace(proposal, challenge=bytes(16)))
     recorder.add_invalid("short challenge", replace(proposal, challenge=proposal.challenge[1:]))
@@ -350,7 +356,10 @@ def record_late_deal(recorder: Recorder) -> None:
     recorder.add_valid("exclusion without a certificate", cluster.build_exclusion(), choice=2)
     recorder.add_valid("exclusion after the choice was erased", exclusion)
     recorder.ledger.close_election()
-    recorder.add_valid("exclusion by the close", cluster.build_exclusion(), choice=2)
+    recorder.add_invalid("exclusion by the close", cluster.build_exclusion())
+    closed = frames.Refused(frames.RefusalReason.CLOSED, cluster.build_exclusion().entry)
+    recorder.add_valid("one close after the deal", closed, choice=2)
+    recorder.add_valid("close after the deal", closed, closed, choice=2)
 
 
 def record_aborts(recorder: Recorder) -> None:

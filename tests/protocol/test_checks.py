@@ -131,6 +131,8 @@ def test_end_of_the_grace_closes_an_idle_ballot_but_ends_no_seat(cluster):
     welcome = encode(create_welcome(ledger, grace_entry=ledger.prove_entry(len(ledger.log) - 1)))
     assert device.handle_frame(welcome).result is None
     device.open()
+    assert device.handle_frame(welcome).result is None
+    device.gateway_name = "a second server"
     assert device.handle_frame(welcome).result.reason == "closed"
 
 

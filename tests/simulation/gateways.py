@@ -43,7 +43,9 @@ class RawDevice:
 
 def create_open(election: SimulatedElection, voter_index: int) -> frames.Open:
     """Return the Open frame of `voter_index`."""
-    return frames.Open(frames.PROTOCOL_VERSION, election.manifest.digest, voter_index)
+    roll = election.configuration.roll
+    voter_key = roll.get_public_key(voter_index) if voter_index < roll.size else bytes(32)
+    return frames.Open(frames.PROTOCOL_VERSION, election.manifest.digest, voter_index, voter_key)
 
 
 def limit_capacity(

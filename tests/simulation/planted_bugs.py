@@ -46,7 +46,7 @@ def issue_receipt_for_rejected_entry() -> Patch:
         original(gateway, index, entry, verdict)
         context = gateway._context
         for voter in entry.subtotal.voter_indexes if isinstance(entry, SubtotalCommitted) else ():
-            for cast in list(gateway._casts_by_voter.get(voter, ())):
+            for cast in list(gateway._sessions.casts_by_voter.get(voter, ())):
                 proven = context.replica.prove_entry(index)
                 receipt = Receipt(RECEIPT_VERSION, context.manifest.digest, voter, proven)
                 cast.session.finish(frames.Counted(receipt))

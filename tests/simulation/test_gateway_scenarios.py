@@ -79,10 +79,9 @@ def test_open_page_is_told_of_each_period_with_its_proof(election):
 def test_welcome_has_the_receipt_of_a_counted_voter_and_no_key_outside_the_roll(election):
     wait_for_receipts(election, election.add_devices(20))
     election.world.run_for(1)
-    counted, uncounted, unknown = (
-        RawDevice(election, 1, create_open(election, index)).received[0]
-        for index in (0, 20, 2**31 - 1)
-    )
+    pages = [RawDevice(election, 1, create_open(election, index)) for index in (0, 20, 2**31 - 1)]
+    election.world.run_for(0.5)
+    counted, uncounted, unknown = (page.received[0] for page in pages)
     assert (counted.receipt.voter_index, uncounted.receipt) == (0, None)
     assert uncounted.voter_key == election.configuration.roll.get_public_key(20)
     assert (unknown.voter_key, unknown.receipt) == (None, None)

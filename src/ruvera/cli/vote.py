@@ -145,7 +145,7 @@ def _print_result(
 ) -> None:
     summary = None if result.receipt is None else summarize_receipt(manifest, result.receipt)
     message = result.message
-    if result.reason in ("not_open", "closed"):
+    if result.reason in ("not_open", "closed", "too_late"):
         message += (
             f" The voting period is {format_time(manifest.opens_at_s)}"
             f" to {format_time(closes_at_s)}."

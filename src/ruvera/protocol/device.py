@@ -7,14 +7,13 @@ from dataclasses import replace
 from enum import Enum
 from random import Random
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from ruvera.crypto.channel import EXCHANGE_KEY_SIZE, ExchangeKey
 from ruvera.crypto.elgamal import Opening
 from ruvera.crypto.group import Point
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.credentials import Credential
-from ruvera.election.entries import ElectionClosed
 from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import (
@@ -46,6 +45,8 @@ from ruvera.serialization import encode
 CAST_TIMEOUT_S = 285.0
 # An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 QUEUED_SLACK_S = 5.0
+# From an honest server, each of these shows that the voter's cluster never opened or has ended.
+_REFUSALS_AFTER_DEAL = (RefusalReason.WRONG_CODE, RefusalReason.CLOSED)
 
 
 class Stage(Enum):
@@ -108,6 +109,7 @@ class Device:
         self._refusing_servers: defaultdict[RefusalReason, set[str]] = defaultdict(set)
         self._response_time_ms = 0
         self._dealt_at_s = 0.0
+        self._default_next_frame_s = DEFAULT_NEXT_FRAME_S
 
     @property
     def commitment_digests(self) -> tuple[bytes, ...]:
@@ -181,12 +183,13 @@ class Device:
     def build_open(self) -> bytes:
         """Return the first frame of a connection without a Hello. It has nothing of the choice."""
         version, digest = frames.PROTOCOL_VERSION, self._manifest.digest
-        return encode(frames.Open(version, digest, self._state.voter_index))
+        voter_key = self._voter_key.public_key
+        return encode(frames.Open(version, digest, self._state.voter_index, voter_key))
 
     def build_hello(self, response_time_ms: int) -> bytes:
         """Return the frame that starts the attempt on a connection. The coordinator sizes its wait
         for this device's deal by `response_time_ms`."""
-        self._response_time_ms = response_time_ms
+        self._response_time_ms, self._default_next_frame_s = response_time_ms, DEFAULT_NEXT_FRAME_S
         attempt, wait_s = self._get_attempt(), self.get_cast_duration_s()
         seated_s = min(wait_s, max(self.wall_clock() - self._dealt_at_s, 0.0))
         hello = frames.Hello(
@@ -208,6 +211,7 @@ class Device:
             case frames.Counted():
                 return self._handle_receipt(frame.receipt)
             case frames.Waiting():
+                self._default_next_frame_s = frame.default_next_frame_ms / 1000
                 slack_s = QUEUED_SLACK_S if frame.reason is WaitReason.QUEUED else 0.0
                 return Step(
                     frames=(encode(frames.Present()),) if frame.is_reply_required else (),
@@ -223,8 +227,10 @@ class Device:
         if not self.can_build_hello:
             raise VerificationError("the server sent a cluster's frame before the device's join")
         if isinstance(frame, frames.Roster):
-            return self._handle_roster(frame)
-        return self._handle_request(frame)
+            step = self._handle_roster(frame)
+        else:
+            step = self._handle_request(frame)
+        return structs.replace(step, next_frame_s=self._default_next_frame_s)
 
     def give_up(self) -> Step:
         """End the cast at the client's own deadline."""
@@ -260,12 +266,11 @@ class Device:
         # A join may already hold a seat, so only the answer to its Hello can end it.
         if state.attempt is None or not self.is_casting:
             period = verify_period(manifest, welcome.grace_entry, self._closes_at_s)
-            is_late = period is Period.GRACE and self._has_begun_late(welcome)
-            # One server may omit the extension that superseded this grace.
-            if is_late and not self._confirm_refusal(RefusalReason.CLOSED):
-                return Step(retry_after_s=0.0)
-            if is_late or period is Period.CLOSED:
-                return self._refuse(RefusalReason.CLOSED, welcome.period)
+            # One server may omit the voter's receipt, or the extension that superseded the grace.
+            if period is Period.CLOSED:
+                return self._refuse_if_confirmed(RefusalReason.CLOSED, welcome.period)
+            if period is Period.GRACE and self._has_begun_late(welcome):
+                return self._refuse_if_confirmed(RefusalReason.TOO_LATE, welcome.period)
         if state.attempt is None and (not is_own_key or welcome.period is Period.BEFORE_OPENING):
             reason = RefusalReason.NOT_OPEN if is_own_key else RefusalReason.WRONG_CODE
             if not self._confirm_refusal(reason):
@@ -394,8 +399,6 @@ class Device:
         is_exposed = is_exposed_by(manifest, state.voter_index, seat, entry, frame.certificate)
         state.exposure_count += is_exposed
         state.attempt = None
-        if isinstance(entry, ElectionClosed):
-            return self._finish_cast("closed")
         if not state.encrypted_choice:
             return self._finish_cast("no_receipt")
         # A cast that was made after this join has not used its own sum yet.
@@ -408,18 +411,21 @@ class Device:
     def _handle_refusal(self, frame: frames.Refused) -> Step:
         attempt = self._state.attempt
         is_seated = attempt is not None and attempt.seat is not None
-        if is_seated and frame.reason is not RefusalReason.WRONG_CODE:
-            # Only an exclusion or a replaced code shows that a dealt ballot will not be counted.
+        if is_seated and frame.reason not in _REFUSALS_AFTER_DEAL:
             raise VerificationError(f"unproven refusal after the deal: {frame.reason.value}")
-        if frame.reason is RefusalReason.CLOSED:
-            if verify_period(self._manifest, frame.entry, self._closes_at_s) is not Period.CLOSED:
-                raise VerificationError("unproven refusal: no ledger entry ends the grace")
-        elif not self._confirm_refusal(frame.reason):
+        if frame.reason is RefusalReason.CLOSED and (
+            verify_period(self._manifest, frame.entry, self._closes_at_s) is not Period.CLOSED
+        ):
+            raise VerificationError("unproven refusal: no ledger entry ends the grace")
+        return self._refuse_if_confirmed(frame.reason)
+
+    def _refuse_if_confirmed(self, reason: RefusalReason, period: Period | None = None) -> Step:
+        if not self._confirm_refusal(reason):
             return Step(retry_after_s=0.0)
-        return self._refuse(frame.reason)
+        return self._refuse(reason, period)
 
     def _confirm_refusal(self, reason: RefusalReason) -> bool:
-        """Count one server's unproven refusal, and return whether to accept it."""
+        """Count one server's refusal, and return whether an honest server is among those."""
         manifest, servers = self._manifest, self._refusing_servers[reason]
         servers.add(self.gateway_name)
         return (
@@ -452,5 +458,7 @@ class Device:
 
     def _finish_cast(self, reason: str) -> Step:
         self._state.erase_cast()
+        if reason == RefusalReason.CLOSED.value:
+            self._state.attempt = None  # No seat can still be counted.
         self.is_casting = False
         return Step(encode(self._state), result=build_result(reason))

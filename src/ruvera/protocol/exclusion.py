@@ -1,7 +1,7 @@
 """Whether the ledger entry that ends a seat leaves its ballot in a possibly released sum."""
 
 from ruvera.election.cluster import verify_dissolve_proof
-from ruvera.election.entries import ClusterAborted, ElectionClosed, Entry, SubtotalCommitted
+from ruvera.election.entries import ClusterAborted, Entry, SubtotalCommitted
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.device_state import Seat
@@ -19,8 +19,6 @@ def is_exposed_by(
     """
     cluster = seat.cluster
     match entry:
-        case ElectionClosed():
-            return True
         case ClusterAborted() if entry.cluster_id == cluster.cluster_id:
             if entry.dissolve_proof is None:
                 return True

@@ -99,8 +99,8 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
     `period` and `time_until_close_ms`, which is negative after the closing time, are the gateway's
     unproven statements. `voter_key` is None for an index without a key, and is otherwise proven by
     `roll_proof` or the officer's `grants`. `extension` is the officer's latest signed extension.
-    `opening_entry` is ElectionOpened. `grace_entry` is GraceEnded or ElectionClosed if the ledger
-    has one, or else the GraceStarted of a running grace.
+    `opening_entry` is ElectionOpened. `grace_entry` is GraceEnded or ElectionClosed once the voter
+    can no longer be counted, and before that the GraceStarted of the grace.
     """
 
     next_frame_ms: DelayMs
@@ -181,7 +181,7 @@ class Counted(Record, frozen=True, tag="counted"):
 
 
 class RefusalReason(Enum):
-    """Why a gateway ends a cast without a receipt."""
+    """Why a cast ends without a receipt. The device itself derives TOO_LATE from a Welcome."""
 
     UNSUPPORTED_VERSION = "unsupported_version"
     WRONG_ELECTION = "wrong_election"
@@ -190,11 +190,16 @@ class RefusalReason(Enum):
     INVALID_BALLOT = "invalid_ballot"
     NOT_OPEN = "not_open"
     CLOSED = "closed"
+    TOO_LATE = "too_late"
     TOO_FEW_VOTERS = "too_few_voters"
 
 
 class Refused(Record, frozen=True, tag="refused"):
-    """A final refusal. CLOSED needs `entry`, which is GraceEnded or ElectionClosed."""
+    """A final refusal.
+
+    CLOSED states that the voter is not counted and that no open cluster reserves the voter. It
+    needs `entry`, which is GraceEnded or ElectionClosed.
+    """
 
     reason: RefusalReason
     entry: ProvenEntry | None = None
@@ -221,22 +226,31 @@ class WaitReason(Enum):
 
 
 class Waiting(Record, frozen=True, tag="waiting"):
-    """A heartbeat. A device answers with Present if `is_reply_required`."""
+    """A heartbeat. A device answers with Present if `is_reply_required`.
+
+    Until the next Hello, `default_next_frame_ms` replaces DEFAULT_NEXT_FRAME_S.
+    """
 
     next_frame_ms: DelayMs
     is_reply_required: bool
     reason: WaitReason = WaitReason.LOBBY
+    default_next_frame_ms: DelayMs = int(1000 * DEFAULT_NEXT_FRAME_S)
 
 
 # Frames from the device.
 
 
 class Open(Record, frozen=True, tag="open"):
-    """The first frame of a connection that precedes the cast, or that lacks the election key."""
+    """The first frame of a connection that precedes the cast, or that lacks the election key.
+
+    `voter_key` is the public key of the device's code. It shows the gateway whether the device will
+    read the Welcome as a refusal.
+    """
 
     version: Index
     manifest_digest: Bytes32
     voter_index: Index
+    voter_key: bytes = b""
 
 
 class Hello(Record, frozen=True, tag="hello"):

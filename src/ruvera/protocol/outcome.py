@@ -47,10 +47,16 @@ _RESULTS = {
         "weakens its secrecy a little. Vote again while voting is open.",
     ),
     "closed": (Outcome.CLOSED, "Voting has closed. This ballot is not saved."),
+    "too_late": (
+        Outcome.CLOSED,
+        "Voting has closed, so no new ballot can be cast. A ballot that another device cast in "
+        "time with this code may still be counted: check again in a few minutes.",
+    ),
     "not_open": (Outcome.REJECTED, "Voting has not opened yet. This ballot is not saved."),
     "wrong_code": (
         Outcome.REJECTED,
-        "This voting code is not on the roll of this election, or has been replaced.",
+        "This voting code is not on the roll of this election, or has been replaced. "
+        "This ballot is not saved.",
     ),
     "invalid_ballot": (Outcome.REJECTED, "The ballot is invalid: its proof does not verify."),
     "wrong_election": (Outcome.REJECTED, "The server runs an election with another manifest."),

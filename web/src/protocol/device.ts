@@ -31,6 +31,7 @@ import { isExposedBy } from "./exclusion.ts";
 import {
   type ClusterRequest,
   decodeServerFrame,
+  DEFAULT_NEXT_FRAME_MS,
   type DeviceFrame,
   type Excluded,
   type Period,
@@ -49,6 +50,8 @@ import { type BallotStatus, verifyPeriod, verifyWelcome } from "./welcome.ts";
 export const CAST_TIMEOUT_MS = 285_000;
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
+// From an honest server, each of these shows that the voter's cluster never opened or has ended.
+const REFUSALS_AFTER_DEAL: readonly RefusalReason[] = ["wrong_code", "closed"];
 
 export type Stage = "idle" | "joined" | "dealt" | "confirmed" | "released" | "saved";
 export type FailureReason = RefusalReason | "no_receipt" | "exposed";
@@ -97,6 +100,7 @@ export class Device {
   #preparedJoin: PreparedJoin | null = null;
   #responseTimeMs = 0;
   #dealtAtMs = 0;
+  #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
 
   constructor(
     private readonly manifest: Manifest,
@@ -211,18 +215,20 @@ export class Device {
 
   /** Returns the first frame of a connection without a Hello. It has nothing of the choice. */
   buildOpen(): DeviceFrame {
-    const { voterIndex } = this.credential;
+    const { voterIndex, signingKey } = this.credential;
     return {
       tag: "open",
       version: PROTOCOL_VERSION,
       manifestDigest: this.manifest.digest,
       voterIndex,
+      voterKey: signingKey.publicKey,
     };
   }
 
   /** Returns the frame that starts the attempt on a connection. */
   buildHello(responseTimeMs: number): DeviceFrame {
     this.#responseTimeMs = responseTimeMs;
+    this.#defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
     const { attempt } = this.#state;
     if (!attempt) throw new Error("the device has no cast in progress");
     const earlierWaitMs = this.getCastDurationMs();
@@ -248,6 +254,7 @@ export class Device {
       case "counted":
         return this.#acceptReceipt(frame.receipt, null);
       case "waiting":
+        this.#defaultNextFrameMs = frame.defaultNextFrameMs;
         return {
           frame: frame.isReplyRequired ? { tag: "present" } : null,
           nextFrameMs: frame.nextFrameMs + (frame.reason === "queued" ? QUEUED_SLACK_MS : 0),
@@ -265,8 +272,10 @@ export class Device {
     if (!this.isActive || !attempt || !this.election) {
       throw new VerificationError("the server sent a cluster's frame before the device's join");
     }
-    if (frame.tag === "roster") return this.#handleRoster(this.election, attempt, frame);
-    return this.#handleRequest(this.election, attempt, frame);
+    const step = await (frame.tag === "roster"
+      ? this.#handleRoster(this.election, attempt, frame)
+      : this.#handleRequest(this.election, attempt, frame));
+    return { ...step, nextFrameMs: this.#defaultNextFrameMs };
   }
 
   /** Verifies and stores `receipt`, and erases the choice and every secret of the attempt. */
@@ -317,10 +326,11 @@ export class Device {
     // A join may already hold a seat, so only the answer to its Hello can end it.
     if (!this.#state.attempt || !this.isActive) {
       const provenPeriod = await verifyPeriod(manifest, welcome.graceEntry, this.#closesAtS);
-      const isLate = provenPeriod === "grace" && this.#hasBegunLate(welcome);
-      // One server may omit the extension that superseded this grace.
-      if (isLate && !this.#confirmRefusal("closed")) return { retryAfterMs: 0 };
-      if (isLate || provenPeriod === "closed") return this.#refuse("closed", period);
+      // One server may omit the voter's receipt, or the extension that superseded the grace.
+      if (provenPeriod === "closed") return this.#refuseIfConfirmed("closed", period);
+      if (provenPeriod === "grace" && this.#hasBegunLate(welcome)) {
+        return this.#refuseIfConfirmed("too_late", period);
+      }
     }
     if (!this.#state.attempt && (!isOwnKey || period === "before_opening")) {
       refusal = isOwnKey ? "not_open" : "wrong_code";
@@ -392,7 +402,6 @@ export class Device {
     const isExposed = await isExposedBy(state.voter_index, seat, entry, frame.certificate);
     state.exposure_count += Number(isExposed);
     state.attempt = null;
-    if (entry.tag === "election_closed") return this.#finishCast("closed");
     if (this.#choice === null) return this.#finishCast("no_receipt");
     // A cast that was made after this join has not used its own sum yet.
     const hasUsedCast = isExposed && this.#isFromThisCast(computeCommitmentDigest(join.ballot));
@@ -404,19 +413,23 @@ export class Device {
   }
 
   async #handleRefusal({ reason, entry }: Refused): Promise<Step> {
-    if (this.#state.attempt?.seat && reason !== "wrong_code") {
-      // Only an exclusion or a replaced code shows that a dealt ballot will not be counted.
+    if (this.#state.attempt?.seat && !REFUSALS_AFTER_DEAL.includes(reason)) {
       throw new VerificationError(`unproven refusal after the deal: ${reason}`);
     }
-    if (reason !== "closed") {
-      if (!this.#confirmRefusal(reason)) return { retryAfterMs: 0 };
-    } else if ((await verifyPeriod(this.manifest, entry, this.#closesAtS)) !== "closed") {
+    if (
+      reason === "closed" &&
+      (await verifyPeriod(this.manifest, entry, this.#closesAtS)) !== "closed"
+    ) {
       throw new VerificationError("unproven refusal: no ledger entry ends the grace");
     }
-    return this.#refuse(reason, null);
+    return this.#refuseIfConfirmed(reason, null);
   }
 
-  /** Counts one server's unproven refusal, and returns whether to accept it. */
+  #refuseIfConfirmed(reason: RefusalReason, period: Period | null): Step {
+    return this.#confirmRefusal(reason) ? this.#refuse(reason, period) : { retryAfterMs: 0 };
+  }
+
+  /** Counts one server's refusal, and returns whether an honest server is among those. */
   #confirmRefusal(reason: RefusalReason): boolean {
     const { faultLimit, servers } = this.manifest;
     const names = new Set(this.#refusingServers.get(reason)).add(this.gatewayName);
@@ -445,6 +458,7 @@ export class Device {
     this.#choice = null;
     this.isActive = false;
     eraseCast(this.#state);
+    if (reason === "closed") this.#state.attempt = null; // No seat can still be counted.
     return { state: encodeDeviceState(this.#state), result: { reason } };
   }
 }

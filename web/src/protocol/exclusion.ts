@@ -18,7 +18,6 @@ export async function isExposedBy(
   certificate: Certificate | null,
 ): Promise<boolean> {
   const { cluster } = seat;
-  if (entry.tag === "election_closed") return true;
   if (entry.tag === "cluster_aborted" && equalBytes(entry.clusterId, cluster.clusterId)) {
     return !(await isDissolved(cluster, entry.dissolveProof));
   }

@@ -100,6 +100,7 @@ const RefusalReason = z.enum([
   "invalid_ballot",
   "not_open",
   "closed",
+  "too_late",
   "too_few_voters",
 ]);
 export type RefusalReason = z.output<typeof RefusalReason>;
@@ -138,6 +139,7 @@ const ServerFrame = z.union([
     nextFrameMs: DelayMs,
     isReplyRequired: z.boolean(),
     reason: WaitReason,
+    defaultNextFrameMs: DelayMs,
   }),
   Welcome,
   Roster,
@@ -167,6 +169,7 @@ const DeviceFrame = z.union([
     version: Index,
     manifestDigest: Bytes32,
     voterIndex: Index,
+    voterKey: Bytes32,
   }),
   defineRecord({
     tag: z.literal("hello"),

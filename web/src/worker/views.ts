@@ -22,7 +22,6 @@ export interface ReceiptView {
 /** "closed" and "revoked" end a cast, whereas "ended" is what a member without a cast sees. */
 export type PageFailure =
   | Exclude<FailureReason, "wrong_code">
-  | "too_late"
   | "ended"
   | "revoked"
   | "storage"

@@ -109,7 +109,7 @@ test("casts on the connection that it opened ten minutes earlier, and stores not
   expect(await client.open()).toMatchObject({ period: "open", receipt: null, refusal: null });
   for (let index = 0; index < 15; index++) {
     await vi.advanceTimersByTimeAsync(40_000);
-    sockets[0]?.deliverFrame(encode(["waiting", 45_000, false, "idle"]));
+    sockets[0]?.deliverFrame(encode(["waiting", 45_000, false, "idle", 1250]));
   }
   expect(save).toHaveBeenCalledOnce();
   expect(await client.cast(1, options)).toEqual({ reason: "too_few_voters" });

@@ -24,15 +24,25 @@ class RefusalError(VerificationError):
         self.reason = reason
 
 
-def get_final_index(state: ElectionState) -> int | None:
-    """Return the index of an entry after which no cluster can open, if the ledger has one."""
+def get_final_index(state: ElectionState, voter_index: int) -> int | None:
+    """Return the index of the entry after which no cluster opens, unless one reserves the voter.
+
+    A voter who has such an index and no receipt will never be counted.
+    """
+    if state.get_reserving_cluster(voter_index) is not None:
+        return None
     return state.closed_index or state.grace_ended_index
 
 
-def build_refusal(context: NodeContext, reason: RefusalReason) -> Refused:
+def build_refusal(context: NodeContext, reason: RefusalReason, voter_index: int) -> Refused:
     """Return the frame for `reason`, with proof that voting is over if it is."""
-    index = get_final_index(context.state) if context.replica.is_ready else None
+    index = get_final_index(context.state, voter_index) if context.replica.is_ready else None
     return Refused(reason, None if index is None else context.replica.prove_entry(index))
+
+
+def are_amendments_final(context: NodeContext, clock: ElectionClock) -> bool:
+    """Return whether no later entry can grant a code or extend the voting period."""
+    return context.replica.is_ready and clock.period is Period.CLOSED
 
 
 def _verify_election(context: NodeContext, frame: Open | Hello) -> None:
@@ -54,8 +64,6 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
         voter_key = context.electorate.get_public_key(header.voter_index)
         return verify_header(context.manifest, header, voter_key)
     except VerificationError as error:
-        if not context.replica.is_live:
-            raise UndecidedError from error  # This server may lack the grant of a new code.
         raise RefusalError(RefusalReason.WRONG_CODE) from error
 
 
@@ -69,13 +77,21 @@ def verify_open(context: NodeContext, clock: ElectionClock, frame: Open) -> None
     """Verify `frame`, and that this server's Welcome would tell the device the true state."""
     _verify_election(context, frame)
     _verify_period_is_known(clock)
-    if context.replica.is_ready and clock.period is Period.CLOSED:
+    if are_amendments_final(context, clock):
         return
-    # A stale ledger may lack an extension or a new code, so its Welcome could refuse a voter.
     # Without GraceStarted, it would let a newcomer cast after the closing time.
     is_unproven = clock.period is Period.GRACE and context.state.grace_started_index is None
     if is_unproven or not context.replica.is_live:
         raise UndecidedError
+
+
+def may_welcome_refuse(context: NodeContext, clock: ElectionClock, frame: Open) -> bool:
+    """Return whether the device may read the Welcome as a refusal that an amendment reverses."""
+    if are_amendments_final(context, clock):
+        return False
+    has_key = context.state.amendments.has_key(frame.voter_index)
+    is_own_key = has_key and context.electorate.get_public_key(frame.voter_index) == frame.voter_key
+    return not is_own_key or clock.period is Period.GRACE
 
 
 def verify_period(clock: ElectionClock) -> None:

@@ -46,12 +46,10 @@ class AdmissionQueue:
             if not self._casts:
                 self._pop_times_s.clear()
 
-    def pop_first(self, now_s: float) -> Cast:
-        """Remove and return the next cast to serve."""
-        cast = self._casts[0]
+    def serve_first(self, now_s: float) -> Cast:
+        """Return the next cast to serve, which leaves the queue when its session changes state."""
         self._pop_times_s.append(now_s)
-        self.discard_cast(cast)
-        return cast
+        return self._casts[0]
 
     def get_last(self) -> Cast:
         """Return the cast that would be served last."""

@@ -1,6 +1,6 @@
 """The casts that a gateway serves: it relays their frames, and its ledger gives their outcome."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import get_args
 
@@ -14,14 +14,25 @@ from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.gateway.admission import build_refusal, get_final_index
+from ruvera.node.gateway.availability import Availability
 from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.member_relay import MemberRelay
+from ruvera.node.gateway.session_state import State
 from ruvera.node.gateway.ticket_sender import TicketSender
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
+from ruvera.node.timing import (
+    ARRIVAL_SPREAD_S,
+    DEVICE_TIMEOUT_S,
+    LOBBY_TIMEOUT_S,
+    PEER_TIMEOUT_S,
+    ROUND_TIMEOUT_S,
+    TICK_INTERVAL_S,
+)
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import extract_certificate
+from ruvera.protocol.frames import RefusalReason
 from ruvera.serialization import Decoder, encode
 
 
@@ -39,11 +50,12 @@ class _Attempt:
     cast: Cast
     relay: MemberRelay
     tickets: TicketSender
-    is_ending: bool = False
+    # The cluster that seats or reserves the voter.
+    cluster_id: bytes | None = None
 
 
 class AdmittedCasts:
-    """Calls `on_exclusion` for a cast whose attempt has ended while its session stays open."""
+    """Advances a cast on its own deadline, and on each event that concerns it."""
 
     def __init__(
         self,
@@ -51,15 +63,19 @@ class AdmittedCasts:
         placement: Placement,
         evidence: EvidenceFetcher,
         rosters: RosterCache,
-        on_exclusion: Callable[[Cast], None],
+        availability: Availability,
     ) -> None:
         self._context = context
+        self._runtime = context.runtime
         self._placement = placement
         self._evidence = evidence
         self._rosters = rosters
-        self._on_exclusion = on_exclusion
+        self._availability = availability
         self._live_clock = LiveClock(context)
+        self._deadlines = Deadlines(context.runtime, self._advance_attempt)
         self._attempts: dict[bytes, _Attempt] = {}
+        self._casts_by_cluster: dict[bytes, list[Cast]] = {}
+        self._server_view: object = None
         context.runtime.subscribe(ForwardRequest, self._handle_request)
 
     def __len__(self) -> int:
@@ -71,24 +87,21 @@ class AdmittedCasts:
 
     def add_cast(self, cast: Cast) -> None:
         """Find a seat for the verified `cast`, or reconnect it to its cluster."""
-        context, cluster_id = self._context, cast.hello.cluster_id
-        relay = MemberRelay(context, self._live_clock, cast.voter_index, cast.join_id, cluster_id)
-        tickets = TicketSender(context, self._placement, cast)
+        relay = MemberRelay(self._context, self._live_clock, cast)
+        tickets = TicketSender(self._context, self._placement, cast)
         attempt = self._attempts[cast.join_id] = _Attempt(cast, relay, tickets)
-        if context.replica.is_live:
-            self._advance_attempt(attempt, self._live_clock.get_time_s())
+        self._advance_attempt(attempt)
 
-    def discard_cast(self, cast: Cast) -> None:
-        """Remove `cast` if it is admitted."""
-        attempt = self._attempts.pop(cast.join_id, None)
-        if attempt is None or attempt.relay.cluster_id is not None:
-            return
-        runtime = self._context.runtime
-        if runtime.get_monotonic_s() - cast.arrived_s < DEVICE_TIMEOUT_S:
+    def remove_cast(self, cast: Cast) -> None:
+        """Remove the admitted `cast`, and its ticket."""
+        attempt = self._attempts.pop(cast.join_id)
+        self._deadlines.discard_item(attempt)
+        self._set_cluster(attempt, None)
+        if self._runtime.get_monotonic_s() - cast.arrived_s < DEVICE_TIMEOUT_S:
             attempt.tickets.withdraw()
         else:
             # A device changes its gateway after a long wait, and must not miss the last roster.
-            runtime.call_later(PEER_TIMEOUT_S, attempt.tickets.withdraw)
+            self._runtime.call_later(PEER_TIMEOUT_S, attempt.tickets.withdraw)
 
     def forward_reply(self, cast: Cast, cluster_id: bytes, frame: bytes) -> None:
         """Pass the device's `frame` to the coordinator, if `cast` has a seat in `cluster_id`."""
@@ -103,55 +116,117 @@ class AdmittedCasts:
         coordinators = [item.relay.coordinator for item in attempts if item.relay.cluster_id]
         return 2 * sum(server in lagging_servers for server in coordinators) > len(coordinators)
 
-    def advance_casts(self) -> None:
-        """Act on the ledger's state of every cast. Call it on every tick."""
-        live_time_s = self._live_clock.get_time_s()
-        if self._context.replica.is_live:
-            for attempt in list(self._attempts.values()):
-                self._advance_attempt(attempt, live_time_s)
+    def advance_casts(self, casts: Iterable[Cast]) -> None:
+        """Act on the current state of those of `casts` that are admitted."""
+        for cast in list(casts):
+            if attempt := self._attempts.get(cast.join_id):
+                self._advance_attempt(attempt)
 
-    def _advance_attempt(self, attempt: _Attempt, live_time_s: float) -> None:
-        context, cast, relay = self._context, attempt.cast, attempt.relay
-        state = context.state
-        cluster_id = relay.cluster_id or state.get_reserving_cluster(cast.voter_index)
+    def advance_cluster(self, cluster_id: bytes) -> None:
+        """Act on an entry of `cluster_id`."""
+        if casts := self._casts_by_cluster.get(cluster_id):
+            self.advance_casts(casts)
+
+    def check_servers(self) -> None:
+        """Advance every cast if a server has failed or returned. Call it on every tick."""
+        self._live_clock.get_time_s()
+        view = (self._context.replica.live_servers, self._context.liveness.unreachable_servers)
+        if view != self._server_view:
+            self._server_view = view
+            self.advance_casts(self)
+
+    def _advance_attempt(self, attempt: _Attempt) -> None:
+        cast, state = attempt.cast, self._context.state
+        if cast.session.state is State.EXCLUDING:
+            return
+        if not self._context.replica.is_live:
+            self._schedule_attempt(attempt, TICK_INTERVAL_S)
+            return
+        cluster_id = attempt.relay.cluster_id or state.get_reserving_cluster(cast.voter_index)
+        self._set_cluster(attempt, cluster_id)
         if cluster_id is None:
             self._wait_for_seat(attempt)
-        elif end_index := state.get_cluster_end_index(cluster_id) or state.closed_index:
-            if not attempt.is_ending:
-                self._send_exclusion(attempt, cluster_id, end_index)
+            return
+        cast.session.set_state(State.CLUSTER)
+        attempt.tickets.reset()
+        end_index = state.get_cluster_end_index(cluster_id)
+        if end_index is not None and end_index != state.closed_index:
+            self._send_exclusion(attempt, cluster_id, end_index)
+        elif cluster_id not in state.open_clusters and get_final_index(state, cast.voter_index):
+            self._refuse_cast(cast, RefusalReason.CLOSED)
         else:
-            cast.session.wait_reason = frames.WaitReason.CLUSTER
-            attempt.tickets.reset()
-            relay.follow_cluster(cluster_id, live_time_s)
-            if relay.is_cut_off(live_time_s):
+            live_time_s = self._live_clock.get_time_s()
+            self._schedule_attempt(attempt, attempt.relay.follow_cluster(cluster_id, live_time_s))
+            if attempt.relay.is_cut_off(live_time_s):
                 cast.session.redirect()
 
+    def _schedule_attempt(self, attempt: _Attempt, delay_s: float) -> None:
+        self._deadlines.schedule_item(attempt, self._runtime.get_monotonic_s() + delay_s)
+
+    def _set_cluster(self, attempt: _Attempt, cluster_id: bytes | None) -> None:
+        if attempt.cluster_id == cluster_id:
+            return
+        if attempt.cluster_id is not None:
+            self._casts_by_cluster[attempt.cluster_id].remove(attempt.cast)
+            if not self._casts_by_cluster[attempt.cluster_id]:
+                del self._casts_by_cluster[attempt.cluster_id]
+        if cluster_id is not None:
+            self._casts_by_cluster.setdefault(cluster_id, []).append(attempt.cast)
+        attempt.cluster_id = cluster_id
+
     def _wait_for_seat(self, attempt: _Attempt) -> None:
-        context, cast, session = self._context, attempt.cast, attempt.cast.session
-        is_over = get_final_index(context.state) is not None
-        if is_over or cast.is_expired(context.runtime.get_monotonic_s()):
-            session.finish(build_refusal(context, frames.RefusalReason.TOO_FEW_VOTERS))
-        elif attempt.tickets.is_cut_off():
+        cast, session, tickets = attempt.cast, attempt.cast.session, attempt.tickets
+        if session.state is State.TIMEOUT_BARRIER:
+            return
+        session.set_state(State.LOBBY)
+        now_s = self._runtime.get_monotonic_s()
+        has_met_outage = (
+            now_s >= cast.started_s + LOBBY_TIMEOUT_S and self._availability.has_met_outage(cast)
+        )
+        # After an outage, the servers need this time to report it.
+        expiry_s = max(cast.compute_expiry_s(has_met_outage), tickets.joined_s + ARRIVAL_SPREAD_S)
+        if get_final_index(self._context.state, cast.voter_index):
+            self._refuse_cast(cast, RefusalReason.TOO_FEW_VOTERS)
+        elif now_s >= expiry_s and has_met_outage:
+            session.redirect(ROUND_TIMEOUT_S)  # The device's own deadline comes first.
+        elif now_s >= expiry_s:
+            session.set_state(State.TIMEOUT_BARRIER)
+            self._context.replica.call_after_read_barrier(
+                lambda has_passed: self._handle_timeout_barrier(attempt, has_passed)
+            )
+        elif tickets.is_cut_off():
             # The ticket may have arrived by another route, so it stays while the device moves.
-            attempt.tickets.reset()
+            tickets.reset()
             session.redirect(server_index=self._placement.get_root_lobby())
-        elif session.get_silence_s() > PEER_TIMEOUT_S / 2 + 2 * cast.hello.response_time_ms / 1000:
-            # A roster with many vanished members cannot even dissolve, and exposes the others.
-            attempt.tickets.withdraw()
         else:
-            session.wait_reason = frames.WaitReason.LOBBY
-            attempt.tickets.send_if_due()
+            self._deadlines.schedule_item(attempt, min(tickets.send_if_due(), expiry_s))
+
+    def _handle_timeout_barrier(self, attempt: _Attempt, has_passed: bool) -> None:
+        cast = attempt.cast
+        if cast.session.state is not State.TIMEOUT_BARRIER:
+            return
+        is_reserved = self._context.state.get_reserving_cluster(cast.voter_index) is not None
+        if not has_passed:
+            cast.session.redirect()
+        elif is_reserved or self._availability.has_met_outage(cast):
+            cast.session.set_state(State.LOBBY)
+            self._advance_attempt(attempt)
+        else:
+            self._refuse_cast(cast, RefusalReason.TOO_FEW_VOTERS)
+
+    def _refuse_cast(self, cast: Cast, reason: RefusalReason) -> None:
+        cast.session.finish(build_refusal(self._context, reason, cast.voter_index))
 
     def _send_exclusion(self, attempt: _Attempt, cluster_id: bytes, end_index: int) -> None:
-        attempt.is_ending = True
-        cast, proven = attempt.cast, self._context.replica.prove_entry(end_index)
+        session, proven = attempt.cast.session, self._context.replica.prove_entry(end_index)
+        session.set_state(State.EXCLUDING)
 
         def send_frame(evidence: bytes | None) -> None:
-            if self._attempts.get(cast.join_id) is not attempt:
+            if session.state is not State.EXCLUDING:
                 return
             certificate = None if evidence is None else extract_certificate(cluster_id, evidence)
-            cast.session.send_frame(encode(frames.Excluded(cluster_id, proven, certificate)))
-            self._on_exclusion(cast)
+            session.send_frame(encode(frames.Excluded(cluster_id, proven, certificate)))
+            session.set_state(State.EXCLUDED)
 
         entry = decode_entry(proven.payload)
         if isinstance(entry, SubtotalCommitted):
@@ -169,6 +244,10 @@ class AdmittedCasts:
             attempt = self._attempts.get(join_id)
             if attempt is not None and attempt.relay.accept_request(sender, message):
                 attempt.cast.session.send_frame(message.frame)
+                if message.is_roster:
+                    self._availability.record_progress()
+                    attempt.tickets.reset()
+                    self._advance_attempt(attempt)
 
 
 def _verify_request(message: ForwardRequest) -> None:

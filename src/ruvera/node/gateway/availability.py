@@ -5,34 +5,65 @@ from math import inf
 
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.cast import Cast
-from ruvera.node.timing import FAILURE_DETECTION_S
+from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.timing import DEVICE_TIMEOUT_S, FAILURE_DETECTION_S, PEER_TIMEOUT_S, QUIET_PERIOD_S
 from ruvera.protocol.frames import MAX_BACKOFF_S, MAX_RECONNECT_DELAY_S
 
-# Long enough for a leader election. After that, a server in another region may do better.
-OUTAGE_TOLERANCE_S = FAILURE_DETECTION_S
+# A leader election ends within 3 s of the failure. After that, another server may do better.
+OUTAGE_TOLERANCE_S = 3 * PEER_TIMEOUT_S - FAILURE_DETECTION_S
+# A voter who has waited longer for a step gains too little from the probes of other regions.
+WATCH_DURATION_S = DEVICE_TIMEOUT_S / 2
 # This many casts within MAX_BACKOFF_S suggest that their devices find no available gateway.
 BUSY_ARRIVAL_COUNT = 20
 MAX_HOLD_FRACTION = 0.25
 
 
 class Availability:
-    """A gateway is available while the leader lists it as live, which a slow disk prevents."""
+    """A gateway is available while the leader lists it as live and it reaches another region.
 
-    def __init__(self, context: NodeContext) -> None:
+    The gateway sets `is_busy` while load may delay the replies from other regions.
+    """
+
+    def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
+        self.is_busy = False
         self._context = context
+        self._clock = clock
+        self._has_been_live = False
         self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
+        self._last_outage_s = self._watch_until_s = -inf
         self._arrival_times_s = deque([-inf] * BUSY_ARRIVAL_COUNT, BUSY_ARRIVAL_COUNT)
 
     def get_outage_s(self) -> float:
-        """Return the time since the ledger was last seen live. Call it on every tick."""
+        """Return the time since the ledger was last seen live. Call it at least each second."""
         now_s = self._context.runtime.get_monotonic_s()
         if self._context.replica.is_live:
-            self._last_live_s = now_s
+            self._last_live_s, self._has_been_live = now_s, True
+        if self._has_been_live and not self._context.is_voting_live:
+            self._last_outage_s = now_s
         return now_s - self._last_live_s
 
     def is_available(self) -> bool:
         """Return whether to admit and keep devices."""
-        return self.get_outage_s() < OUTAGE_TOLERANCE_S and self._context.replica.is_ready
+        context, outage_s = self._context, self.get_outage_s()
+        if outage_s >= OUTAGE_TOLERANCE_S or not context.replica.is_ready:
+            return False
+        is_watching = outage_s > 0 or context.runtime.get_monotonic_s() < self._watch_until_s
+        return self.is_busy or not is_watching or not context.connectivity.is_isolated()
+
+    def record_progress(self) -> None:
+        """Record a Hello or a roster, after which an isolation must be noticed early."""
+        self._watch_until_s = self._context.runtime.get_monotonic_s() + WATCH_DURATION_S
+
+    def has_met_outage(self, cast: Cast) -> bool:
+        """Return whether an outage, or the lobby's hold after it, is part of the wait of `cast`.
+
+        Such a wait is no evidence that voters are too few.
+        """
+        now_s, outages = self._context.runtime.get_monotonic_s(), self._context.state.outages
+        if now_s - self._last_outage_s < QUIET_PERIOD_S:
+            return True
+        started_at_s = self._clock.get_time_s() - (now_s - cast.started_s)
+        return bool(outages) and outages[-1].ended_at_s + QUIET_PERIOD_S > started_at_s
 
     def should_hold_arrival(self, cast: Cast) -> bool:
         """Record that `cast` arrived while unavailable, and return whether to queue it."""

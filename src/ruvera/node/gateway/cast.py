@@ -2,7 +2,11 @@
 
 from ruvera.node.gateway.session import Session
 from ruvera.node.timing import ARRIVAL_SPREAD_S, LOBBY_TIMEOUT_S
+from ruvera.protocol.device import CAST_TIMEOUT_S
 from ruvera.protocol.frames import Hello
+
+# A device that gets its seat later may give up during the round, and so stall its cluster.
+LAST_SEAT_WAIT_S = CAST_TIMEOUT_S - ARRIVAL_SPREAD_S
 
 
 class Cast:
@@ -16,8 +20,9 @@ class Cast:
         self.join_id = join_id
         self.voter_index = hello.join.header.voter_index
         self.arrived_s = now_s
-        self.started_s = now_s - min(hello.earlier_wait_ms / 1000, LOBBY_TIMEOUT_S)
+        self.started_s = now_s - min(hello.earlier_wait_ms / 1000, LAST_SEAT_WAIT_S)
 
-    def is_expired(self, now_s: float) -> bool:
-        """Return whether it is too late for a seat. A device that has just arrived gets a try."""
-        return now_s >= max(self.started_s + LOBBY_TIMEOUT_S, self.arrived_s + ARRIVAL_SPREAD_S)
+    def compute_expiry_s(self, has_met_outage: bool) -> float:
+        """Return when it is too late for a seat. A device that has just arrived gets a try."""
+        timeout_s = LAST_SEAT_WAIT_S if has_met_outage else LOBBY_TIMEOUT_S
+        return max(self.started_s + timeout_s, self.arrived_s + ARRIVAL_SPREAD_S)

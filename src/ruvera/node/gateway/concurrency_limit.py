@@ -23,6 +23,11 @@ class ConcurrencyLimit:
         self._limit = float(MAX_LIMIT)
         self._congested_count = self._clear_count = 0
 
+    @property
+    def is_reduced(self) -> bool:
+        """Whether the limit has not yet recovered from congestion."""
+        return self._limit < MAX_LIMIT
+
     def record_sample(
         self, voter_count: int, is_congested: bool, min_limit: int = MIN_LIMIT
     ) -> None:

@@ -4,42 +4,38 @@ Seated members are served at once, other casts in the order in which they began,
 last. A full gateway evicts in the opposite order.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
+from ruvera.election import entries
 from ruvera.election.amendments import Amended, AmendmentKind
-from ruvera.election.entries import Entry, SubtotalCommitted, Verdict
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.evidence.fetcher import EvidenceFetcher
-from ruvera.node.gateway import admission
+from ruvera.node.gateway import admission, heartbeats
 from ruvera.node.gateway.admission_queue import AdmissionQueue
 from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from ruvera.node.gateway.availability import Availability
 from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
+from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S, DissolveOutbox
 from ruvera.node.gateway.idle_sessions import IdleSessions
 from ruvera.node.gateway.queue_balancer import QueueBalancer
-from ruvera.node.gateway.receipts import build_receipt
-from ruvera.node.gateway.session import (
-    SESSION_TICK_INTERVAL_S,
-    SLOW_TICK_INTERVAL_S,
-    Connection,
-    GatewayFrame,
-    Session,
-)
+from ruvera.node.gateway.receipts import build_receipt, build_receipts
+from ruvera.node.gateway.session import Connection, Session
+from ruvera.node.gateway.session_state import ADMITTED, State
+from ruvera.node.gateway.session_table import SessionTable
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.timing import ROUND_TIMEOUT_S
+from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol import frames
-from ruvera.protocol.frames import RefusalReason, WaitReason
-from ruvera.runtime import call_periodically
+from ruvera.protocol.frames import RefusalReason
+from ruvera.runtime import ConditionalTimer, call_periodically
 from ruvera.serialization import encode
 
 # Casts and open pages together. journal/admission-queue.md has the memory of each.
 MAX_SESSION_COUNT = 5000
-# Sessions whose next frame must be an Open or a Hello.
 MAX_PENDING_COUNT = 512
 MAX_CASTS_PER_VOTER = 3
 # An admission verifies proofs for over 1 ms, which must not delay the seated members for long.
@@ -51,6 +47,7 @@ CONGESTED_LAG_S = 0.08
 MIN_SURGE_VOTER_COUNT = 2 * MIN_LIMIT
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
+LOAD_SAMPLE_INTERVAL_S = 2 * TICK_INTERVAL_S
 
 
 class Gateway:
@@ -66,34 +63,42 @@ class Gateway:
     ) -> None:
         self.event_loop_lag_s = 0.0
         self.evicted_count = 0
+        self.heartbeat_policy = heartbeats.HeartbeatPolicy()
+        self.deadlines = Deadlines(context.runtime, Session.handle_deadline)
         self._context = context
-        self._runtime = context.runtime
+        self._runtime = runtime = context.runtime
         self._placement = placement
         self._clock = clock
-        self._availability = Availability(context)
+        self._availability = Availability(context, clock)
         self._limit = ConcurrencyLimit()
         self._outbox = DissolveOutbox(context)
-        self._pending_sessions: dict[Session, None] = {}
         self._idle = IdleSessions(context, clock)
         self._queue = AdmissionQueue()
+        self._admitted = AdmittedCasts(context, placement, evidence, rosters, self._availability)
+        self._sessions = SessionTable(self._idle, self._queue, self._admitted)
         self._balancer = QueueBalancer(context, self._queue, self._accepts_voters)
-        self._admitted = AdmittedCasts(
-            context, placement, evidence, rosters, self._handle_exclusion
-        )
-        self._casts: dict[Session, Cast] = {}
-        self._casts_by_voter: dict[int, list[Cast]] = {}
         self._is_admission_scheduled = False
+        # Neither timer visits the sessions, which have their own deadlines.
+        self._health_timer = ConditionalTimer(
+            runtime, TICK_INTERVAL_S, self._check_health, lambda: bool(self._sessions)
+        )
+        self._load_timer = ConditionalTimer(
+            runtime,
+            LOAD_SAMPLE_INTERVAL_S,
+            self._sample_load,
+            lambda: bool(self._sessions) or self._limit.is_reduced,
+        )
         context.machine.subscribe(self._handle_entry)
 
     @property
     def session_count(self) -> int:
         """The number of connected devices."""
-        return len(self._pending_sessions) + self.idle_count + len(self._casts)
+        return len(self._sessions)
 
     @property
     def idle_count(self) -> int:
         """The number of open pages that have not cast yet."""
-        return len(self._idle.voter_indexes)
+        return len(self._idle)
 
     @property
     def queued_count(self) -> int:
@@ -117,56 +122,106 @@ class Gateway:
     def start(self) -> None:
         """Start the timers."""
         self._outbox.start()
-        call_periodically(self._runtime, SESSION_TICK_INTERVAL_S, self._handle_tick)
-        call_periodically(self._runtime, SLOW_TICK_INTERVAL_S, self._handle_slow_tick)
+        call_periodically(self._runtime, PEER_TIMEOUT_S, self._record_ledger_state)
 
     def open_session(self, connection: Connection) -> Session:
         """Return the session that the driver feeds with the frames of `connection`."""
-        session = Session(self._runtime, connection, self._handle_frame, self._release_session)
-        self._add_pending_session(session)
+        if not self._sessions:
+            self._update_heartbeat_policy()
+            self._health_timer.start()
+            self._load_timer.start()
+        session = Session(self._runtime, connection, self)
+        self.handle_transition(session, State.CLOSED)
         return session
 
-    def _add_pending_session(self, session: Session) -> None:
-        self._pending_sessions[session] = None
-        if len(self._pending_sessions) > MAX_PENDING_COUNT:
-            self._evict_session(next(iter(self._pending_sessions)), 0.0)
+    def handle_transition(self, session: Session, previous_state: State) -> None:
+        """Update the indexes after `session` has left `previous_state`, and use freed capacity."""
+        self._sessions.handle_transition(session, previous_state)
+        if len(self._sessions.pending) > MAX_PENDING_COUNT:
+            self._evict_session(next(iter(self._sessions.pending)), 0.0)
+        if previous_state in ADMITTED:
+            self._schedule_admissions()
 
-    def _handle_frame(self, session: Session, frame: GatewayFrame, data: bytes) -> None:
-        if isinstance(frame, frames.Open | frames.Hello):
-            self._release_session(session)
-            with self._end_on_refusal(session):
-                if isinstance(frame, frames.Open):
-                    self._handle_open(session, frame)
-                else:
-                    self._handle_hello(session, frame)
-            self._enforce_session_limit()
-        elif cast := self._casts.get(session):
-            if isinstance(frame, frames.Dissolve) and self._should_dissolve(cast):
+    def handle_frame(self, session: Session, frame: frames.DeviceFrame, data: bytes) -> None:
+        """Process a frame that the state of `session` permits."""
+        if isinstance(frame, frames.Open):
+            self._handle_open(session, frame)
+        elif isinstance(frame, frames.Hello):
+            self._handle_hello(session, frame)
+        elif cast := self._sessions.casts.get(session):
+            if isinstance(frame, frames.Present):
+                self._admitted.advance_casts([cast])
+            elif isinstance(frame, frames.Dissolve) and self._should_dissolve(cast):
                 self._outbox.add_statement(cast.voter_index, frame.cluster_id, data)
             else:
                 self._admitted.forward_reply(cast, frame.cluster_id, data)
 
     @contextmanager
-    def _end_on_refusal(self, session: Session) -> Iterator[None]:
+    def _end_on_refusal(self, session: Session, voter_index: int) -> Iterator[None]:
         try:
             yield
         except admission.RefusalError as error:
-            session.finish(admission.build_refusal(self._context, error.reason))
+            session.finish(admission.build_refusal(self._context, error.reason, voter_index))
         except admission.UndecidedError:
             session.redirect()
 
+    def _call_after_barrier(
+        self, session: Session, state: State, callback: Callable[[], None]
+    ) -> None:
+        """Wait in `state` until this ledger has every commit. Otherwise the device tries again."""
+
+        def handle_barrier(has_passed: bool) -> None:
+            if session.state is state and has_passed:
+                callback()
+            elif session.state is state:
+                session.redirect()
+
+        if not self._context.replica.is_live:
+            raise admission.UndecidedError
+        session.set_state(state)
+        self._context.replica.call_after_read_barrier(handle_barrier)
+
     def _handle_open(self, session: Session, frame: frames.Open) -> None:
-        admission.verify_open(self._context, self._clock, frame)
-        self._idle.add_session(session, frame.voter_index)
-        if not self._availability.is_available():
-            session.redirect()
+        context, clock = self._context, self._clock
+        with self._end_on_refusal(session, frame.voter_index):
+            admission.verify_open(context, clock, frame)
+            is_current = session.state is State.WELCOME_BARRIER
+            if not is_current and admission.may_welcome_refuse(context, clock, frame):
+                self._call_after_barrier(
+                    session, State.WELCOME_BARRIER, lambda: self._handle_open(session, frame)
+                )
+                return
+            self._idle.add_session(session, frame.voter_index)
+            if not self._availability.is_available():
+                session.redirect()
+        self._enforce_session_limit()
 
     def _handle_hello(self, session: Session, hello: frames.Hello) -> None:
-        context, now_s = self._context, self._runtime.get_monotonic_s()
-        cast = Cast(session, hello, admission.authenticate_hello(context, hello), now_s)
+        context = self._context
+        with self._end_on_refusal(session, hello.join.header.voter_index):
+            try:
+                join_id = admission.authenticate_hello(context, hello)
+            except admission.RefusalError as error:
+                if (
+                    error.reason is not RefusalReason.WRONG_CODE
+                    or session.state is State.HELLO_BARRIER
+                    or admission.are_amendments_final(context, self._clock)
+                ):
+                    raise
+                # This ledger may lack the grant of a new code.
+                self._call_after_barrier(
+                    session, State.HELLO_BARRIER, lambda: self._handle_hello(session, hello)
+                )
+                return
+            self._handle_cast(Cast(session, hello, join_id, self._runtime.get_monotonic_s()))
+        self._enforce_session_limit()
+
+    def _handle_cast(self, cast: Cast) -> None:
+        context, session = self._context, cast.session
+        self._availability.record_progress()
         if context.replica.is_ready and (receipt := build_receipt(context, cast.voter_index)):
             session.finish(frames.Counted(receipt))
-        elif not self._register_cast(cast):
+        elif self._count_other_joins(cast) >= MAX_CASTS_PER_VOTER:
             session.redirect(frames.MAX_BACKOFF_S)
         elif not self._availability.is_available():
             self._hold_or_redirect(cast)
@@ -175,20 +230,15 @@ class Gateway:
         elif self._is_shedding_leader():
             session.redirect()
         else:
-            self._queue.add_cast(cast)
-            session.announce_wait(WaitReason.QUEUED, self._queue.estimate_drain_s(now_s))
+            self._queue_cast(cast, self._queue.estimate_drain_s(cast.arrived_s))
 
-    def _register_cast(self, cast: Cast) -> bool:
-        """Replace any earlier connection of the join. Return False if the voter has too many."""
-        for other in list(self._casts_by_voter.get(cast.voter_index, ())):
+    def _count_other_joins(self, cast: Cast) -> int:
+        """End any earlier connection of the join, and return the voter's other casts."""
+        casts_by_voter = self._sessions.casts_by_voter
+        for other in list(casts_by_voter.get(cast.voter_index, ())):
             if other.join_id == cast.join_id:
                 other.session.redirect()
-        voter_casts = self._casts_by_voter.setdefault(cast.voter_index, [])
-        if len(voter_casts) >= MAX_CASTS_PER_VOTER:
-            return False
-        voter_casts.append(cast)
-        self._casts[cast.session] = cast
-        return True
+        return len(casts_by_voter.get(cast.voter_index, ()))
 
     def _has_seat(self, cast: Cast) -> bool:
         state = self._context.state
@@ -210,16 +260,21 @@ class Gateway:
         elif not self._availability.should_hold_arrival(cast):
             cast.session.redirect()
             return
-        self._queue.add_cast(cast)
-        cast.session.announce_wait(WaitReason.OUTAGE, frames.MAX_BACKOFF_S)
+        self._queue_cast(cast, frames.MAX_BACKOFF_S)
+
+    def _queue_cast(self, cast: Cast, expected_wait_s: float) -> None:
+        self._sessions.add_cast(cast, State.QUEUED)
+        self._update_heartbeat_policy()
+        cast.session.announce_wait(expected_wait_s)
 
     def _admit_cast(self, cast: Cast) -> None:
+        has_seat = self._has_seat(cast)
         if cast.hello.cluster_id is None:
-            if not self._has_seat(cast):
+            if not has_seat:
                 admission.verify_period(self._clock)
             admission.verify_new_join(self._context, cast.hello)
         cast.session.restart_heartbeats()
-        self._admitted.add_cast(cast)
+        self._sessions.add_cast(cast, State.CLUSTER if has_seat else State.LOBBY)
 
     def _schedule_admissions(self) -> None:
         if self._queue and not self._is_admission_scheduled:
@@ -234,96 +289,93 @@ class Gateway:
         for _ in range(MAX_ADMISSIONS_PER_ITERATION):
             if not self._queue or not self._limit.admits_voter(len(self._admitted)):
                 return
-            cast = self._queue.pop_first(now_s)
-            with self._end_on_refusal(cast.session):
+            cast = self._queue.serve_first(now_s)
+            with self._end_on_refusal(cast.session, cast.voter_index):
                 self._serve_queued_cast(cast, now_s)
         self._schedule_admissions()
 
     def _serve_queued_cast(self, cast: Cast, now_s: float) -> None:
-        if self._has_seat(cast):
-            self._admit_cast(cast)
-        elif cast.is_expired(now_s):
+        expiry_s = cast.compute_expiry_s(self._availability.has_met_outage(cast))
+        if now_s >= expiry_s and not self._has_seat(cast):
             self._evict_session(cast.session, MAX_RETRY_DELAY_S)
         else:
             self._admit_cast(cast)
 
     def _enforce_session_limit(self) -> None:
-        if self.idle_count + len(self._casts) <= MAX_SESSION_COUNT:
+        casts = self._sessions.casts
+        if self.idle_count + len(casts) <= MAX_SESSION_COUNT:
             return
         # A casting device returns before its turn, and is then queued ahead of later casts.
         drain_s = self._queue.estimate_drain_s(self._runtime.get_monotonic_s())
         delay_s = min(max(drain_s / 2, frames.MAX_BACKOFF_S), MAX_RETRY_DELAY_S)
         if self.idle_count:
             # Otherwise, a surplus of open pages would keep evicting each other.
-            delay_s = MAX_RETRY_DELAY_S if self.idle_count > len(self._casts) else delay_s
+            delay_s = MAX_RETRY_DELAY_S if self.idle_count > len(casts) else delay_s
             self._evict_session(next(iter(self._idle.voter_indexes)), delay_s)
         elif self._queue:
             self._evict_session(self._queue.get_last().session, delay_s)
         else:
-            self._evict_session(next(reversed(self._casts)), 0.0)
+            self._evict_session(next(reversed(casts)), 0.0)
 
     def _evict_session(self, session: Session, delay_s: float) -> None:
         self.evicted_count += 1
         session.redirect(delay_s)
 
-    def _handle_exclusion(self, cast: Cast) -> None:
-        self._release_session(cast.session)
-        cast.session.expect_hello()
-        self._add_pending_session(cast.session)
-
-    def _release_session(self, session: Session) -> None:
-        """Remove `session` from the pending or idle sessions, or end its cast."""
-        self._pending_sessions.pop(session, None)
-        self._idle.discard_session(session)
-        if cast := self._casts.pop(session, None):
-            self._queue.discard_cast(cast)
-            self._admitted.discard_cast(cast)
-            self._casts_by_voter[cast.voter_index].remove(cast)
-            if not self._casts_by_voter[cast.voter_index]:
-                del self._casts_by_voter[cast.voter_index]
-            self._schedule_admissions()
-
-    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if not self._casts or not verdict.is_accepted:
+    def _handle_entry(self, index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
+        casts_by_voter = self._sessions.casts_by_voter
+        if not casts_by_voter or not verdict.is_accepted:
             return
-        if isinstance(entry, SubtotalCommitted):
-            for voter in sorted(self._casts_by_voter.keys() & entry.subtotal.voter_indexes):
-                if receipt := build_receipt(self._context, voter):
-                    self._finish_casts(voter, frames.Counted(receipt))
-        elif isinstance(entry, Amended) and entry.kind is not AmendmentKind.EXTEND:
-            self._finish_casts(entry.voter_index, frames.Refused(RefusalReason.WRONG_CODE))
+        match entry:
+            case entries.ClusterOpened():
+                for voter in sorted(casts_by_voter.keys() & entry.voter_indexes):
+                    self._admitted.advance_casts(casts_by_voter[voter])
+            case entries.SubtotalCommitted():
+                voters = sorted(casts_by_voter.keys() & entry.subtotal.voter_indexes)
+                for receipt in build_receipts(self._context, index, voters):
+                    self._finish_casts(receipt.voter_index, frames.Counted(receipt))
+                self._admitted.advance_cluster(entry.subtotal.cluster_id)
+            case entries.ClusterReassigned() | entries.ClusterAborted():
+                self._admitted.advance_cluster(entry.cluster_id)
+            case entries.GraceEnded() | entries.ElectionClosed():
+                self._admitted.advance_casts(self._admitted)
+            case Amended() if entry.kind is not AmendmentKind.EXTEND:
+                self._finish_casts(entry.voter_index, frames.Refused(RefusalReason.WRONG_CODE))
 
     def _finish_casts(self, voter_index: int, frame: frames.Counted | frames.Refused) -> None:
-        for cast in list(self._casts_by_voter.get(voter_index, ())):
+        for cast in list(self._sessions.casts_by_voter.get(voter_index, ())):
             if self._context.replica.is_ready:
                 cast.session.finish(frame)
             else:
                 cast.session.redirect()  # A cast may be held while this server catches up.
 
-    def _handle_tick(self) -> None:
-        now_s = self._runtime.get_monotonic_s()
-        self._adjust_limit()
-        if self._context.replica.is_live:
+    def _check_health(self) -> None:
+        if self._idle and self._context.replica.is_live:
             self._idle.send_updates()
-        if self._availability.is_available():
+        if not self._availability.is_available():
+            self._redirect_sessions(self._runtime.get_monotonic_s())
+        self._admitted.check_servers()
+
+    def _record_ledger_state(self) -> None:
+        """Date an outage that begins while this gateway has no session."""
+        self._availability.get_outage_s()
+
+    def _sample_load(self) -> None:
+        self._adjust_limit()
+        self._update_heartbeat_policy()
+        if self._queue and self._availability.is_available():
             self._balancer.query_peer()
             self._schedule_admissions()
-        else:
-            self._redirect_sessions(now_s)
-        self._admitted.advance_casts()
-        # Near close, both ends must notice the other's silence before the last clusters form.
-        max_interval_s = self._clock.get_time_until_close_s() - ROUND_TIMEOUT_S
-        for session in [*self._pending_sessions, *(cast.session for cast in self._admitted)]:
-            session.check_timers(now_s, max_interval_s)
 
-    def _handle_slow_tick(self) -> None:
-        now_s = self._runtime.get_monotonic_s()
-        reason = WaitReason.QUEUED if self._availability.is_available() else WaitReason.OUTAGE
-        for cast in self._queue:
-            cast.session.wait_reason = reason
-            cast.session.check_timers(now_s)
-        for session in list(self._idle.voter_indexes):
-            session.check_timers(now_s)
+    def _update_heartbeat_policy(self) -> None:
+        is_busy = self.event_loop_lag_s > CONGESTED_LAG_S / 2 or self._limit.is_reduced
+        self._availability.is_busy = is_busy
+        is_busy = is_busy or self._placement.is_surging()
+        self.heartbeat_policy = heartbeats.HeartbeatPolicy(
+            heartbeats.BUSY_INTERVAL_S if is_busy else heartbeats.FAST_INTERVAL_S,
+            # Near close, both ends must notice the other's silence before the last clusters form.
+            self._clock.get_time_until_close_s() - ROUND_TIMEOUT_S,
+            self._availability.is_available(),
+        )
 
     def _redirect_sessions(self, now_s: float) -> None:
         due_casts = [cast for cast in self._queue if self._availability.is_hold_over(cast, now_s)]

@@ -9,14 +9,16 @@ from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.electorate import KeyProof
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.admission import get_final_index
+from ruvera.node.gateway.heartbeats import IDLE_INTERVAL_S, compute_next_frame_ms
 from ruvera.node.gateway.receipts import build_receipt
-from ruvera.node.gateway.session import IDLE_NEXT_FRAME_MS, Session
+from ruvera.node.gateway.session import Session
+from ruvera.node.gateway.session_state import State
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.protocol import frames
 from ruvera.serialization import encode
 
 # A Welcome has up to 15 KB at 200 servers, so an update of all pages is spread over some seconds.
-MAX_UPDATES_PER_TICK = 200
+MAX_UPDATES_PER_TICK = 100
 
 
 class _Schedule(NamedTuple):
@@ -26,6 +28,8 @@ class _Schedule(NamedTuple):
     extension: Amended | None
     opening_index: int | None
     grace_index: int | None
+    # After the grace, each cluster's end is the outcome of the voters that it reserves.
+    last_cluster_count: int | None
 
 
 class IdleSessions:
@@ -40,9 +44,13 @@ class IdleSessions:
         # The key includes the checkpoint, so that a malicious leader's forged one is not kept.
         self._get_proven_entry = lru_cache(maxsize=4)(self._prove_entry)
 
+    def __len__(self) -> int:
+        return len(self.voter_indexes)
+
     def add_session(self, session: Session, voter_index: int) -> None:
         """Send `session` the Welcome of the untrusted `voter_index`, and keep it up to date."""
         schedule = self._refresh_schedule()
+        session.set_state(State.IDLE)
         self.voter_indexes[session] = voter_index
         session.send_frame(self._encode_welcome(schedule, voter_index))
 
@@ -58,12 +66,13 @@ class IdleSessions:
             session.send_frame(self._encode_welcome(schedule, self._outdated_sessions.pop(session)))
 
     def _refresh_schedule(self) -> _Schedule:
-        state = self._context.state
+        state, period = self._context.state, self._clock.period
         schedule = _Schedule(
-            self._clock.period,
+            period,
             state.amendments.latest_extension,
             state.opened_index,
-            get_final_index(state) or state.grace_started_index,
+            state.grace_started_index,
+            len(state.open_clusters) if period is frames.Period.CLOSED else None,
         )
         if schedule != self._schedule:
             self._schedule, self._outdated_sessions = schedule, self.voter_indexes.copy()
@@ -79,8 +88,9 @@ class IdleSessions:
             voter_key = context.electorate.get_public_key(voter_index)
             proof = context.electorate.prove_keys({voter_index: voter_key})
             receipt = build_receipt(context, voter_index)
+        grace_index = get_final_index(context.state, voter_index) or schedule.grace_index
         welcome = frames.Welcome(
-            next_frame_ms=IDLE_NEXT_FRAME_MS,
+            next_frame_ms=compute_next_frame_ms(IDLE_INTERVAL_S),
             period=schedule.period,
             time_until_close_ms=int(self._clock.get_time_until_close_s() * 1000),
             voter_key=voter_key,
@@ -90,7 +100,7 @@ class IdleSessions:
             opening_entry=self._get_proven_entry(
                 schedule.opening_index, context.replica.checkpoint
             ),
-            grace_entry=self._get_proven_entry(schedule.grace_index, context.replica.checkpoint),
+            grace_entry=self._get_proven_entry(grace_index, context.replica.checkpoint),
             receipt=receipt,
         )
         return encode(welcome)

@@ -3,41 +3,32 @@
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
 from ruvera.node.coordinator.supervisor import request_adoption
+from ruvera.node.gateway.cast import Cast
 from ruvera.node.live_clock import LiveClock
-from ruvera.node.timing import (
-    DEVICE_TIMEOUT_S,
-    FAILURE_DETECTION_S,
-    PEER_TIMEOUT_S,
-    ROSTER_TIMEOUT_S,
-)
+from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 
-ATTACH_INTERVAL_S = FAILURE_DETECTION_S
-# A coordinator can fail between sending the roster and committing ClusterOpened. After these live
-# times, with and without a live coordinator, a gateway adopts the cluster in order to dissolve it.
-ADOPTION_TIMEOUT_S = 3 * ROSTER_TIMEOUT_S
+# A takeover attaches at once. This only repairs lost messages, and exceeds most steps of a round.
+ATTACH_INTERVAL_S = 1.5 * PEER_TIMEOUT_S
+# A coordinator can fail between sending the roster and committing ClusterOpened. This long after
+# the deal, with and without a live coordinator, a gateway adopts the cluster to dissolve it.
+ADOPTION_TIMEOUT_S = 0.75 * DEVICE_TIMEOUT_S
 ORPHAN_ADOPTION_TIMEOUT_S = PEER_TIMEOUT_S
 
 
 class MemberRelay:
     """Forwards frames, follows takeovers, and repairs lost messages by attaching again."""
 
-    def __init__(
-        self,
-        context: NodeContext,
-        clock: LiveClock,
-        voter_index: int,
-        join_id: bytes,
-        cluster_id: bytes | None,
-    ) -> None:
-        self.voter_index = voter_index
-        self.join_id = join_id
-        self.cluster_id = cluster_id
+    def __init__(self, context: NodeContext, clock: LiveClock, cast: Cast) -> None:
+        self.voter_index = cast.voter_index
+        self.join_id = cast.join_id
+        self.cluster_id = cast.hello.cluster_id
         self._context = context
         self._clock = clock
         self.coordinator: int | None = None
         self._last_request = b""
         self._last_reply: bytes | None = None
-        self._last_request_s = self._last_contact_s = self._unknown_since_s = clock.get_time_s()
+        self._last_request_s = self._last_contact_s = now_s = clock.get_time_s()
+        self._unknown_since_s = now_s - cast.hello.seated_ms / 1000
 
     def accept_request(self, sender: int, message: ForwardRequest) -> bool:
         """Return whether the device should get `message`. A repeated request is answered here."""
@@ -63,21 +54,27 @@ class MemberRelay:
         if self.coordinator is not None:
             self._context.runtime.send(self.coordinator, ForwardReply(self.voter_index, frame))
 
-    def follow_cluster(self, cluster_id: bytes, now_s: float) -> None:
-        """Keep this member attached to the coordinator of `cluster_id`, which has not ended."""
-        context = self._context
+    def follow_cluster(self, cluster_id: bytes, now_s: float) -> float:
+        """Keep this member attached to the coordinator of `cluster_id`, which has not ended.
+
+        Return the time until the next call, unless the ledger or the live servers change first.
+        """
+        context, delay_s = self._context, ATTACH_INTERVAL_S
         is_due = now_s - self._last_contact_s >= ATTACH_INTERVAL_S
         if cluster := context.state.open_clusters.get(cluster_id):
             is_due |= cluster.coordinator != self.coordinator
             self.coordinator = cluster.coordinator
         else:
-            self._adopt_if_overdue(cluster_id, now_s)
-        if is_due and self.coordinator is not None:
+            delay_s = self._adopt_if_overdue(cluster_id, now_s)
+        if self.coordinator is None:
+            return delay_s
+        if is_due:
             self._last_contact_s = now_s
             has_roster = self.cluster_id is not None
             message = AttachMember(cluster_id, self.voter_index, self.join_id, has_roster)
             context.runtime.send(self.coordinator, message)
             context.liveness.probe_server(self.coordinator)
+        return min(delay_s, self._last_contact_s + ATTACH_INTERVAL_S - now_s)
 
     def is_cut_off(self, now_s: float) -> bool:
         """Return whether the link to the coordinator is broken, and no other route has worked."""
@@ -90,10 +87,12 @@ class MemberRelay:
             return sender == cluster.coordinator
         return self.cluster_id is None or self.coordinator in (None, sender)
 
-    def _adopt_if_overdue(self, cluster_id: bytes, now_s: float) -> None:
+    def _adopt_if_overdue(self, cluster_id: bytes, now_s: float) -> float:
+        """Return the time until the next adoption request."""
         context = self._context
         is_orphan = self.coordinator not in context.replica.live_servers
         timeout_s = ORPHAN_ADOPTION_TIMEOUT_S if is_orphan else ADOPTION_TIMEOUT_S
         if now_s - self._unknown_since_s >= timeout_s:
             self._unknown_since_s = now_s
             request_adoption(context, cluster_id, self.voter_index)
+        return self._unknown_since_s + timeout_s - now_s

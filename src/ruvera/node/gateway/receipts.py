@@ -1,13 +1,20 @@
 """Receipt look-up in a server's ledger."""
 
+from collections.abc import Sequence
+
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
 from ruvera.node.context import NodeContext
+
+
+def build_receipts(context: NodeContext, index: int, voter_indexes: Sequence[int]) -> list[Receipt]:
+    """Return the receipts of `voter_indexes`, whom the entry `index` counts, with one proof."""
+    if not voter_indexes:
+        return []
+    entry, digest = context.replica.prove_entry(index), context.manifest.digest
+    return [Receipt(RECEIPT_VERSION, digest, voter_index, entry) for voter_index in voter_indexes]
 
 
 def build_receipt(context: NodeContext, voter_index: int) -> Receipt | None:
     """Return the receipt of `voter_index`, or None if the voter is not counted."""
     index = context.state.get_receipt_index(voter_index)
-    if index is None:
-        return None
-    entry = context.replica.prove_entry(index)
-    return Receipt(RECEIPT_VERSION, context.manifest.digest, voter_index, entry)
+    return None if index is None else build_receipts(context, index, [voter_index])[0]

@@ -1,34 +1,22 @@
-"""One device's connection: its frame budget, heartbeats and timeouts."""
+"""One device's connection: its state, frame budget, heartbeats and timeouts."""
 
-from collections.abc import Callable
 from math import inf
 from typing import Protocol
 
 from ruvera.errors import VerificationError
-from ruvera.node.timing import DEVICE_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.node.gateway import heartbeats
+from ruvera.node.gateway.deadlines import Deadlines
+from ruvera.node.gateway.heartbeats import HeartbeatPolicy
+from ruvera.node.gateway.session_state import BEFORE_HELLO, State, verify_transition
+from ruvera.node.timing import DEVICE_TIMEOUT_S
 from ruvera.protocol import frames
-from ruvera.protocol.frames import WaitReason
 from ruvera.runtime import Runtime
 from ruvera.serialization import encode
 
-SESSION_TICK_INTERVAL_S = 2 * TICK_INTERVAL_S
-HEARTBEAT_SLACK_S = SESSION_TICK_INTERVAL_S + TICK_INTERVAL_S
-MIN_HEARTBEAT_INTERVAL_S = frames.DEFAULT_NEXT_FRAME_S - HEARTBEAT_SLACK_S
-MAX_HEARTBEAT_INTERVAL_S = 2 * DEVICE_TIMEOUT_S
-# Under the one minute after which many proxies and NATs drop a silent connection.
-IDLE_HEARTBEAT_INTERVAL_S = 45.0
-# Queued and idle sessions number thousands, so their timers are checked less often.
-SLOW_TICK_INTERVAL_S = 10 * SESSION_TICK_INTERVAL_S
-SLOW_HEARTBEAT_SLACK_S = SLOW_TICK_INTERVAL_S + HEARTBEAT_SLACK_S
-IDLE_NEXT_FRAME_MS = int((IDLE_HEARTBEAT_INTERVAL_S + SLOW_HEARTBEAT_SLACK_S) * 1000)
 HELLO_TIMEOUT_S = 2 * DEVICE_TIMEOUT_S
 # Each frame to the device permits one from it, so a device cannot make a server work unprompted.
 INITIAL_FRAME_BUDGET = 2
 MAX_HELLO_COUNT = 10
-
-GatewayFrame = frames.Open | frames.Hello | frames.ClusterReply
-
-_ADMITTED_REASONS = (WaitReason.LOBBY, WaitReason.CLUSTER)
 
 
 class Connection(Protocol):
@@ -41,80 +29,107 @@ class Connection(Protocol):
         """Close the connection after the queued frames."""
 
 
-class Session:
-    """Decodes a device's frames for the gateway, and ends the connection of a silent device.
+class SessionOwner(Protocol):
+    """The gateway, as its sessions see it."""
 
-    `wait_reason` is what the next heartbeat states.
+    heartbeat_policy: HeartbeatPolicy
+    deadlines: "Deadlines[Session]"
+
+    def handle_frame(self, session: "Session", frame: frames.DeviceFrame, data: bytes) -> None:
+        """Process a frame that the state of `session` permits."""
+
+    def handle_transition(self, session: "Session", previous_state: State) -> None:
+        """Update the indexes after `session` has left `previous_state`."""
+
+
+class Session:
+    """Decodes a device's frames for `owner`, and ends the connection of a silent device.
+
+    `request_s` is the time of the heartbeat that the device has not answered, or infinity.
     """
 
-    def __init__(
-        self,
-        runtime: Runtime,
-        connection: Connection,
-        on_frame: Callable[["Session", GatewayFrame, bytes], None],
-        on_end: Callable[["Session"], None],
-    ) -> None:
-        self.wait_reason = WaitReason.LOBBY
+    def __init__(self, runtime: Runtime, connection: Connection, owner: SessionOwner) -> None:
+        self.state = State.CONNECTED
+        self.request_s = inf
         self._runtime = runtime
-        self._connection: Connection | None = connection
-        self._on_frame = on_frame
-        self._on_end = on_end
+        self._connection = connection
+        self._owner = owner
         self._frame_budget = INITIAL_FRAME_BUDGET
         self._frame_count = self._hello_count = 0
+        self._base_interval_s = heartbeats.DEFAULT_INTERVAL_S
         self._last_progress_s = 0.0
-        self._heartbeat_due_s = self._reply_due_s = inf
-        self._is_hello_expected = False
-        self.expect_hello()
+        self._heartbeat_due_s = self._timeout_s = inf
+        self._expect_hello()
+
+    def set_state(self, state: State) -> None:
+        """Change to `state`, which must be the current one or follow it in TRANSITIONS."""
+        previous_state = self.state
+        if state is previous_state:
+            return
+        verify_transition(previous_state, state)
+        self.state = state
+        if state is State.EXCLUDED:
+            self._expect_hello()
+        elif state is State.CLOSED:
+            self._owner.deadlines.discard_item(self)
+        self._owner.handle_transition(self, previous_state)
 
     def handle_frame(self, data: bytes) -> None:
         """Process one frame from the device."""
-        if self._connection is None:
+        if self.state is State.CLOSED:
             return
         try:
             frame = self._decode_frame(data)
         except VerificationError:
             self.finish(frames.Refused(frames.RefusalReason.MALFORMED_FRAME))
             return
-        if isinstance(frame, frames.Open):
-            self.wait_reason, self._reply_due_s = WaitReason.IDLE, inf
-            self._on_frame(self, frame, data)
-        elif isinstance(frame, frames.Hello):
-            self._handle_hello(frame, data)
-        elif not self._is_hello_expected:
-            self._reply_due_s = inf
-            if not isinstance(frame, frames.Present):
-                self._on_frame(self, frame, data)
+        if isinstance(frame, frames.Open | frames.Hello):
+            self._handle_first_frame(frame, data)
+        elif self.state not in BEFORE_HELLO:  # Otherwise it is a late reply of an earlier attempt.
+            self.request_s = self._timeout_s = inf
+            self._owner.handle_frame(self, frame, data)
 
     def handle_disconnect(self) -> None:
         """Release the session. Later calls do nothing."""
-        if self._connection is not None:
-            self._connection = None
-            self._on_end(self)
+        self.set_state(State.CLOSED)
+
+    def handle_deadline(self) -> None:
+        """Send a heartbeat if one is due, or end the session of a device that did not answer."""
+        now_s = self._runtime.get_monotonic_s()
+        if now_s >= self._timeout_s:
+            self.redirect()
+        elif now_s >= self._heartbeat_due_s:
+            # A device that vanished without a seat must not get one.
+            is_reply_required = (
+                self.state in (State.QUEUED, State.LOBBY)
+                and self.request_s == inf
+                and now_s - self._last_progress_s >= heartbeats.MIN_WAIT_FOR_REPLY_S
+            )
+            self._send_heartbeat(now_s, is_reply_required)
+        else:
+            self._schedule_deadline()
 
     def send_frame(self, data: bytes) -> None:
         """Send a protocol frame."""
-        self.restart_heartbeats()
         self._write_frame(data)
+        self._last_progress_s = now_s = self._runtime.get_monotonic_s()
+        is_idle = self.state is State.IDLE
+        self._heartbeat_due_s = now_s + (
+            heartbeats.IDLE_INTERVAL_S if is_idle else self._base_interval_s
+        )
+        self._schedule_deadline()
 
     def restart_heartbeats(self) -> None:
-        """Record progress, after which heartbeats are frequent again."""
-        now_s = self._last_progress_s = self._runtime.get_monotonic_s()
-        self._heartbeat_due_s = now_s + self._compute_interval_s(now_s, inf)
+        """Record progress without a frame, after which heartbeats are frequent again."""
+        self._last_progress_s = now_s = self._runtime.get_monotonic_s()
+        self._heartbeat_due_s = min(self._heartbeat_due_s, now_s + self._base_interval_s)
+        self._schedule_deadline()
 
-    def get_silence_s(self) -> float:
-        """Return the age of the request that the device has not answered, or 0."""
-        return max(0.0, self._runtime.get_monotonic_s() + DEVICE_TIMEOUT_S - self._reply_due_s)
-
-    def announce_wait(self, reason: WaitReason, expected_wait_s: float) -> None:
+    def announce_wait(self, expected_wait_s: float) -> None:
         """Send a heartbeat now, and later ones as rarely as after `expected_wait_s`."""
         now_s = self._runtime.get_monotonic_s()
-        self.wait_reason, self._last_progress_s = reason, now_s - expected_wait_s
-        self._send_heartbeat(now_s, inf, is_reply_required=False)
-
-    def expect_hello(self) -> None:
-        """Wait for the Hello of a new attempt, and ignore late replies until then."""
-        self._is_hello_expected, self._heartbeat_due_s = True, inf
-        self._reply_due_s = self._runtime.get_monotonic_s() + HELLO_TIMEOUT_S
+        self._last_progress_s = now_s - expected_wait_s
+        self._send_heartbeat(now_s, is_reply_required=False)
 
     def redirect(self, delay_s: float = 0.0, server_index: int | None = None) -> None:
         """Send the device to `server_index`, or to any other server, after `delay_s`."""
@@ -122,26 +137,10 @@ class Session:
 
     def finish(self, frame: frames.Counted | frames.Refused | frames.RetryAfter) -> None:
         """Send a last frame and close the connection."""
-        if connection := self._connection:
-            connection.send(encode(frame))
-            self.handle_disconnect()
-            connection.close()
-
-    def check_timers(self, now_s: float, max_interval_s: float = inf) -> None:
-        """Send a heartbeat if one is due, or end the session of a device that did not answer.
-
-        `max_interval_s` bounds the time to the next heartbeat of an admitted device.
-        """
-        if now_s >= self._reply_due_s:
-            self.redirect()
-        elif now_s >= self._heartbeat_due_s:
-            # A device that vanished without a seat must not get one. Most have one within 2 s.
-            is_reply_required = (
-                self.wait_reason in (WaitReason.QUEUED, WaitReason.LOBBY)
-                and self._reply_due_s == inf
-                and now_s - self._last_progress_s >= 2 * MIN_HEARTBEAT_INTERVAL_S
-            )
-            self._send_heartbeat(now_s, max_interval_s, is_reply_required)
+        if self.state is not State.CLOSED:
+            self._connection.send(encode(frame))
+            self.set_state(State.CLOSED)
+            self._connection.close()
 
     def _decode_frame(self, data: bytes) -> frames.DeviceFrame:
         self._frame_count += 1
@@ -150,48 +149,47 @@ class Session:
         frame = frames.decode_device_frame(data)
         if isinstance(frame, frames.Open) and self._frame_count > 1:
             raise VerificationError("Open is not the first frame of the connection")
-        if isinstance(frame, frames.Hello) and not self._is_hello_expected:
+        if isinstance(frame, frames.Hello) and self.state not in BEFORE_HELLO:
             raise VerificationError("a second Hello arrived during one attempt")
         return frame
 
-    def _handle_hello(self, hello: frames.Hello, data: bytes) -> None:
-        self._hello_count += 1
+    def _handle_first_frame(self, frame: frames.Open | frames.Hello, data: bytes) -> None:
+        self._hello_count += isinstance(frame, frames.Hello)
         if self._hello_count > MAX_HELLO_COUNT:
             self.redirect()
             return
-        was_idle, frame_budget = self.wait_reason is WaitReason.IDLE, self._frame_budget
-        self.wait_reason = WaitReason.LOBBY if hello.cluster_id is None else WaitReason.CLUSTER
-        self._is_hello_expected, self._reply_due_s = False, inf
+        was_open = self.state in (State.WELCOME_BARRIER, State.IDLE)
+        frame_budget = self._frame_budget
+        self._base_interval_s, self._timeout_s = heartbeats.DEFAULT_INTERVAL_S, inf
         self.restart_heartbeats()
-        self._on_frame(self, hello, data)
-        if was_idle and self._frame_budget == frame_budget:
+        self._owner.handle_frame(self, frame, data)
+        if was_open and self._frame_budget == frame_budget and self.state is not State.CLOSED:
             # Without an immediate answer, the device assumes that the idle connection has died.
-            self.announce_wait(self.wait_reason, 0.0)
+            self.announce_wait(0.0)
 
-    def _send_heartbeat(self, now_s: float, max_interval_s: float, is_reply_required: bool) -> None:
-        interval_s = self._compute_interval_s(now_s, max_interval_s)
-        self._heartbeat_due_s = now_s + interval_s
+    def _expect_hello(self) -> None:
+        self._timeout_s = self._runtime.get_monotonic_s() + HELLO_TIMEOUT_S
+        self.request_s = self._heartbeat_due_s = inf
+        self._schedule_deadline()
+
+    def _send_heartbeat(self, now_s: float, is_reply_required: bool) -> None:
+        policy = self._owner.heartbeat_policy
+        interval_s = heartbeats.compute_interval_s(
+            policy, self.state, now_s - self._last_progress_s
+        )
+        self._heartbeat_due_s, self._base_interval_s = now_s + interval_s, policy.base_interval_s
         if is_reply_required:
-            self._reply_due_s = now_s + DEVICE_TIMEOUT_S
-        is_admitted = self.wait_reason in _ADMITTED_REASONS
-        slack_s = HEARTBEAT_SLACK_S if is_admitted else SLOW_HEARTBEAT_SLACK_S
-        next_frame_ms = int((interval_s + slack_s) * 1000)
-        heartbeat = frames.Waiting(next_frame_ms, is_reply_required, self.wait_reason)
-        self._write_frame(encode(heartbeat))
+            self.request_s, self._timeout_s = now_s, now_s + DEVICE_TIMEOUT_S
+        self._write_frame(
+            encode(heartbeats.build_heartbeat(policy, self.state, interval_s, is_reply_required))
+        )
+        self._schedule_deadline()
 
-    def _compute_interval_s(self, now_s: float, max_interval_s: float) -> float:
-        """Return the time to the next heartbeat, by which a failover may lengthen the wait."""
-        if self.wait_reason is WaitReason.IDLE:
-            return IDLE_HEARTBEAT_INTERVAL_S
-        waited_s = now_s - self._last_progress_s
-        if self.wait_reason in _ADMITTED_REASONS:
-            interval_s = min(waited_s / 3, MAX_HEARTBEAT_INTERVAL_S, max_interval_s)
-        else:
-            # A queued device keeps its position in a failover, so it need not notice one early.
-            interval_s = min(waited_s, IDLE_HEARTBEAT_INTERVAL_S)
-        return max(interval_s, MIN_HEARTBEAT_INTERVAL_S)
+    def _schedule_deadline(self) -> None:
+        if self.state is not State.CLOSED:
+            self._owner.deadlines.schedule_item(self, min(self._heartbeat_due_s, self._timeout_s))
 
     def _write_frame(self, data: bytes) -> None:
-        if self._connection is not None:
+        if self.state is not State.CLOSED:
             self._frame_budget += 1
             self._connection.send(data)

@@ -13,29 +13,39 @@ class TicketSender:
     """Submits a ticket to a lobby of this region, and refreshes it at the root lobby."""
 
     def __init__(self, context: NodeContext, placement: Placement, cast: Cast) -> None:
+        self.joined_s = context.runtime.get_monotonic_s()
         self._context = context
         self._placement = placement
         self._cast = cast
         self._lobby: int | None = None
-        self._joined_s = context.runtime.get_monotonic_s()
         self._sent_s = -inf
         self._probe_due_s = inf
-        self._was_routed = False
+        self._was_routed = self._is_silent = False
 
-    def send_if_due(self) -> None:
-        """Send the ticket if it is due or if its lobby or the link to it has failed."""
+    def send_if_due(self) -> float:
+        """Send the ticket if it is due, has changed, or its lobby or the link to it has failed.
+
+        Return the time of the next call, unless the device or the live servers change first.
+        """
         context, now_s = self._context, self._context.runtime.get_monotonic_s()
-        if self._lobby is not None and now_s >= self._probe_due_s:
+        if now_s >= self._probe_due_s:
             self._probe_due_s = inf
-            context.liveness.probe_server(self._lobby)
+            if self._lobby is not None:
+                context.liveness.probe_server(self._lobby)
+        # A roster with many vanished members cannot even dissolve, and exposes the others.
+        response_time_s = self._cast.hello.response_time_ms / 1000
+        silent_s = self._cast.session.request_s + PEER_TIMEOUT_S / 2 + 2 * response_time_s
+        is_changed, self._is_silent = self._is_silent != (now_s >= silent_s), now_s >= silent_s
         is_due = now_s - self._sent_s >= TICKET_REFRESH_INTERVAL_S
         is_lost = self._lobby not in context.replica.live_servers
-        if is_due or is_lost or (self._is_routed() and not self._was_routed):
-            self._send_ticket(now_s)
+        if is_changed or is_due or is_lost or (self._is_routed() and not self._was_routed):
+            self._send_ticket(now_s, is_changed)
+        refresh_s = self._sent_s + TICKET_REFRESH_INTERVAL_S
+        return min(refresh_s, self._probe_due_s, inf if self._is_silent else silent_s)
 
     def is_cut_off(self) -> bool:
         """Return whether the link to the lobby is broken, and no other route has led to a seat."""
-        waited_s = self._context.runtime.get_monotonic_s() - self._joined_s
+        waited_s = self._context.runtime.get_monotonic_s() - self.joined_s
         return self._is_routed() and waited_s >= DEVICE_TIMEOUT_S
 
     def reset(self) -> None:
@@ -43,7 +53,7 @@ class TicketSender:
         self._lobby = None
 
     def withdraw(self) -> None:
-        """Remove the ticket until the next `send_if_due`, so that no absent device is seated."""
+        """Remove the ticket of a device that has left."""
         if self._lobby is not None:
             message = WithdrawTicket(self._cast.voter_index, self._cast.join_id)
             lobbies = sorted({self._lobby, self._placement.get_root_lobby()})
@@ -53,10 +63,12 @@ class TicketSender:
     def _is_routed(self) -> bool:
         return self._lobby in self._context.liveness.unreachable_servers
 
-    def _send_ticket(self, now_s: float) -> None:
+    def _send_ticket(self, now_s: float, is_changed: bool) -> None:
         runtime, cast = self._context.runtime, self._cast
-        if now_s - self._joined_s >= TICKET_REFRESH_INTERVAL_S:
-            self._lobby = self._placement.get_root_lobby()
+        if is_changed or now_s - self.joined_s >= TICKET_REFRESH_INTERVAL_S:
+            previous_lobby, self._lobby = self._lobby, self._placement.get_root_lobby()
+            if is_changed and previous_lobby is not None and previous_lobby != self._lobby:
+                runtime.send(previous_lobby, WithdrawTicket(cast.voter_index, cast.join_id))
         else:
             self._lobby = self._placement.select_lobby()
         self._sent_s, self._probe_due_s = now_s, now_s + PEER_TIMEOUT_S
@@ -66,7 +78,8 @@ class TicketSender:
             cast.join_id,
             runtime.server_index,
             cast.hello.response_time_ms,
-            int((now_s - self._joined_s) * 1000),
-            int((self._joined_s - cast.started_s) * 1000),
+            int((now_s - self.joined_s) * 1000),
+            int((self.joined_s - cast.started_s) * 1000),
+            self._is_silent,
         )
         runtime.send(self._lobby, SubmitTickets((ticket,)))

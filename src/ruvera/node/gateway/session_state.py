@@ -1,0 +1,56 @@
+"""The states of a device's session on a gateway, and the transitions between them."""
+
+from enum import Enum, auto
+
+from ruvera.errors import InvariantError
+
+
+class State(Enum):
+    """What a session waits for."""
+
+    CONNECTED = auto()  # the first frame, an Open or a Hello
+    WELCOME_BARRIER = auto()  # a read barrier, since its Welcome may refuse the voter
+    IDLE = auto()  # the cast of an open page
+    HELLO_BARRIER = auto()  # a read barrier, since this ledger has no key that verifies its join
+    QUEUED = auto()  # the gateway's capacity, or the end of an outage
+    LOBBY = auto()  # a seat
+    TIMEOUT_BARRIER = auto()  # a read barrier, since it is too late for a seat
+    CLUSTER = auto()  # the end of the cluster that seats or reserves the voter
+    EXCLUDING = auto()  # the evidence of a cluster that has ended without the voter
+    EXCLUDED = auto()  # the Hello of the next attempt
+    CLOSED = auto()
+
+
+_AFTER_HELLO = {State.HELLO_BARRIER, State.QUEUED, State.LOBBY, State.CLUSTER}
+
+# Every state but CLOSED may also be followed by CLOSED.
+TRANSITIONS: dict[State, set[State]] = {
+    State.CONNECTED: {State.WELCOME_BARRIER, State.IDLE, *_AFTER_HELLO},
+    State.WELCOME_BARRIER: {State.IDLE, *_AFTER_HELLO},
+    State.IDLE: _AFTER_HELLO,
+    State.HELLO_BARRIER: {State.QUEUED, State.LOBBY, State.CLUSTER},
+    State.QUEUED: {State.LOBBY, State.CLUSTER},
+    State.LOBBY: {State.CLUSTER, State.TIMEOUT_BARRIER},
+    State.TIMEOUT_BARRIER: {State.LOBBY, State.CLUSTER},
+    # A reserved voter whose device has no roster returns to the lobby if the cluster fails.
+    State.CLUSTER: {State.LOBBY, State.EXCLUDING},
+    State.EXCLUDING: {State.EXCLUDED},
+    State.EXCLUDED: _AFTER_HELLO,
+    State.CLOSED: set(),
+}
+
+# The device has sent no Hello for its current attempt.
+BEFORE_HELLO = frozenset({State.CONNECTED, State.WELCOME_BARRIER, State.IDLE, State.EXCLUDED})
+# Anyone can create these sessions, and each is brief, so they have a small limit of their own.
+PENDING = frozenset({State.CONNECTED, State.WELCOME_BARRIER, State.HELLO_BARRIER, State.EXCLUDED})
+# These count toward the concurrency limit.
+ADMITTED = frozenset({State.LOBBY, State.TIMEOUT_BARRIER, State.CLUSTER, State.EXCLUDING})
+# These have an authenticated join.
+CASTING = ADMITTED | {State.QUEUED}
+
+
+def verify_transition(state: State, next_state: State) -> None:
+    """Raise InvariantError unless a session may change from `state` to `next_state`."""
+    is_closing = next_state is State.CLOSED and state is not State.CLOSED
+    if not is_closing and next_state not in TRANSITIONS[state]:
+        raise InvariantError(f"a session cannot change from {state.name} to {next_state.name}")
