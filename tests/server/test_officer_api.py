@@ -4,16 +4,14 @@ from msgspec.structs import replace
 from ruvera.client.amendments import AmendmentSubmission
 from ruvera.client.api import ApiClient
 from ruvera.client.electorate_queries import fetch_voted_flags
-from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment, sign_resumption
 from tests.server.support import TIMEOUT_S, VOTER_COUNT
 from tests.support.elections import OFFICER_KEY
 
 
 async def test_only_an_acceptable_amendment_reaches_the_ledger(deployment, monkeypatch):
-    async def post_body(data):
-        async with deployment.session.post(
-            deployment.build_url("/v1/amendments"), data=data
-        ) as response:
+    async def post_body(data, path="/v1/amendments"):
+        async with deployment.session.post(deployment.build_url(path), data=data) as response:
             return response.status, (await response.json())["error"]
 
     await deployment.open_election()
@@ -27,7 +25,11 @@ async def test_only_an_acceptable_amendment_reaches_the_ledger(deployment, monke
     forgery = replace(amendment, sequence=2, voter_index=VOTER_COUNT + 1)
     assert await post_body(msgspec.json.encode(forgery)) == (403, "invalid_amendment")
     for data in (b"", b"{}", b'["\xff"]', b"[" * 1000, b" " * 2000):
-        assert await post_body(data) == (400, "bad_request")
+        assert (
+            await post_body(data) == await post_body(data, "/v1/recovery") == (400, "bad_request")
+        )
+    resumption = msgspec.json.encode(sign_resumption(manifest, OFFICER_KEY, 1, 1, 1))
+    assert await post_body(resumption, "/v1/recovery") == (409, "wrong_phase")
     for module in ("server.officer_api", "client.electorate_queries"):
         monkeypatch.setattr(f"ruvera.{module}.VOTERS_PER_PAGE", 8)
     async with ApiClient(manifest) as api:

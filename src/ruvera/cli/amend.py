@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 from datetime import datetime, timedelta
+from functools import partial
 from pathlib import Path
 
 import click
@@ -247,12 +248,12 @@ def _create_amender(
         timeout_s,
         lambda cause: print_line(f"Still trying: {cause}", err=True),
         AmendmentHistory(get_election_directory().resolve().parent, log.manifest),
-        _print_restoration,
+        partial(_print_restoration, log.manifest),
     )
 
 
-def _print_restoration(amendment: Amended, rejection: str | None) -> None:
-    description = describe_amendment(amendment)
+def _print_restoration(manifest: Manifest, amendment: Amended, rejection: str | None) -> None:
+    description = describe_amendment(amendment, manifest.time_zone)
     if rejection is None:
         _print_commit(amendment, f"{description}; restored after a recovery")
     else:

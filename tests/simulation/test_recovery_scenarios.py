@@ -1,0 +1,40 @@
+"""What a recovery can and cannot do to an election's amendments and total. Times are virtual."""
+
+import pytest
+
+from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.observers import list_entries
+from tests.support.ledgers import create_resumption
+
+QUORUM = 5
+
+
+@pytest.fixture
+def election():
+    with SimulatedElection(seed=0, server_count=8) as election:
+        election.wait_until_open()
+        yield election
+
+
+def recover_quorum(election):
+    for host in election.world.hosts:
+        election.crash_server(host.index)
+    for host in election.world.hosts[:QUORUM]:
+        record_recovery_consent(host.disk, election.manifest)
+        host.start()
+    election.wait_until(lambda: election.get_state().recoveries, 60, "recovery")
+
+
+def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(election):
+    recover_quorum(election)
+    devices = election.add_devices(24)
+    election.world.run_for(60)
+    assert not list_entries(election, ClusterOpened) and not election.privacy.clusters
+    replica = election.world.hosts[0].program.context.replica
+    replica.submit(encode_entry(create_resumption(election.get_state())))
+    wait_for_receipts(election, devices, timeout_s=60)
+    assert not list_entries(election, ClusterAborted)
+    assert {len(device.commitment_digests) for device in devices} == {1}
