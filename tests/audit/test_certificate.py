@@ -158,7 +158,7 @@ def test_percentages_exclude_the_blank_ballots_that_the_rule_excludes(record_pat
     rules = replace(certificate.rules, blank_option=2)
     write_certificate(replace(certificate, rules=rules), record_path)
     page = read_page(record_path / "certificate.html")
-    assert "<td>12</td><td>52.17%</td>" in page and "(blank)</th><td>11</td><td></td>" in page
+    assert "<td>12</td><td>52.17%</td>" in page and "(abstention)</th><td>11</td><td></td>" in page
 
 
 def test_records_of_different_lengths_give_one_certificate_whose_root_verify_prints(tmp_path):
