@@ -72,8 +72,9 @@ class CodesIndex:
         return self._select_rows("id_hash = ? OR email_hash = ?", _hash_keys(member_id, email))
 
     def find_by_words(self, words: Sequence[str]) -> Iterator[RowLocation]:
-        """Yield the rows whose search text contains each of `words`."""
-        return self._select_rows(" AND ".join(["instr(text, ?)"] * len(words)), words)
+        """Yield the rows whose search text contains each of the alphanumeric `words`."""
+        patterns = [f"*{word}*" for word in words]
+        return self._select_rows(" AND ".join(["text GLOB ?"] * len(words)), patterns)
 
     def _select_rows(self, condition: str, values: Sequence[object]) -> Iterator[RowLocation]:
         query = f"SELECT part_index, offset FROM rows WHERE {condition} ORDER BY rowid"
