@@ -97,7 +97,9 @@ def test_subtotal_forged_by_all_servers_is_detected(
     ledger.open_election()
     key, votes = ledger.state.election_key, [(item, 0) for item in election.credentials]
     subtotal, evidence = create_evidence(election.manifest, election.roll, key, votes, ledger.rng)
-    forgery = create_subtotal(key, subtotal.cluster_id, range(10), [10], ledger.rng)
+    forgery = create_subtotal(
+        ledger.manifest, key, subtotal.cluster_id, range(10), [10], ledger.rng
+    )
     commit_subtotal(ledger, replace(subtotal, ciphertexts=forgery.ciphertexts))
     ledger.close_election()
     if is_decrypted:

@@ -37,7 +37,7 @@ def test_receipt_file_proves_the_voters_own_commitment(ledger):
     subtotal = ledger.count_ballots(range(20, 8, -1)).subtotal
     receipt = decode_receipt(encode_receipt(build_receipt(ledger, 19)))
     assert verify_receipt(MANIFEST, receipt) == ReceiptDetails(
-        subtotal.cluster_id, subtotal.commitment_digests[32:64], len(ledger.log) - 1, 12
+        subtotal.cluster_id, subtotal.commitment_digests[16:32], len(ledger.log) - 1, 12
     )
 
 

@@ -122,7 +122,7 @@ class MaliciousServer:
             template.subtotal,
             cluster_id=cluster.cluster_id,
             voter_indexes=tuple(sorted(cluster.voter_indexes)),
-            commitment_digests=bytes(32 * len(cluster.voter_indexes)),
+            commitment_digests=bytes(16 * len(cluster.voter_indexes)),
         )
         attestations = self._forge_quorum(
             entries.compute_subtotal_digest(

@@ -43,7 +43,7 @@ class PublicRecord:
         self.rows = max(history.ledgers.values(), key=len)
         self.entries = [decode_entry(index, *row) for index, row in enumerate(self.rows)]
         self.ballots = [
-            Ballot(entry.index, voter_index, entry.fields[0][2][32 * offset : 32 * offset + 32])
+            Ballot(entry.index, voter_index, entry.fields[0][2][16 * offset : 16 * offset + 16])
             for entry in self.list_accepted("subtotal_committed")
             for offset, voter_index in enumerate(entry.fields[0][1])
         ]

@@ -144,7 +144,8 @@ def test_subtotal_needs_three_distinct_attestations_of_its_content(ledger):
         {"ciphertexts": b"\x04" * 130},
         {"ciphertexts": b""},
         {"commitment_digests": b""},
-        {"commitment_digests": bytes(352)},
+        {"commitment_digests": bytes(176)},
+        {"commitment_digests": bytes(320)},
     ],
 )
 def test_attested_but_malformed_subtotal_is_refused(ledger, fields):

@@ -102,7 +102,9 @@ class Ceremony:
 
     def create_subtotal(self, voters, yes_count):
         key = self.wait_for_leader().state.election_key
-        return create_subtotal(key, self.rng.randbytes(32), voters, [yes_count], self.rng)
+        return create_subtotal(
+            self.election.manifest, key, self.rng.randbytes(32), voters, [yes_count], self.rng
+        )
 
     def create_cluster_entries(self, subtotal):
         opened = ClusterOpened(subtotal.cluster_id, 0, subtotal.voter_indexes, (0,))

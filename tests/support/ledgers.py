@@ -24,6 +24,7 @@ from ruvera.election.entries import Entry, Subtotal, SubtotalCommitted, Verdict
 from ruvera.election.limits import (
     compute_attester_count,
     compute_holder_count,
+    get_commitment_digest_size,
 )
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
@@ -83,13 +84,18 @@ def attest_subtotal(
 
 
 def create_subtotal(
-    key: Point, cluster_id: bytes, voters: Sequence[int], slot_values: Sequence[int], rng: Random
+    manifest: Manifest,
+    key: Point,
+    cluster_id: bytes,
+    voters: Sequence[int],
+    slot_values: Sequence[int],
+    rng: Random,
 ) -> Subtotal:
     """Return a subtotal without evidence. `slot_values[i]` is the count of option i + 1."""
     ciphertexts = encode_ciphertexts(
         seal(key, value, generate_scalar(rng)) for value in slot_values
     )
-    digests = rng.randbytes(32 * len(voters))
+    digests = rng.randbytes(get_commitment_digest_size(manifest) * len(voters))
     return Subtotal(cluster_id, tuple(voters), digests, ciphertexts, rng.randbytes(32))
 
 
@@ -225,7 +231,9 @@ class LedgerBuilder:
         wall_time_s: int = 0,
     ) -> SubtotalCommitted:
         values = slot_values or [0] * self.manifest.slot_count
-        subtotal = create_subtotal(self.state.election_key, cluster_id, voters, values, self.rng)
+        subtotal = create_subtotal(
+            self.manifest, self.state.election_key, cluster_id, voters, values, self.rng
+        )
         return self.attest_subtotal(subtotal, wall_time_s)
 
     def attest_subtotal(

@@ -267,7 +267,9 @@ class MaliciousServer:
         voters = tuple(range(manifest.roll_size - INVENTED_CLUSTER_SIZE, manifest.roll_size))
         if not all(map(self._context.state.is_free, voters)):
             return
-        subtotal = create_subtotal(key, rng.randbytes(32), voters, [1] * manifest.slot_count, rng)
+        subtotal = create_subtotal(
+            manifest, key, rng.randbytes(32), voters, [1] * manifest.slot_count, rng
+        )
         holders = tuple(self._coalition.signing_keys)
         opening = entries.ClusterOpened(subtotal.cluster_id, self.server_index, voters, holders)
         self._submit_entry(self._sign_record(opening))

@@ -17,7 +17,6 @@ from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, enc
 ENTRY_VERSION = 3
 # The entries of consensus keep this version under every manifest.
 CONSENSUS_ENTRY_VERSION = 2
-COMMITMENT_DIGEST_SIZE = 32
 
 VoterIndexes = Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
 UnixMs = Annotated[int, msgspec.Meta(ge=0, lt=2**53)]
@@ -112,8 +111,9 @@ class Subtotal(Record, frozen=True):
 
     def get_commitment_digest(self, voter_index: int) -> bytes:
         """Return the digest of the ballot commitment of `voter_index`, who must be a member."""
-        offset = self.voter_indexes.index(voter_index) * COMMITMENT_DIGEST_SIZE
-        return self.commitment_digests[offset : offset + COMMITMENT_DIGEST_SIZE]
+        digest_size = len(self.commitment_digests) // len(self.voter_indexes)
+        offset = self.voter_indexes.index(voter_index) * digest_size
+        return self.commitment_digests[offset : offset + digest_size]
 
 
 class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):

@@ -11,6 +11,14 @@ MAX_CLUSTER_SIZE = 50
 MIN_ACCOMPLICE_COUNT = 4
 
 
+def get_commitment_digest_size(manifest: Manifest) -> int:
+    """Return the bytes by which a subtotal names each ballot, which every server receives.
+
+    A digest only tells one voter's ballots apart, so it needs no collision resistance.
+    """
+    return 32 if manifest.version < 3 else 16
+
+
 def compute_threshold(manifest: Manifest, member_count: int) -> int:
     """Return t: the signatures in a certificate, and the partial sums that a subtotal needs."""
     if manifest.version == 1:

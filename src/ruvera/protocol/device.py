@@ -322,7 +322,7 @@ class Device:
         secrets = self._cipher.encrypt(exchange_key.seed + encode_openings(remainders))
         state.attempt = Attempt(join, signing_key.seed, secrets)
         state.attempt_count += 1
-        digest = compute_commitment_digest(ballot)
+        digest = compute_commitment_digest(manifest, ballot)
         state.cast_digests += (digest,)
         state.commitment_digests += (digest,)
 
@@ -402,7 +402,9 @@ class Device:
         if not state.encrypted_choice:
             return self._finish_cast("no_receipt")
         # A cast that was made after this join has not used its own sum yet.
-        has_used_cast = is_exposed and compute_commitment_digest(join.ballot) in state.cast_digests
+        has_used_cast = (
+            is_exposed and compute_commitment_digest(manifest, join.ballot) in state.cast_digests
+        )
         if has_used_cast and state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT:
             return self._finish_cast("exposed")
         self._start_attempt()

@@ -130,6 +130,7 @@ def compute_draft_digest(data: bytes) -> bytes:
 class VerifiedDraft:
     """A draft whose signatures and proofs hold, with its sums for each slot."""
 
+    manifest: Manifest
     election_key: Point
     draft: Draft
     digest: bytes
@@ -139,12 +140,11 @@ class VerifiedDraft:
 
     def verify_current_keys(self, electorate: Electorate) -> None:
         """Verify that no amendment has withdrawn the key with which a dealer joined."""
-        manifest_digest = electorate.amendments.manifest.digest
         for position in self.draft.positions:
             header = self.draft.headers[position - 1]
             voter = header.voter_index
             if electorate.amendments.get_history(voter) and electorate.is_superseded(
-                voter, compute_join_id(manifest_digest, header), header.signature
+                voter, compute_join_id(self.manifest.digest, header), header.signature
             ):
                 raise VerificationError(f"voter {voter} joined with a code that was withdrawn")
 
@@ -174,7 +174,7 @@ class VerifiedDraft:
         return Subtotal(
             self.cluster.cluster_id,
             tuple(self.draft.headers[dealer.position - 1].voter_index for dealer in dealers),
-            b"".join(compute_commitment_digest(dealer.ballot) for dealer in dealers),
+            b"".join(compute_commitment_digest(self.manifest, item.ballot) for item in dealers),
             encode_ciphertexts(totals),
             self.digest,
         )
@@ -230,6 +230,7 @@ def verify_draft(
         verify_header(manifest, header, find_join_key(electorate, header))
     slots = range(manifest.slot_count)
     verified_draft = VerifiedDraft(
+        manifest,
         election_key,
         draft,
         compute_draft_digest(data),

@@ -9,6 +9,11 @@ const MIN_ACCOMPLICE_COUNT = 4;
 const UNEXPOSED_PER_SECOND_SUM = 4;
 const UNEXPOSED_PER_LATER_SUM = 20;
 
+/** Returns the bytes by which a subtotal names each ballot. */
+export function getCommitmentDigestSize(manifest: Manifest): number {
+  return manifest.version < 3 ? 32 : 16;
+}
+
 /** Returns the number of partial sums that a subtotal of `memberCount` members needs. */
 export function computeThreshold(manifest: Pick<Manifest, "version">, memberCount: number): number {
   if (manifest.version === 1) return Math.ceil((2 * memberCount) / 3);

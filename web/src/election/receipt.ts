@@ -6,10 +6,10 @@ import { decodePoint, type Point } from "../crypto/group.ts";
 import { VerificationError } from "../errors.ts";
 import { Base64Bytes, Bytes, type BytesSchema, decodeJson, Index } from "../serialization.ts";
 import { defineProvenEntry, type ProvenEntry, verifyProvenEntry } from "./checkpoint.ts";
+import { getCommitmentDigestSize } from "./limits.ts";
 import type { Manifest } from "./manifest.ts";
 
 const RECEIPT_VERSION = 1;
-const DIGEST_SIZE = 32;
 
 function defineReceipt(bytes: BytesSchema) {
   return z.strictObject({
@@ -56,13 +56,14 @@ export async function verifyReceipt(manifest: Manifest, receipt: Receipt): Promi
     throw new VerificationError(`ledger entry ${ledgerIndex} is not a subtotal`);
   }
   const { voterIndexes, commitmentDigests } = entry.subtotal;
-  const offset = voterIndexes.indexOf(receipt.voter_index) * DIGEST_SIZE;
+  const digestSize = getCommitmentDigestSize(manifest);
+  const offset = voterIndexes.indexOf(receipt.voter_index) * digestSize;
   if (offset < 0) {
     throw new VerificationError(
       `voter ${receipt.voter_index} is not in the subtotal of ledger entry ${ledgerIndex}`,
     );
   }
-  const commitmentDigest = commitmentDigests.slice(offset, offset + DIGEST_SIZE);
+  const commitmentDigest = commitmentDigests.slice(offset, offset + digestSize);
   return { commitmentDigest, ledgerIndex, ballotCount: voterIndexes.length };
 }
 

@@ -51,7 +51,7 @@ const commonFields = {
   manifest_digest: Bytes32,
   voter_index: Index,
   attempt_count: Index,
-  cast_digests: z.array(Bytes32),
+  cast_digests: z.array(Bytes),
   receipt: z.nullable(Receipt),
 };
 

@@ -363,7 +363,7 @@ export class Device {
     this.#preparedJoin = null;
     state.attempt = await createAttempt(election, credential, state, prepared, this.#choice);
     state.attempt_count += 1;
-    state.cast_digests.push(computeCommitmentDigest(state.attempt.join.ballot));
+    state.cast_digests.push(computeCommitmentDigest(this.manifest, state.attempt.join.ballot));
   }
 
   async #handleRoster(election: ElectionContext, attempt: Attempt, roster: Roster): Promise<Step> {
@@ -404,7 +404,8 @@ export class Device {
     state.attempt = null;
     if (this.#choice === null) return this.#finishCast("no_receipt");
     // A cast that was made after this join has not used its own sum yet.
-    const hasUsedCast = isExposed && this.#isFromThisCast(computeCommitmentDigest(join.ballot));
+    const hasUsedCast =
+      isExposed && this.#isFromThisCast(computeCommitmentDigest(this.manifest, join.ballot));
     if (hasUsedCast && state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT) {
       return this.#finishCast("exposed");
     }

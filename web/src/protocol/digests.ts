@@ -1,10 +1,12 @@
 /** The digests of `ruvera.protocol.digests`. */
 
 import { hashFields } from "../crypto/hashing.ts";
+import { getCommitmentDigestSize } from "../election/limits.ts";
+import type { Manifest } from "../election/manifest.ts";
 import type { JoinHeader, SealedBallot } from "./frames.ts";
 
-export function computeCommitmentDigest(ballot: SealedBallot): Uint8Array {
-  return hashFields("commitment", ballot.commitments);
+export function computeCommitmentDigest(manifest: Manifest, ballot: SealedBallot): Uint8Array {
+  return hashFields("commitment", ballot.commitments).slice(0, getCommitmentDigestSize(manifest));
 }
 
 export function computeBallotDigest(ballot: SealedBallot): Uint8Array {

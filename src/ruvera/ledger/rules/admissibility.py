@@ -4,7 +4,7 @@ from ruvera.crypto.group import decode_points
 from ruvera.election import entries
 from ruvera.election.checkpoint import verify_server_signatures
 from ruvera.election.entries import ENTRY_VERSION, Entry
-from ruvera.election.limits import compute_attester_count
+from ruvera.election.limits import compute_attester_count, get_commitment_digest_size
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules.indexes import verify_indexes
@@ -38,7 +38,7 @@ def verify_attested_subtotal(
     """Require a well-formed subtotal with `attester_count` valid attestations of `digest`."""
     subtotal = entry.subtotal
     verify_indexes(entry.holders, manifest.server_count)
-    expected_size = entries.COMMITMENT_DIGEST_SIZE * len(subtotal.voter_indexes)
+    expected_size = get_commitment_digest_size(manifest) * len(subtotal.voter_indexes)
     if len(subtotal.commitment_digests) != expected_size:
         raise VerificationError(f"commitment_digests must have {expected_size} bytes")
     decode_points(subtotal.ciphertexts, 2 * manifest.slot_count)
