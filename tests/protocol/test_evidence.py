@@ -31,6 +31,7 @@ from tests.support.clusters import (
 )
 from tests.support.elections import OFFICER_KEY, create_test_election
 from tests.support.ledgers import LedgerBuilder
+from tests.support.version_1_proofs import prove_version_1_ballot, prove_version_1_sealed
 
 
 class InflatedBallotDevice(Device):
@@ -110,7 +111,7 @@ def test_changed_dropped_or_duplicated_item_is_rejected(cluster, part_name, list
             verify_cluster(cluster, **{part_name: replace(part, **{list_name: variant})})
 
 
-@pytest.mark.parametrize("version", [0, 1, 3])
+@pytest.mark.parametrize("version", [0, 1, 2, 4])
 def test_version_that_the_manifest_does_not_allow_is_rejected(cluster, version):
     with pytest.raises(VerificationError, match=f"evidence has version {version}"):
         verify_cluster(cluster, draft=replace(cluster.draft, version=version))
@@ -143,6 +144,28 @@ def test_version_1_draft_needs_only_ten_unexposed_members():
         verify_first_draft(cluster, range(2, 21), electorate, version=1)
     with pytest.raises(VerificationError, match="10 unexposed"):
         verify_first_draft(cluster, range(1, 21), electorate)
+
+
+@pytest.mark.parametrize(
+    ("prover_name", "prover", "reason"),
+    [
+        ("join.prove_ballot", prove_version_1_ballot, "ballot of voter 0"),
+        ("join.prove_sealed", prove_version_1_sealed, "ballot of voter 0"),
+        ("member.prove_sealed", prove_version_1_sealed, "release of position 1"),
+    ],
+)
+def test_only_an_older_election_accepts_version_1_proofs(monkeypatch, prover_name, prover, reason):
+    def assemble_subtotal(manifest_version):
+        election = create_test_election(3, 10)
+        manifest = replace(election.manifest, version=manifest_version)
+        ledger = LedgerBuilder(dataclasses.replace(election, manifest=manifest))
+        ledger.open_election()
+        ScriptedCluster(start_voters(ledger, range(10))).assemble_subtotal()
+
+    monkeypatch.setattr(f"ruvera.protocol.{prover_name}", prover)
+    assemble_subtotal(2)
+    with pytest.raises(VerificationError, match=reason):
+        assemble_subtotal(3)
 
 
 def test_voter_with_a_revoked_code_may_be_in_the_roster_but_not_in_the_set(cluster):

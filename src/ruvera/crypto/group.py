@@ -20,6 +20,8 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.errors import InvariantError, VerificationError
 
 ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
+# The cube root of 1 modulo ORDER by which libsecp256k1 splits a scalar into two halves.
+ENDOMORPHISM_SCALAR = 0x5363AD4CC05C30E0A5261C028812645A122E22EA20816678DF02967C1B23BD72
 POINT_SIZE = 65
 SCALAR_SIZE = 32
 # Above the commitments of one ballot with 8 options in a roster of 50.

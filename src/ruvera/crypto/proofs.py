@@ -1,20 +1,23 @@
 """Non-interactive zero-knowledge proofs about ballots and sealed shares.
 
-A proof is a list of scalars: one Fiat-Shamir challenge, then the responses of each statement.
-The verifier recomputes the prover's announcements from them and compares the challenge. The
-challenge hashes the caller's `context` digest, the key, the statement and the announcements.
+A proof begins with its Fiat-Shamir challenge, which hashes the caller's `context` digest, the key,
+the statement and the announcements. The verifier recomputes the announcements from the rest of the
+proof, and compares the challenge.
 
-The ballot proof is Groth and Kohlweiss's proof that a commitment holds a bit. Its prover has no
-branch on the bit and needs only fixed-base multiplications, which a browser can precompute.
+The ballot proof is the OR proof of Cramer, Damgard and Schoenmakers. Its prover needs only
+fixed-base multiplications, which a browser can precompute.
 """
 
 from collections.abc import Sequence
 from random import Random
 
+from ruvera.crypto import version_1_proofs
 from ruvera.crypto.elgamal import Ciphertext, Opening, commit, encode_ciphertexts, seal
 from ruvera.crypto.group import (
     BASE,
-    ORDER,
+    ENDOMORPHISM_SCALAR,
+    SCALAR_SIZE,
+    VALUE_GENERATOR,
     Point,
     combine_generators,
     decode_scalars,
@@ -26,8 +29,20 @@ from ruvera.crypto.group import (
 from ruvera.crypto.hashing import hash_fields
 from ruvera.errors import VerificationError
 
-_BALLOT_DOMAIN = "ballot-proof"
-_SEALED_DOMAIN = "sealed-proof"
+CHALLENGE_SIZE = 16
+
+_BALLOT_DOMAIN = "ballot-proof-2"
+_SEALED_DOMAIN = "sealed-proof-2"
+_NEGATED_VALUE_GENERATOR = -VALUE_GENERATOR
+
+
+def expand_challenge(challenge: int) -> int:
+    """Return the scalar of a 128-bit `challenge`. Distinct challenges have distinct scalars.
+
+    libsecp256k1 splits this scalar into its 64-bit halves, and so needs half of the doublings.
+    """
+    high_half, low_half = divmod(challenge, 2**64)
+    return high_half * ENDOMORPHISM_SCALAR + low_half
 
 
 def prove_ballot(
@@ -44,36 +59,54 @@ def prove_ballot(
     bits = list(openings)
     if len(bits) > 1:
         bits.append((sum(value for value, _ in bits), sum(blinding for _, blinding in bits)))
-    nonces = [[generate_scalar(rng) for _ in range(3)] for _ in bits]
-    announcements = []
-    for (value, _), (value_nonce, blinding_nonce, product_nonce) in zip(bits, nonces, strict=True):
-        announcements.append(commit(key, value_nonce, blinding_nonce))
-        announcements.append(commit(key, value_nonce * value, product_nonce))
+    # For each bit: the challenge of the simulated branch, and the nonce of each branch.
+    secrets = [
+        (generate_scalar(rng) % 2**128, (generate_scalar(rng), generate_scalar(rng))) for _ in bits
+    ]
+    announcements = [
+        commit(key, (branch - value) * expand_challenge(simulated_challenge), nonce)
+        for (value, _), (simulated_challenge, nonces) in zip(bits, secrets, strict=True)
+        for branch, nonce in enumerate(nonces)
+    ]
     statement = encode_points(commitments)
     challenge = _compute_challenge(_BALLOT_DOMAIN, key, context, statement, announcements)
-    scalars = [challenge]
-    for (value, blinding), (value_nonce, blinding_nonce, product_nonce) in zip(
-        bits, nonces, strict=True
-    ):
-        value_response = value_nonce + challenge * value
-        scalars.append(value_response)
-        scalars.append(blinding_nonce + challenge * blinding)
-        scalars.append(product_nonce + (challenge - value_response) * blinding)
-    return encode_scalars(scalars)
+    challenges, responses = [challenge], []
+    for (value, blinding), (simulated_challenge, nonces) in zip(bits, secrets, strict=True):
+        zero_challenge = simulated_challenge ^ (challenge * (value == 0))
+        challenges.append(zero_challenge)
+        responses.append(nonces[0] + expand_challenge(zero_challenge) * blinding)
+        responses.append(nonces[1] + expand_challenge(zero_challenge ^ challenge) * blinding)
+    return _encode_proof(challenges, responses)
 
 
-def verify_ballot(key: Point, context: bytes, commitments: Sequence[Point], proof: bytes) -> None:
+def verify_ballot(
+    key: Point,
+    context: bytes,
+    commitments: Sequence[Point],
+    proof: bytes,
+    accepts_version_1: bool = False,
+) -> None:
     """Raise VerificationError unless `proof` shows that `commitments` is a valid ballot."""
     bits = list(commitments)
     if len(bits) > 1:
         bits.append(sum_points(bits))
-    challenge, responses = _decode_proof(proof, len(bits), 3)
-    announcements = []
-    for commitment, (value, blinding, product) in zip(bits, responses, strict=True):
-        announcements.append(commit(key, value, blinding, commitment * -challenge))
-        announcements.append(combine_generators([(key, product)], commitment * (value - challenge)))
     statement = encode_points(commitments)
-    if challenge != _compute_challenge(_BALLOT_DOMAIN, key, context, statement, announcements):
+    if accepts_version_1 and len(proof) == SCALAR_SIZE * (1 + 3 * len(bits)):
+        is_valid = version_1_proofs.is_ballot_proof(key, context, statement, bits, proof)
+    else:
+        (challenge, *zero_challenges), responses = _decode_proof(proof, 1 + len(bits), len(bits))
+        announcements = []
+        for bit, zero_challenge, pair in zip(bits, zero_challenges, responses, strict=True):
+            for point, branch_challenge, response in (
+                (bit, zero_challenge, pair[0]),
+                (bit + _NEGATED_VALUE_GENERATOR, zero_challenge ^ challenge, pair[1]),
+            ):
+                addend = point * -expand_challenge(branch_challenge)
+                announcements.append(combine_generators([(key, response)], addend))
+        is_valid = challenge == _compute_challenge(
+            _BALLOT_DOMAIN, key, context, statement, announcements
+        )
+    if not is_valid:
         raise VerificationError("ballot validity proof is invalid")
 
 
@@ -89,24 +122,34 @@ def prove_sealed(
     announcements = [point for nonce in nonces for point in seal(key, *nonce)]
     statement = encode_ciphertexts(ciphertexts)
     challenge = _compute_challenge(_SEALED_DOMAIN, key, context, statement, announcements)
-    scalars = [challenge]
+    scalar, responses = expand_challenge(challenge), []
     for (value, blinding), (value_nonce, blinding_nonce) in zip(openings, nonces, strict=True):
-        scalars.append(value_nonce + challenge * value)
-        scalars.append(blinding_nonce + challenge * blinding)
-    return encode_scalars(scalars)
+        responses.append(value_nonce + scalar * value)
+        responses.append(blinding_nonce + scalar * blinding)
+    return _encode_proof([challenge], responses)
 
 
 def verify_sealed(
-    key: Point, context: bytes, ciphertexts: Sequence[Ciphertext], proof: bytes
+    key: Point,
+    context: bytes,
+    ciphertexts: Sequence[Ciphertext],
+    proof: bytes,
+    accepts_version_1: bool = False,
 ) -> None:
     """Raise VerificationError unless `proof` shows knowledge of the openings of `ciphertexts`."""
-    challenge, responses = _decode_proof(proof, len(ciphertexts), 2)
-    announcements = []
-    for (ephemeral, commitment), (value, blinding) in zip(ciphertexts, responses, strict=True):
-        announcements.append(combine_generators([(BASE, blinding)], ephemeral * -challenge))
-        announcements.append(commit(key, value, blinding, commitment * -challenge))
     statement = encode_ciphertexts(ciphertexts)
-    if challenge != _compute_challenge(_SEALED_DOMAIN, key, context, statement, announcements):
+    if accepts_version_1 and len(proof) == SCALAR_SIZE * (1 + 2 * len(ciphertexts)):
+        is_valid = version_1_proofs.is_sealed_proof(key, context, statement, ciphertexts, proof)
+    else:
+        [challenge], responses = _decode_proof(proof, 1, len(ciphertexts))
+        scalar, announcements = -expand_challenge(challenge), []
+        for (ephemeral, commitment), (value, blinding) in zip(ciphertexts, responses, strict=True):
+            announcements.append(combine_generators([(BASE, blinding)], ephemeral * scalar))
+            announcements.append(commit(key, value, blinding, commitment * scalar))
+        is_valid = challenge == _compute_challenge(
+            _SEALED_DOMAIN, key, context, statement, announcements
+        )
+    if not is_valid:
         raise VerificationError("sealed share proof is invalid")
 
 
@@ -114,15 +157,22 @@ def _compute_challenge(
     domain: str, key: Point, context: bytes, statement: bytes, announcements: Sequence[Point]
 ) -> int:
     digest = hash_fields(domain, context, key.encode(), statement, encode_points(announcements))
-    return int.from_bytes(digest) % ORDER
+    return int.from_bytes(digest[:CHALLENGE_SIZE])
+
+
+def _encode_proof(challenges: Sequence[int], responses: Sequence[int]) -> bytes:
+    encoded_challenges = [challenge.to_bytes(CHALLENGE_SIZE) for challenge in challenges]
+    return b"".join(encoded_challenges) + encode_scalars(responses)
 
 
 def _decode_proof(
-    proof: bytes, statement_count: int, response_count: int
-) -> tuple[int, list[list[int]]]:
-    """Return the challenge, and `response_count` responses for each statement."""
-    if statement_count < 1:
+    proof: bytes, challenge_count: int, pair_count: int
+) -> tuple[list[int], list[tuple[int, int]]]:
+    """Return `challenge_count` challenges, and the `pair_count` pairs of responses after them."""
+    if pair_count < 1:
         raise VerificationError("proof covers no slot")
-    scalars = decode_scalars(proof, 1 + statement_count * response_count)
-    offsets = range(1, len(scalars), response_count)
-    return scalars[0], [scalars[offset : offset + response_count] for offset in offsets]
+    end_offset = challenge_count * CHALLENGE_SIZE
+    responses = decode_scalars(proof[end_offset:], 2 * pair_count)
+    offsets = range(0, end_offset, CHALLENGE_SIZE)
+    challenges = [int.from_bytes(proof[offset : offset + CHALLENGE_SIZE]) for offset in offsets]
+    return challenges, list(zip(responses[::2], responses[1::2], strict=True))

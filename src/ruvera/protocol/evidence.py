@@ -37,7 +37,12 @@ from ruvera.protocol.frames import (
     Position,
     SealedBallot,
 )
-from ruvera.protocol.join import BallotPoints, verify_header, verify_sealed_ballot
+from ruvera.protocol.join import (
+    BallotPoints,
+    accepts_version_1_proofs,
+    verify_header,
+    verify_sealed_ballot,
+)
 from ruvera.protocol.roster import (
     Cluster,
     derive_cluster,
@@ -49,8 +54,9 @@ from ruvera.protocol.roster import (
 from ruvera.protocol.shares import verify_deal_signature
 from ruvera.serialization import Bytes32, Decoder, Record, Signature, encode
 
-# Version 2 has the layout of version 1, and a set that meets the exposure balance.
-EVIDENCE_VERSION = 2
+# All versions have one layout. From version 2 the set meets the exposure balance. Version 3 adds
+# the proofs with 128-bit challenges.
+EVIDENCE_VERSION = 3
 
 _NO_JOINS: Mapping[Join, BallotPoints] = {}
 
@@ -151,9 +157,10 @@ class VerifiedDraft:
     def verify_partial_sum(self, partial_sum: PartialSum) -> Sequence[Ciphertext]:
         """Verify the proof of knowledge of `partial_sum`, and return its ciphertexts."""
         context = compute_release_context(self.cluster.cluster_id, partial_sum.position)
+        is_legacy = accepts_version_1_proofs(self.manifest)
         try:
             ciphertexts = decode_ciphertexts(partial_sum.ciphertexts, len(self.commitment_sums))
-            verify_sealed(self.election_key, context, ciphertexts, partial_sum.proof)
+            verify_sealed(self.election_key, context, ciphertexts, partial_sum.proof, is_legacy)
         except VerificationError as error:
             raise VerificationError(
                 f"release of position {partial_sum.position}: {error}"
@@ -209,7 +216,7 @@ def verify_draft(
     """
     draft = decode_draft(data)
     cluster = derive_cluster(manifest, draft.nonce, draft.headers)
-    if draft.version < min(manifest.version, EVIDENCE_VERSION):
+    if draft.version < manifest.version:
         raise VerificationError(
             f"evidence has version {draft.version}, but the manifest has version {manifest.version}"
         )

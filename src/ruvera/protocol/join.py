@@ -105,18 +105,24 @@ def verify_join_signature(header: JoinHeader, join_id: bytes, voter_key: bytes) 
         raise VerificationError(f"join of voter {header.voter_index}: {error}") from error
 
 
+def accepts_version_1_proofs(manifest: Manifest) -> bool:
+    """Return whether the election may hold joins and releases of a release before 0.4.0."""
+    return manifest.version < 3
+
+
 def verify_sealed_ballot(
     manifest: Manifest, election_key: Point, header: JoinHeader, ballot: SealedBallot
 ) -> BallotPoints:
     """Verify that `ballot` belongs to `header` and that both of its proofs hold."""
     context = compute_ballot_context(manifest.digest, header.voter_index, header.signing_key)
+    is_legacy = accepts_version_1_proofs(manifest)
     try:
         if compute_ballot_digest(ballot) != header.ballot_digest:
             raise VerificationError("the digest differs from the signed ballot_digest")
         commitments = decode_points(ballot.commitments, manifest.slot_count)
         sealed_share = decode_ciphertexts(ballot.sealed_share, manifest.slot_count)
-        verify_ballot(election_key, context, commitments, ballot.validity_proof)
-        verify_sealed(election_key, context, sealed_share, ballot.sealed_share_proof)
+        verify_ballot(election_key, context, commitments, ballot.validity_proof, is_legacy)
+        verify_sealed(election_key, context, sealed_share, ballot.sealed_share_proof, is_legacy)
     except VerificationError as error:
         raise VerificationError(f"ballot of voter {header.voter_index}: {error}") from error
     return BallotPoints(commitments, sealed_share)

@@ -11,6 +11,9 @@ export type Point = typeof Point.BASE;
 const POINT_SIZE = 65;
 export const SCALAR_SIZE = 32;
 export const Scalar = Point.Fn;
+/** The cube root of 1 of `ruvera.crypto.group`. */
+export const ENDOMORPHISM_SCALAR =
+  0x5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72n;
 export const IDENTITY = Point.ZERO;
 export const BASE = Point.BASE;
 /** Derived by hashing in `ruvera.crypto.group`. A test vector compares the two. */

@@ -1,7 +1,8 @@
 /** The provers of `ruvera.crypto.proofs`. A device verifies no zero-knowledge proof. */
 
-import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
 import { zipArrays } from "../arrays.ts";
+import { concatBytes } from "../bytes.ts";
 import {
   addOpenings,
   commitOpenings,
@@ -13,11 +14,13 @@ import {
   encodePoint,
   encodePoints,
   encodeScalars,
+  ENDOMORPHISM_SCALAR,
   generateScalar,
   type Point,
-  Scalar,
 } from "./group.ts";
 import { hashFields } from "./hashing.ts";
+
+const CHALLENGE_SIZE = 16;
 
 /** Proves that each of the encoded `commitments`, and their sum, holds 0 or 1. */
 export function proveBallot(
@@ -33,27 +36,28 @@ export function proveBallot(
   const witnesses = bits.map(([value, blinding]) => ({
     value,
     blinding,
-    valueNonce: generateScalar(),
-    blindingNonce: generateScalar(),
-    productNonce: generateScalar(),
+    simulatedChallenge: BigInt.asUintN(8 * CHALLENGE_SIZE, generateScalar()),
+    nonces: [generateScalar(), generateScalar()] as const,
   }));
   const announcements = commitOpenings(
     key,
-    witnesses.flatMap(({ value, valueNonce, blindingNonce, productNonce }): Opening[] => [
-      [valueNonce, blindingNonce],
-      [valueNonce * value, productNonce],
-    ]),
+    witnesses.flatMap(({ value, simulatedChallenge, nonces }) =>
+      nonces.map((nonce, branch): Opening => [
+        (BigInt(branch) - value) * expandChallenge(simulatedChallenge),
+        nonce,
+      ]),
+    ),
   );
-  const challenge = computeChallenge("ballot-proof", key, context, commitments, announcements);
-  const responses = witnesses.flatMap((witness) => {
-    const valueResponse = witness.valueNonce + challenge * witness.value;
-    return [
-      valueResponse,
-      witness.blindingNonce + challenge * witness.blinding,
-      witness.productNonce + (challenge - valueResponse) * witness.blinding,
-    ];
-  });
-  return encodeScalars([challenge, ...responses]);
+  const challenge = computeChallenge("ballot-proof-2", key, context, commitments, announcements);
+  const challenges = [challenge];
+  const responses = [];
+  for (const { value, blinding, simulatedChallenge, nonces } of witnesses) {
+    const zeroChallenge = simulatedChallenge ^ (challenge * BigInt(value === 0n));
+    challenges.push(zeroChallenge);
+    responses.push(nonces[0] + expandChallenge(zeroChallenge) * blinding);
+    responses.push(nonces[1] + expandChallenge(zeroChallenge ^ challenge) * blinding);
+  }
+  return encodeProof(challenges, responses);
 }
 
 /** Seals each of `openings`, and proves knowledge of one opening for both halves of each. */
@@ -65,11 +69,11 @@ export function sealWithProof(
   const ciphertexts = encodePoints(sealOpenings(key, openings));
   const nonces = openings.map(generateOpening);
   const announcements = sealOpenings(key, nonces);
-  const challenge = computeChallenge("sealed-proof", key, context, ciphertexts, announcements);
+  const challenge = computeChallenge("sealed-proof-2", key, context, ciphertexts, announcements);
   const responses = zipArrays(nonces.flat(), openings.flat()).map(
-    ([nonce, secret]) => nonce + challenge * secret,
+    ([nonce, secret]) => nonce + expandChallenge(challenge) * secret,
   );
-  return { ciphertexts, proof: encodeScalars([challenge, ...responses]) };
+  return { ciphertexts, proof: encodeProof([challenge], responses) };
 }
 
 function computeChallenge(
@@ -86,5 +90,14 @@ function computeChallenge(
     statement,
     encodePoints(announcements),
   );
-  return Scalar.create(bytesToNumberBE(digest));
+  return bytesToNumberBE(digest.subarray(0, CHALLENGE_SIZE));
+}
+
+function expandChallenge(challenge: bigint): bigint {
+  return (challenge >> 64n) * ENDOMORPHISM_SCALAR + BigInt.asUintN(64, challenge);
+}
+
+function encodeProof(challenges: readonly bigint[], responses: readonly bigint[]): Uint8Array {
+  const encodedChallenges = challenges.map((item) => numberToBytesBE(item, CHALLENGE_SIZE));
+  return concatBytes(...encodedChallenges, encodeScalars(responses));
 }
