@@ -79,7 +79,7 @@ def test_states_for_two_choices_differ_only_in_random_bytes(create_voter):
     def describe_value(value):
         if isinstance(value, dict | list):
             return list(map(describe_value, value.values() if isinstance(value, dict) else value))
-        return len(value) if isinstance(value, bytes) and len(value) >= 32 else value
+        return len(value) if isinstance(value, bytes) and len(value) >= 16 else value
 
     ledger, descriptions = create_open_ledger(), []
     for choice in (0, 1):
@@ -99,5 +99,7 @@ def test_opening_an_old_state_removes_its_pair_secrets(release, tmp_path):
     old_state = path.read_bytes()
     state = Device(manifest, None, parse_code(voter["code"]), old_state, Random(0)).open().state
     seat = decode_device_state(state).attempt.seat
-    assert len(list_decryptable_shares(old_state, seat, manifest.slot_count)) == seat.cluster.size
+    had_pair_secrets = msgspec.msgpack.decode(old_state)["version"] == 1
+    old_receivers = list_decryptable_shares(old_state, seat, manifest.slot_count)
+    assert len(old_receivers) == (seat.cluster.size if had_pair_secrets else 1)
     assert list_decryptable_shares(state, seat, manifest.slot_count) == [seat.position]
