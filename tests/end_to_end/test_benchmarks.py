@@ -25,11 +25,10 @@ def run_module(*arguments):
 @pytest.mark.parametrize(
     ("command", "expected"),
     [
+        ("ballot_cost --servers 5 --options 3 --roll-size 400 --repeats 1", "attester"),
         ("close_losses --voters 20 --seed-count 1 --processes 1", "exposure: 0 of 1"),
         ("closing --servers 5", "CPU of a server"),
         ("crypto_primitives", "verify_inclusion"),
-        ("device_cpu", "200 servers, ms for each ballot"),
-        ("evidence_cpu", "8 options, us for each ballot"),
         ("ledger_catch_up --subtotals 20 --repeats 1", "no peer in its region"),
         ("ledger_messages --servers 5 --rate 20 --seeds 1", "no-longer-fetch-delay seed 0"),
         ("ledger_trust --servers 5 --duration-s 1", "signed votes"),
