@@ -76,7 +76,9 @@ def test_no_subtotal_is_attested_with_a_voter_whose_key_can_still_change(electio
     open_cluster(election, 1)
     context = election.world.hosts[0].program.context
     voters = context.state.open_clusters[CLUSTER_ID].reserved_voters
-    subtotal = create_subtotal(context.state.election_key, CLUSTER_ID, voters, [0], election.rng)
+    subtotal = create_subtotal(
+        context.manifest, context.state.election_key, CLUSTER_ID, voters, [0], election.rng
+    )
     assert store.attest_subtotal(context, subtotal, bytes(32))
     for fields in ({"voter_indexes": (*voters, 0)}, {"cluster_id": bytes(32)}):
         with pytest.raises(VerificationError, match="does not reserve"):
