@@ -138,9 +138,10 @@ def test_wait_that_includes_an_outage_is_not_blamed_on_too_few_voters(election, 
 
 def test_late_heartbeat_marks_the_ticket_and_does_not_withdraw_it(election):
     world, messages = election.world, []
-    device = RawDevice(election, 1, election.create_hello(0))
+    server = (world.hosts[0].program.placement.get_root_lobby() + 1) % len(world.hosts)
+    device = RawDevice(election, server, election.create_hello(0))
     world.run_for(4)
-    world.message_filters.append(lambda *items: items[0] != 1 or not messages.append(items[2]))
+    world.message_filters.append(lambda *items: items[0] != server or not messages.append(items[2]))
     device.answers_heartbeats = False
     device.received.clear()
     world.run_until(lambda: any(frame.is_reply_required for frame in device.received), 5, 0.01)
