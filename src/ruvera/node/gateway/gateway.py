@@ -6,6 +6,7 @@ last. A full gateway evicts in the opposite order.
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from math import inf
 
 from ruvera.election import entries
 from ruvera.election.amendments import Amended, AmendmentKind
@@ -64,7 +65,7 @@ class Gateway:
         self.event_loop_lag_s = 0.0
         self.evicted_count = 0
         self.heartbeat_policy = heartbeats.HeartbeatPolicy()
-        self.deadlines = Deadlines(context.runtime, Session.handle_deadline)
+        self.deadlines = Deadlines(context.runtime, self._handle_deadline)
         self._context = context
         self._runtime = runtime = context.runtime
         self._placement = placement
@@ -155,6 +156,11 @@ class Gateway:
                 self._outbox.add_statement(cast.voter_index, frame.cluster_id, data)
             else:
                 self._admitted.forward_reply(cast, frame.cluster_id, data)
+
+    def _handle_deadline(self, session: Session) -> None:
+        session.handle_deadline()
+        if session.state is State.LOBBY and session.request_s < inf:
+            self._admitted.advance_casts([self._sessions.casts[session]])
 
     @contextmanager
     def _end_on_refusal(self, session: Session, voter_index: int) -> Iterator[None]:
