@@ -12,6 +12,7 @@ from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.routing import Envelope
 from ruvera.protocol import frames
+from ruvera.protocol.device import Device
 from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.frames import Period, RefusalReason, WaitReason
 from ruvera.serialization import encode
@@ -126,6 +127,18 @@ def test_welcome_keeps_no_replaced_checkpoint(election):
     [welcome] = RawDevice(election, 1, create_open(election, 31)).received
     replica = election.world.hosts[1].program.context.replica
     assert welcome.opening_entry.checkpoint == replica.checkpoint
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_welcome_proves_the_election_key_only_to_a_device_that_lacks_it(election, has_key):
+    key = election.fetch_election_key() if has_key else None
+    credential = election.configuration.credentials[0]
+    device = Device(election.manifest, key, credential, None, election.rng)
+    [welcome] = RawDevice(election, 1, frames.decode_device_frame(device.build_open())).received
+    assert (welcome.opening_entry is None) == has_key
+    device.handle_frame(encode(welcome))
+    device.cast(1)
+    assert device.can_build_hello
 
 
 def test_invalid_open_is_refused(election):

@@ -183,8 +183,8 @@ class Device:
     def build_open(self) -> bytes:
         """Return the first frame of a connection without a Hello. It has nothing of the choice."""
         version, digest = frames.PROTOCOL_VERSION, self._manifest.digest
-        voter_key = self._voter_key.public_key
-        return encode(frames.Open(version, digest, self._state.voter_index, voter_key))
+        voter_key, has_key = self._voter_key.public_key, self._election_key is not None
+        return encode(frames.Open(version, digest, self._state.voter_index, voter_key, has_key))
 
     def build_hello(self, response_time_ms: int) -> bytes:
         """Return the frame that starts the attempt on a connection. The coordinator sizes its wait

@@ -244,13 +244,14 @@ class Open(Record, frozen=True, tag="open"):
     """The first frame of a connection that precedes the cast, or that lacks the election key.
 
     `voter_key` is the public key of the device's code. It shows the gateway whether the device will
-    read the Welcome as a refusal.
+    read the Welcome as a refusal. With `has_election_key`, the Welcome has no `opening_entry`.
     """
 
     version: Index
     manifest_digest: Bytes32
     voter_index: Index
     voter_key: bytes = b""
+    has_election_key: bool = False
 
 
 class Hello(Record, frozen=True, tag="hello"):

@@ -222,6 +222,7 @@ export class Device {
       manifestDigest: this.manifest.digest,
       voterIndex,
       voterKey: signingKey.publicKey,
+      hasElectionKey: this.election !== null,
     };
   }
 

@@ -170,6 +170,7 @@ const DeviceFrame = z.union([
     manifestDigest: Bytes32,
     voterIndex: Index,
     voterKey: Bytes32,
+    hasElectionKey: z.boolean(),
   }),
   defineRecord({
     tag: z.literal("hello"),

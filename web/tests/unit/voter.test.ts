@@ -122,6 +122,7 @@ test("casts with the page's election key, after a Welcome without the key's proo
   getReply = (tag) => (tag === "open" ? encode(fields) : REFUSAL);
   await loadClient(null, base64.decode(vectors.electionKey));
   expect(await client.open()).toMatchObject({ period: "open", refusal: null });
+  expect(client.device.buildOpen()).toMatchObject({ hasElectionKey: true });
   expect(await client.cast(1, options)).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"]]);
 });

@@ -197,7 +197,7 @@ class Gateway:
                     session, State.WELCOME_BARRIER, lambda: self._handle_open(session, frame)
                 )
                 return
-            self._idle.add_session(session, frame.voter_index)
+            self._idle.add_session(session, frame)
             if not self._availability.is_available():
                 session.redirect()
         self._enforce_session_limit()
@@ -317,7 +317,7 @@ class Gateway:
         if self.idle_count:
             # Otherwise, a surplus of open pages would keep evicting each other.
             delay_s = MAX_RETRY_DELAY_S if self.idle_count > len(casts) else delay_s
-            self._evict_session(next(iter(self._idle.voter_indexes)), delay_s)
+            self._evict_session(next(iter(self._idle.open_frames)), delay_s)
         elif self._queue:
             self._evict_session(self._queue.get_last().session, delay_s)
         else:
@@ -387,7 +387,7 @@ class Gateway:
         due_casts = [cast for cast in self._queue if self._availability.is_hold_over(cast, now_s)]
         for cast in [*self._admitted, *due_casts]:
             cast.session.redirect()
-        for session in list(self._idle.voter_indexes):
+        for session in list(self._idle.open_frames):
             session.redirect()
 
     def _adjust_limit(self) -> None:

@@ -33,30 +33,30 @@ class _Schedule(NamedTuple):
 
 
 class IdleSessions:
-    """The voter index of each session between its Open and its Hello, oldest first."""
+    """The Open of each session that has sent no Hello yet, oldest first."""
 
     def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
-        self.voter_indexes: dict[Session, int] = {}
+        self.open_frames: dict[Session, frames.Open] = {}
         self._context = context
         self._clock = clock
-        self._outdated_sessions: dict[Session, int] = {}
+        self._outdated_sessions: dict[Session, frames.Open] = {}
         self._schedule: _Schedule | None = None
         # The key includes the checkpoint, so that a malicious leader's forged one is not kept.
         self._get_proven_entry = lru_cache(maxsize=4)(self._prove_entry)
 
     def __len__(self) -> int:
-        return len(self.voter_indexes)
+        return len(self.open_frames)
 
-    def add_session(self, session: Session, voter_index: int) -> None:
-        """Send `session` the Welcome of the untrusted `voter_index`, and keep it up to date."""
+    def add_session(self, session: Session, frame: frames.Open) -> None:
+        """Send `session` the Welcome for the untrusted `frame`, and keep it up to date."""
         schedule = self._refresh_schedule()
         session.set_state(State.IDLE)
-        self.voter_indexes[session] = voter_index
-        session.send_frame(self._encode_welcome(schedule, voter_index))
+        self.open_frames[session] = frame
+        session.send_frame(self._encode_welcome(schedule, frame))
 
     def discard_session(self, session: Session) -> None:
         """Forget `session` if it is idle."""
-        self.voter_indexes.pop(session, None)
+        self.open_frames.pop(session, None)
         self._outdated_sessions.pop(session, None)
 
     def send_updates(self) -> None:
@@ -75,20 +75,21 @@ class IdleSessions:
             len(state.open_clusters) if period is frames.Period.CLOSED else None,
         )
         if schedule != self._schedule:
-            self._schedule, self._outdated_sessions = schedule, self.voter_indexes.copy()
+            self._schedule, self._outdated_sessions = schedule, self.open_frames.copy()
         return schedule
 
     def _prove_entry(self, index: int | None, _checkpoint: object) -> ProvenEntry | None:
         return None if index is None else self._context.replica.prove_entry(index)
 
-    def _encode_welcome(self, schedule: _Schedule, voter_index: int) -> bytes:
-        context = self._context
+    def _encode_welcome(self, schedule: _Schedule, frame: frames.Open) -> bytes:
+        context, voter_index = self._context, frame.voter_index
         voter_key, proof, receipt = None, KeyProof(b"", ()), None
         if context.state.amendments.has_key(voter_index):
             voter_key = context.electorate.get_public_key(voter_index)
             proof = context.electorate.prove_keys({voter_index: voter_key})
             receipt = build_receipt(context, voter_index)
         grace_index = get_final_index(context.state, voter_index) or schedule.grace_index
+        opening_index = None if frame.has_election_key else schedule.opening_index
         welcome = frames.Welcome(
             next_frame_ms=compute_next_frame_ms(IDLE_INTERVAL_S),
             period=schedule.period,
@@ -97,9 +98,7 @@ class IdleSessions:
             roll_proof=proof.roll_proof,
             grants=proof.grants,
             extension=schedule.extension,
-            opening_entry=self._get_proven_entry(
-                schedule.opening_index, context.replica.checkpoint
-            ),
+            opening_entry=self._get_proven_entry(opening_index, context.replica.checkpoint),
             grace_entry=self._get_proven_entry(grace_index, context.replica.checkpoint),
             receipt=receipt,
         )
