@@ -95,11 +95,11 @@ def check_exposure(history, record):
 def check_subtotals(history, record):
     """P3, P4: subtotals are disjoint, and have at least 10 ballots and f + 1 attesters."""
     for entry in record.list_accepted("subtotal_committed"):
-        subtotal, _, attestations, _, completion_digest = entry.fields
+        subtotal, _, attestations, _, *digests = entry.fields
         if len(subtotal[1]) < MIN_SET_SIZE:
             yield f"entry {entry.index} has only {len(subtotal[1])} ballots"
-        fields = (msgpack.encode(subtotal), completion_digest)
-        attester_count = record.count_signers(attestations, "subtotal", *fields)
+        fields = (msgpack.encode(subtotal), *digests)
+        attester_count = record.count_signers(attestations, "subtotal-3", *fields)
         if attester_count <= record.fault_limit:
             yield f"entry {entry.index} has only {attester_count} attesters"
     for voter_index, count in Counter(ballot.voter_index for ballot in record.ballots).items():
