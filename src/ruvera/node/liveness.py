@@ -3,13 +3,19 @@
 from math import ceil, inf
 
 from ruvera.consensus.replica import Replica
-from ruvera.node.timing import DEVICE_TIMEOUT_S, FAILURE_DETECTION_S, PEER_TIMEOUT_S
+from ruvera.node.timing import (
+    DEVICE_TIMEOUT_S,
+    FAILURE_DETECTION_S,
+    PEER_TIMEOUT_S,
+    TICK_INTERVAL_S,
+)
 from ruvera.runtime import Runtime, call_periodically
 from ruvera.serialization import Record
 
+# A multiple of the tick, so that this timer causes no wake-up of its own.
+PING_INTERVAL_S = 2 * TICK_INTERVAL_S
 # Counting pings instead of seconds keeps this server's own stalls from counting against a peer.
-MAX_UNANSWERED_PING_COUNT = 3
-PING_INTERVAL_S = PEER_TIMEOUT_S / (MAX_UNANSWERED_PING_COUNT + 1)
+MAX_UNANSWERED_PING_COUNT = round(PEER_TIMEOUT_S / PING_INTERVAL_S) - 1
 # A slow disk shows only while entries are written, so a lagging server stays without a role.
 LAG_PENALTY_S = 3 * DEVICE_TIMEOUT_S
 # If more servers lag, the load is the cause, and sparing them would overload the others.

@@ -73,7 +73,6 @@ class TallyNode:
         self.gateway.start()
         self.lobby.start()
         self.coordinator.start()
-        self.supervisor.start()
         self.lifecycle.start()
 
     def build_receipt(self, voter_index: int) -> Receipt | None:

@@ -6,6 +6,8 @@ from ruvera.consensus.liveness import LIVE_TIMEOUT_S
 from ruvera.errors import InvariantError
 from ruvera.protocol.frames import MAX_RECONNECT_DELAY_S
 
+# A timer of this length fires after the event loop has written the messages that are queued.
+FLUSH_DELAY_S = 0.002
 # The resolution of the services' timers.
 TICK_INTERVAL_S = 0.1
 # Above a round trip between any two regions plus an fsync. A later reply counts as lost.

@@ -8,13 +8,11 @@ from ruvera.errors import VerificationError
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.evidence.replication import EvidenceReplication
-from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.node.timing import DEVICE_TIMEOUT_S, FLUSH_DELAY_S, PEER_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector
 from ruvera.protocol.frames import ClusterReply, Complaint, Confirm, Report
 from ruvera.serialization import encode
 
-# The proposals leave first, so that verification overlaps the members' round trip.
-VERIFICATION_DELAY_S = TICK_INTERVAL_S / 50
 # A dissolve names the most reported dealer, and every other one with this many reports.
 MIN_REPORT_COUNT = 2
 
@@ -41,7 +39,8 @@ class Confirming(RoundStage):
             context, cluster_round.placement, cluster_round.cluster_id, encode(self._draft), holders
         )
         self._replication.send_draft()
-        context.runtime.call_later(VERIFICATION_DELAY_S, self._verify_draft)
+        # The proposals leave first, so that verification overlaps the members' round trip.
+        context.runtime.call_later(FLUSH_DELAY_S, self._verify_draft)
 
     def build_request(self, voter: int) -> bytes | None:
         position = self._deals.positions[voter]

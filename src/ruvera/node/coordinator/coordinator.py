@@ -1,7 +1,9 @@
 """The rounds that this server coordinates, and the dispatch of their messages."""
 
-from ruvera.election.entries import ClusterReassigned, Entry, Verdict
-from ruvera.election.limits import MIN_SET_SIZE
+from collections import defaultdict, deque
+
+from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -19,13 +21,10 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, decode_device_frame
-from ruvera.runtime import ConditionalTimer, call_periodically
+from ruvera.runtime import ConditionalTimer
 
-# The timeout of a dropout's deal is on the path of its clustermates' receipts.
-TICK_INTERVAL_S = timing.TICK_INTERVAL_S / 2
-ORPHAN_SCAN_INTERVAL_S = timing.PEER_TIMEOUT_S / 2
-# A gateway may learn of a reassignment this long before the successor.
-ATTACH_DELAY_S = 2 * timing.TICK_INTERVAL_S
+# For each gateway, which may learn of a reassignment before the successor does.
+MAX_EARLY_ATTACH_COUNT = MAX_CLUSTER_SIZE
 MAX_ROUND_COUNT = 500
 # A former coordinator's certificate can overtake a dissolve, which then has to be reconsidered.
 REPOLL_AFTER_S = timing.DEVICE_TIMEOUT_S / 2
@@ -47,8 +46,16 @@ class Coordinator:
         self._fetcher = fetcher
         self._rosters = rosters
         self._clock = LiveClock(context)
+        self._early_attaches: dict[int, deque[AttachMember]] = defaultdict(
+            lambda: deque(maxlen=MAX_EARLY_ATTACH_COUNT)
+        )
+        # Whether the ledger may assign this server a cluster without a round, as after a restart.
+        self._may_have_orphans = True
         self._timer = ConditionalTimer(
-            context.runtime, TICK_INTERVAL_S, self._handle_tick, lambda: bool(self.rounds)
+            context.runtime,
+            timing.TICK_INTERVAL_S,
+            self._handle_tick,
+            lambda: bool(self.rounds) or self._may_have_orphans,
         )
         context.runtime.subscribe(StartCluster, self._handle_start)
         context.runtime.subscribe(ForwardReply, self._handle_reply)
@@ -57,8 +64,8 @@ class Coordinator:
         context.machine.subscribe(self._handle_entry)
 
     def start(self) -> None:
-        """Start to look for clusters that have no round, or whose roster the ledger needs."""
-        call_periodically(self._context.runtime, ORPHAN_SCAN_INTERVAL_S, self._take_over_clusters)
+        """Take over the clusters of the previous process, once the ledger is live."""
+        self._timer.start()
 
     def _handle_start(self, sender: int, message: StartCluster) -> None:
         context = self._context
@@ -95,13 +102,7 @@ class Coordinator:
         if cluster_round := self.rounds.get(message.cluster_id):
             cluster_round.attach_member(sender, message)
         else:
-            self._context.runtime.call_later(
-                ATTACH_DELAY_S, lambda: self._attach_member(sender, message)
-            )
-
-    def _attach_member(self, sender: int, message: AttachMember) -> None:
-        if cluster_round := self.rounds.get(message.cluster_id):
-            cluster_round.attach_member(sender, message)
+            self._early_attaches[sender].append(message)
 
     def _handle_stored(self, sender: int, message: EvidenceStored) -> None:
         cluster_round = self.rounds.get(message.cluster_id)
@@ -110,10 +111,20 @@ class Coordinator:
             cluster_round.stage.advance()
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if isinstance(entry, ClusterReassigned) and verdict.is_accepted:
-            self._take_over_cluster(entry.cluster_id, entry.coordinator)
+        if not isinstance(entry, ClusterOpened | ClusterReassigned) or not verdict.is_accepted:
+            return
+        if entry.coordinator != self._context.runtime.server_index:
+            return
+        if cluster_round := self.rounds.get(entry.cluster_id):
+            cluster_round.stage.advance()
+        else:
+            self._may_have_orphans = True
+            self._timer.start()
+            # Deferred, because a later entry of the same commit may end the cluster.
+            self._context.runtime.call_later(0, self._take_over_orphans)
 
     def _handle_tick(self) -> None:
+        self._take_over_orphans()
         for cluster_id, cluster_round in list(self.rounds.items()):
             stage = cluster_round.stage
             if not self._is_responsible(cluster_id):
@@ -139,18 +150,22 @@ class Coordinator:
         can_open = state.phase is Phase.OPEN and state.grace_ended_index is None
         return can_open and state.get_cluster_end_index(cluster_id) is None
 
-    def _take_over_clusters(self) -> None:
-        """Recover clusters that were reassigned here, or that this server forgot in a restart."""
-        for cluster_id, cluster in list(self._context.state.open_clusters.items()):
-            self._take_over_cluster(cluster_id, cluster.coordinator)
+    def _take_over_orphans(self) -> None:
+        context = self._context
+        if not self._may_have_orphans or not context.replica.is_live:
+            return
+        self._may_have_orphans = False
+        for cluster_id in list(context.state.open_clusters):
+            if cluster_id not in self.rounds and self._is_responsible(cluster_id):
+                self._take_over_cluster(cluster_id)
 
-    def _take_over_cluster(self, cluster_id: bytes, coordinator: int) -> None:
-        if (
-            coordinator == self._context.runtime.server_index
-            and cluster_id not in self.rounds
-            and self._context.replica.is_live
-        ):
-            self._poll_members(self._create_round(cluster_id, ()))
+    def _take_over_cluster(self, cluster_id: bytes) -> None:
+        cluster_round = self._create_round(cluster_id, ())
+        self._poll_members(cluster_round)
+        for gateway, messages in self._early_attaches.items():
+            for message in messages:
+                if message.cluster_id == cluster_id:
+                    cluster_round.attach_member(gateway, message)
 
     def _poll_members(self, cluster_round: Round) -> None:
         holders = self._context.state.open_clusters[cluster_round.cluster_id].holders

@@ -1,6 +1,7 @@
 """The first stage of a round: send the roster, reserve the voters and wait for their deals."""
 
 from collections.abc import Mapping
+from math import inf
 
 from ruvera.election.entries import ClusterOpened, encode_entry
 from ruvera.election.exposure import is_balanced
@@ -56,6 +57,7 @@ class CollectingDeals(RoundStage):
         self._is_last = message.is_last
         self._quorum = compute_confirmation_quorum(context.manifest, deals.cluster.size)
         self._threshold_age_s = 0.0
+        self._timer_age_s = inf
         other_count = compute_holder_count(context.manifest) - 1
         self._holders = (
             own_index,
@@ -100,6 +102,10 @@ class CollectingDeals(RoundStage):
         # A slow threshold of deals means that the servers or the network are slow for all.
         timeout_s = max(2 * self._threshold_age_s, *map(compute_deal_timeout_s, tickets))
         if not self._is_last:
+            if age_s < timeout_s < self._timer_age_s:
+                # A tick would be too coarse, since this timeout is on the path of every receipt.
+                self._timer_age_s = timeout_s
+                context.runtime.call_later(timeout_s - age_s, lambda: self.round.stage.advance())
             return age_s < timeout_s
         # No further cluster may form, so a member has time to fail over to another gateway.
         return (

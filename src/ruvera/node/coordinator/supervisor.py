@@ -10,7 +10,7 @@ from ruvera.node.coordinator.messages import AdoptionRequest
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.submission import sign_entry
-from ruvera.runtime import call_periodically
+from ruvera.runtime import ConditionalTimer
 
 # An honest coordinator ends its round sooner, so one that stays live for longer is replaced.
 COORDINATOR_TIMEOUT_S = timing.ROUND_TIMEOUT_S + timing.DEVICE_TIMEOUT_S
@@ -42,11 +42,19 @@ class Supervisor:
         # The time and the adopting server of each recent adoption, by voter.
         self._adoptions: dict[int, tuple[float, int]] = {}
         self._adoption_counts: Counter[int] = Counter()
+        self._timer = ConditionalTimer(
+            context.runtime,
+            timing.TICK_INTERVAL_S,
+            self._handle_tick,
+            lambda: bool(
+                context.state.open_clusters
+                or self._first_seen_s
+                or self._submitted_s
+                or self._adoptions
+            ),
+        )
         context.runtime.subscribe(AdoptionRequest, self._handle_adoption_request)
-
-    def start(self) -> None:
-        """Start the timer."""
-        call_periodically(self._context.runtime, timing.TICK_INTERVAL_S, self._handle_tick)
+        context.machine.subscribe(lambda *_: self._timer.start())
 
     def _handle_adoption_request(self, sender: int, request: AdoptionRequest) -> None:
         replica, state, cluster_id = self._context.replica, self._context.state, request.cluster_id
@@ -68,8 +76,6 @@ class Supervisor:
         now_s = self._clock.get_time_s()
         # Followers track the ages too, so that a change of leader restarts no timeout.
         self._first_seen_s = {key: self._first_seen_s.get(key, now_s) for key in open_clusters}
-        if not replica.is_leader or not replica.is_live:
-            return
         self._submitted_s = {
             cluster_id: time_s
             for cluster_id, time_s in self._submitted_s.items()
@@ -81,6 +87,8 @@ class Supervisor:
             if now_s - time_s < ADOPTION_INTERVAL_PER_VOTER_S
         }
         self._adoption_counts = Counter(server for _, server in self._adoptions.values())
+        if not replica.is_leader or not replica.is_live:
+            return
         live_servers = set(replica.live_servers)
         is_past_close = self._election_clock.get_time_until_close_s() <= 0
         timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_past_close else CLUSTER_TIMEOUT_S
@@ -99,6 +107,7 @@ class Supervisor:
 
     def _submit_entry(self, entry: AbortRequested | ClusterReassigned) -> None:
         self._submitted_s[entry.cluster_id] = self._clock.get_time_s()
+        self._timer.start()
         self._context.replica.submit(encode_entry(sign_entry(self._context, entry)))
 
     def _select_successor(self, cluster: OpenCluster) -> int:
