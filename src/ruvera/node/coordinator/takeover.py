@@ -24,9 +24,9 @@ from ruvera.protocol.frames import ClusterReply, Poll, Progress
 from ruvera.protocol.roster import map_positions
 from ruvera.serialization import encode
 
-# The decision waits this long after the latest answer, and longer while the draft may still arrive.
-POLL_IDLE_S = 0.7 * PEER_TIMEOUT_S
-DRAFT_WAIT_S = 3 * PEER_TIMEOUT_S
+# Finishing spares the members a second cluster, so a dissolve waits this long after the latest
+# answer. That is the time of a typical device's failover: three round trips.
+POLL_IDLE_S = 0.3
 SEARCH_INTERVAL_S = 2 * PEER_TIMEOUT_S
 
 
@@ -89,10 +89,10 @@ class Polling(RoundStage):
             replication.send_draft()
             self.round.enter_stage(Certifying(self.round, replication, confirmations))
             return
-        is_idle = idle_s >= (DRAFT_WAIT_S if self._is_searching else POLL_IDLE_S)
+        is_idle = idle_s >= POLL_IDLE_S
         if self._can_dissolve() and (is_idle or self._is_certificate_impossible()):
             self.round.enter_stage(Dissolving(self.round))
-        elif idle_s >= POLL_IDLE_S and self.get_age_s() >= self._next_broadcast_age_s:
+        elif is_idle and self.get_age_s() >= self._next_broadcast_age_s:
             # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
             self._next_broadcast_age_s = 2 * self.get_age_s() + PEER_TIMEOUT_S
             if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
@@ -116,8 +116,10 @@ class Polling(RoundStage):
         )
 
     def _is_certificate_impossible(self) -> bool:
-        """Return whether too many members have answered without a confirmation."""
+        """Return whether no holder has the draft, or too many members have not confirmed."""
         answers = self._answers.values()
+        if self._recovered is None and self._next_search_age_s > 0:
+            return not any(answer.has_released for answer in answers)
         member_count = median_low(answer.member_count for answer in answers)
         possible_count = member_count - sum(answer.confirmation is None for answer in answers)
         return possible_count < compute_threshold(self.round.context.manifest, member_count)
