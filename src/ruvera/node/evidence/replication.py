@@ -124,25 +124,25 @@ class EvidenceReplication:
         )
 
     def retry_if_overdue(self) -> None:
-        """Send everything again, to one more server for each holder that has not answered."""
-        if self._context.runtime.get_monotonic_s() - self._last_send_s < self._retry_delay_s:
-            return
-        self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
+        """Send everything again, to one more server for each holder that is late or has failed."""
         holders = self._draft_holders if self._completion is None else self._complete_holders
-        live_servers = self._context.replica.live_servers
-        self._targets = [item for item in self._targets if item in live_servers or item in holders]
         late_servers = [server for server in self._targets if server not in holders]
-        if len(self._targets) < 3 * self._holder_count:
-            self._add_targets(max(1, self._holder_count - len(holders)))
-        if self._completion is not None:
-            self._add_attesters(self._attester_count - len({*self._attestations, self._own_index}))
+        live_servers = {self._own_index, *self._context.replica.live_servers}
+        failed_servers = [server for server in late_servers if server not in live_servers]
+        age_s = self._context.runtime.get_monotonic_s() - self._last_send_s
+        self._targets = [server for server in self._targets if server not in failed_servers]
+        if age_s >= self._retry_delay_s:
+            self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
+            self._add_spare_holders(max(1, self._holder_count - len(holders)), late_servers)
+        elif failed_servers:
+            self._add_targets(len(failed_servers))
+        else:
+            return
         pending = [
             server
             for server in self._targets
             if server not in holders or server not in self._attestations
         ]
-        for server in late_servers:
-            self._context.liveness.probe_server(server)
         self._send_parts(pending, self._draft, self._completion)
 
     def _has_enough_copies(self, holders: set[int], required_count: int) -> bool:
@@ -158,9 +158,23 @@ class EvidenceReplication:
         servers = self._context.manifest.servers
         return servers[server].region == servers[self._own_index].region
 
-    def _add_targets(self, count: int) -> None:
+    def _add_targets(self, count: int, avoided: Sequence[int] = ()) -> None:
         if count > 0:
-            self._targets += self._placement.select_holders(count, self._targets)
+            self._targets += self._placement.select_holders(count, {*self._targets, *avoided})
+
+    def _add_spare_holders(self, count: int, late_servers: list[int]) -> None:
+        """Add `count` holders. If `late_servers` share a region, it may be lost and comes last."""
+        servers = self._context.manifest.servers
+        regions = {servers[server].region for server in late_servers}
+        if len(self._targets) < 3 * self._holder_count:
+            target_count = len(self._targets) + count
+            avoided = [index for index, item in enumerate(servers) if {item.region} == regions]
+            self._add_targets(count, avoided)
+            self._add_targets(target_count - len(self._targets))
+        if self._completion is not None:
+            self._add_attesters(self._attester_count - len({*self._attestations, self._own_index}))
+        for server in late_servers:
+            self._context.liveness.probe_server(server)
 
     def _add_attesters(self, count: int) -> None:
         """Select `count` more attesters, first among the holders that have acknowledged.
