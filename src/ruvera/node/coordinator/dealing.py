@@ -11,9 +11,9 @@ from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.node.submission import RetryingSubmitter, sign_entry
-from ruvera.node.timing import DEVICE_TIMEOUT_S, ROSTER_TIMEOUT_S
+from ruvera.node.timing import DEVICE_TIMEOUT_S, FAILURE_DETECTION_S, ROSTER_TIMEOUT_S
 from ruvera.protocol.collectors import DealCollector
-from ruvera.protocol.frames import ClusterReply, Deal
+from ruvera.protocol.frames import ClusterReply, Deal, DissolveRequest
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 
@@ -42,8 +42,6 @@ def trim_set(exposure_counts: Mapping[int, int]) -> tuple[int, ...] | None:
 class CollectingDeals(RoundStage):
     """Collects deals until every member has dealt or timed out."""
 
-    is_roster = True
-
     def __init__(
         self, cluster_round: Round, lobby: int, message: StartCluster, deals: DealCollector
     ) -> None:
@@ -51,13 +49,14 @@ class CollectingDeals(RoundStage):
         context = cluster_round.context
         own_index = context.runtime.server_index
         self._deals = deals
-        self._roster = encode(build_roster(context.electorate, message.nonce, deals.headers))
+        self.roster = encode(build_roster(context.electorate, message.nonce, deals.headers))
         self._tickets = {ticket.voter_index: ticket for ticket in message.tickets}
         self._pending_tickets = dict(self._tickets)
         self._is_last = message.is_last
         self._quorum = compute_confirmation_quorum(context.manifest, deals.cluster.size)
         self._threshold_age_s = 0.0
         self._timer_age_s = inf
+        self._dissolve_request: bytes | None = None
         other_count = compute_holder_count(context.manifest) - 1
         self._holders = (
             own_index,
@@ -70,7 +69,7 @@ class CollectingDeals(RoundStage):
         self._submitter = RetryingSubmitter(context)
 
     def build_request(self, voter: int) -> bytes | None:
-        return self._roster if voter in self._pending_tickets else None
+        return self.roster if voter in self._pending_tickets else self._dissolve_request
 
     def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
         if isinstance(reply, Deal) and voter in self._pending_tickets:
@@ -80,6 +79,7 @@ class CollectingDeals(RoundStage):
             self._pending_tickets.pop(voter, None)
             if len(self._deals.deals) == self._deals.cluster.threshold:
                 self._threshold_age_s = self.get_age_s()
+            self.round.send_request(voter)
 
     def advance(self) -> None:
         reservation = self.round.context.state.open_clusters.get(self.round.cluster_id)
@@ -88,14 +88,24 @@ class CollectingDeals(RoundStage):
             return
         age_s = self.get_age_s()
         is_final = not self._pending_tickets or age_s >= DEVICE_TIMEOUT_S
-        has_quorum = len(self._deals.deals) >= self._quorum
-        if not is_final and (not has_quorum or self._is_deal_expected(age_s)):
+        if not is_final and self._is_deal_expected(age_s):
             return
-        if has_quorum and (positions := self._select_set(reservation.reserved_voters)):
+        can_propose = len(self._deals.deals) >= self._quorum and self._dissolve_request is None
+        if can_propose and (positions := self._select_set(reservation.reserved_voters)):
             self.round.enter_stage(Confirming(self.round, self._deals, positions, self._holders))
-        elif is_final or not reservation.reserved_voters:
+        elif is_final or (can_propose and not reservation.reserved_voters):
             self.round.absent_voters = self._deals.list_voters_except(self._deals.deals)
             self.round.enter_stage(Dissolving(self.round))
+        elif age_s >= FAILURE_DETECTION_S and self.has_companions() and not self._dissolve_request:
+            self._request_dissolve()
+
+    def _request_dissolve(self) -> None:
+        """Give up on the set, but keep offering the roster, since only dealers can dissolve."""
+        self.round.absent_voters = self._deals.list_voters_except(self._deals.deals)
+        self._dissolve_request = encode(DissolveRequest(self.round.cluster_id))
+        for voter in self._tickets:
+            if voter not in self._pending_tickets:
+                self.round.send_request(voter)
 
     def _is_deal_expected(self, age_s: float) -> bool:
         context, tickets = self.round.context, self._pending_tickets.values()

@@ -35,7 +35,7 @@ MAX_ROUTES_PER_GATEWAY = 2 * MAX_CLUSTER_SIZE
 class RoundStage:
     """One step of a round. The base class requests nothing and ignores replies."""
 
-    is_roster = False
+    roster: bytes | None = None
     stall_timeout_s = inf
 
     def __init__(self, cluster_round: "Round") -> None:
@@ -51,11 +51,15 @@ class RoundStage:
         """Return whether to abort the cluster before the round's deadline."""
         if self.get_age_s() < self.stall_timeout_s:
             return False
-        state = self.round.context.state
-        cluster = state.open_clusters.get(self.round.cluster_id)
+        cluster = self.round.context.state.open_clusters.get(self.round.cluster_id)
         # Members without a reservation who missed the roster have joined other clusters.
         is_unreserved = cluster is not None and not cluster.reserved_voters
-        return is_unreserved or state.ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
+        return is_unreserved or self.has_companions()
+
+    def has_companions(self) -> bool:
+        """Return whether the members would soon find another cluster."""
+        ballot_count = self.round.context.state.ballot_count
+        return ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
 
     def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
         """Serve a reserved voter whose device has no roster."""
@@ -172,7 +176,8 @@ class Round:
                 for gateway, join_id in self._routes[voter].items():
                     receivers.setdefault((gateway, frame), []).append(join_id)
         for (gateway, frame), join_ids in receivers.items():
-            message = ForwardRequest(self.cluster_id, tuple(join_ids), frame, self.stage.is_roster)
+            is_roster = frame is self.stage.roster
+            message = ForwardRequest(self.cluster_id, tuple(join_ids), frame, is_roster)
             self.context.runtime.send(gateway, message)
 
     def _handle_dissolve(self, frame: Dissolve) -> None:
