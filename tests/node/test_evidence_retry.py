@@ -4,7 +4,9 @@ from unittest.mock import Mock
 
 import pytest
 
+from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.evidence.replication import EvidenceReplication
+from ruvera.protocol.evidence import compute_draft_digest
 from tests.support.elections import create_test_election
 
 
@@ -32,3 +34,46 @@ def test_first_retry_is_early_unless_servers_are_loaded(
 
     assert list_receivers_at(expected_delay_s - 0.01) == [0, 1, 2, 3, 4]
     assert list_receivers_at(expected_delay_s + 0.01) == [0, 1, 2, 3, 4, 8]
+
+
+def create_replication(live_servers, holders):
+    """Return a replication from server 0 whose other holders, except server 2, have answered."""
+    context = Mock(
+        manifest=create_test_election(12, 30).manifest,
+        runtime=Mock(server_index=0),
+        replica=Mock(live_servers=list(range(12)), lagging_servers=()),
+    )
+    context.runtime.get_monotonic_s.return_value = 0.0
+
+    def select_holders(count, excluded):
+        return [server for server in live_servers if server not in excluded][:count]
+
+    placement = Mock(is_surging=lambda: False, select_holders=select_holders)
+    replication = EvidenceReplication(context, placement, bytes(32), b"draft", holders)
+    replication.send_draft()
+    stored = EvidenceStored(bytes(32), compute_draft_digest(b"draft"), None, None)
+    for server in set(holders) - {2}:
+        replication.handle_acknowledgement(server, stored)
+    context.runtime.send.reset_mock()
+    return context, replication
+
+
+def list_receivers(context):
+    return {call.args[0] for call in context.runtime.send.call_args_list}
+
+
+def test_holder_that_is_no_longer_live_is_replaced_before_the_timeout():
+    context, replication = create_replication([7, 9], range(5))
+    replication.retry_if_overdue()
+    assert list_receivers(context) == set()
+    context.replica.live_servers.remove(2)
+    replication.retry_if_overdue()
+    assert list_receivers(context) - {0, 1, 3, 4} == {7}
+
+
+@pytest.mark.parametrize(("candidates", "expected_server"), [([6, 10, 7], 7), ([6, 10], 6)])
+def test_spare_holder_is_outside_the_late_holders_region_if_possible(candidates, expected_server):
+    context, replication = create_replication(candidates, range(5))
+    context.runtime.get_monotonic_s.return_value = 0.5
+    replication.retry_if_overdue()
+    assert list_receivers(context) - set(range(5)) == {expected_server}

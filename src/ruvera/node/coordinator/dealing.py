@@ -79,7 +79,8 @@ class CollectingDeals(RoundStage):
             self._pending_tickets.pop(voter, None)
             if len(self._deals.deals) == self._deals.cluster.threshold:
                 self._threshold_age_s = self.get_age_s()
-            self.round.send_request(voter)
+            if self._dissolve_request is not None:
+                self.round.send_request(voter)
 
     def advance(self) -> None:
         reservation = self.round.context.state.open_clusters.get(self.round.cluster_id)
@@ -88,15 +89,17 @@ class CollectingDeals(RoundStage):
             return
         age_s = self.get_age_s()
         is_final = not self._pending_tickets or age_s >= DEVICE_TIMEOUT_S
-        if not is_final and self._is_deal_expected(age_s):
-            return
         can_propose = len(self._deals.deals) >= self._quorum and self._dissolve_request is None
+        # Members of a failed gateway have come back on other gateways by then.
+        is_overdue = age_s >= FAILURE_DETECTION_S
+        if not is_final and (not (can_propose or is_overdue) or self._is_deal_expected(age_s)):
+            return
         if can_propose and (positions := self._select_set(reservation.reserved_voters)):
             self.round.enter_stage(Confirming(self.round, self._deals, positions, self._holders))
         elif is_final or (can_propose and not reservation.reserved_voters):
             self.round.absent_voters = self._deals.list_voters_except(self._deals.deals)
             self.round.enter_stage(Dissolving(self.round))
-        elif age_s >= FAILURE_DETECTION_S and self.has_companions() and not self._dissolve_request:
+        elif is_overdue and self.has_companions() and not self._dissolve_request:
             self._request_dissolve()
 
     def _request_dissolve(self) -> None:

@@ -1,0 +1,129 @@
+"""The waits of a coordinator and of its successor. Times are virtual."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.entries import ClusterAborted, ClusterReassigned
+from ruvera.node.coordinator.coordinator import Coordinator
+from ruvera.node.coordinator.dealing import compute_deal_timeout_s
+from ruvera.node.coordinator.finishing import Certifying
+from ruvera.node.coordinator.messages import ForwardRequest
+from ruvera.node.coordinator.round import Round, RoundStage
+from ruvera.node.coordinator.supervisor import Supervisor
+from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
+from ruvera.node.lobby.messages import StartCluster
+from ruvera.serialization import encode
+from tests.simulation.observers import list_entries, record_messages
+from tests.simulation.test_coordinator_rules import BEFORE_DEAL, wait_for_cluster
+
+pytestmark = pytest.mark.parametrize("server_count", [8])
+
+
+@pytest.fixture
+def stage_times_s(election, monkeypatch):
+    """The latest time at which a round entered each stage, by class name."""
+    times_s, enter_stage = {}, Round.enter_stage
+
+    def record_stage(self, stage):
+        times_s[type(stage).__name__] = election.world.now_s
+        enter_stage(self, stage)
+
+    monkeypatch.setattr(Round, "enter_stage", record_stage)
+    return times_s
+
+
+@pytest.fixture(autouse=True)
+def _expect_further_rosters(monkeypatch):
+    """A lobby's last roster would wait longer for its deals."""
+    start_round = Coordinator._start_round
+
+    def start_ordinary_round(self, lobby, message, deals):
+        start_round(self, lobby, replace(message, is_last=False), deals)
+
+    monkeypatch.setattr(Coordinator, "_start_round", start_ordinary_round)
+
+
+def reassign_before_certificate(election, lost_type):
+    """Let the members confirm while each `lost_type` is lost, then reassign their cluster."""
+    record_messages(election, lost_type, lambda _: not list_entries(election, ClusterReassigned))
+    cluster_id, coordinator = wait_for_cluster(election)
+    context = election.world.hosts[coordinator].program.context
+    cluster_round = election.world.hosts[coordinator].program.coordinator.rounds[cluster_id]
+    election.wait_until(lambda: isinstance(cluster_round.stage, Certifying), 5, "confirmations")
+    cluster_round.stage = RoundStage(cluster_round)
+    supervisor = election.world.hosts[election.find_leader()].program.supervisor
+    successor = supervisor._select_successor(context.state.open_clusters[cluster_id])
+    supervisor._submit_entry(ClusterReassigned(cluster_id, successor, 1))
+
+
+def test_dropout_delays_the_proposal_by_exactly_its_timeout(election, stage_times_s):
+    starts = record_messages(election, StartCluster)
+    election.add_devices(1, rtt_ms=200, vanish_at=BEFORE_DEAL)
+    election.add_devices(19, rtt_ms=50)
+    election.wait_until(lambda: "Confirming" in stage_times_s, 15, "proposal")
+    timeout_s = max(map(compute_deal_timeout_s, starts[0][2].tickets))
+    delay_s = stage_times_s["Confirming"] - stage_times_s["CollectingDeals"]
+    assert delay_s == pytest.approx(timeout_s, abs=0.001)
+
+
+def test_proposal_follows_the_reservation_at_once(election, stage_times_s):
+    commit_times_s = {}
+    for node in election.list_honest_nodes():
+        index = node.context.runtime.server_index
+        node.context.machine.subscribe(
+            lambda *_, index=index: commit_times_s.update({index: election.world.now_s})
+        )
+    election.add_devices(20, rtt_ms=5)
+    election.world.run_until(lambda: "Confirming" in stage_times_s, 15, poll_interval_s=0.005)
+    assert stage_times_s["Confirming"] in commit_times_s.values()
+
+
+@pytest.mark.parametrize(("dropout_count", "returning_count"), [(6, 0), (8, 1)])
+def test_busy_cluster_without_a_quorum_of_deals_dissolves_early(
+    election, monkeypatch, dropout_count, returning_count
+):
+    monkeypatch.setattr(RoundStage, "has_companions", lambda _: True)
+    election.add_devices(dropout_count, rtt_ms=50, vanish_at=BEFORE_DEAL)
+    election.add_devices(returning_count, rtt_ms=50, vanish_at=BEFORE_DEAL, return_after_s=3)
+    election.add_devices(20 - dropout_count - returning_count, rtt_ms=50)
+    wait_for_cluster(election)
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 5, "dissolve")
+    assert list_entries(election, ClusterAborted)[0].dissolve_proof is not None
+
+
+def test_successor_dissolves_without_a_wait_if_no_holder_has_the_draft(election, stage_times_s):
+    election.add_devices(20, rtt_ms=50)
+    reassign_before_certificate(election, StoreEvidence)
+    election.wait_until(lambda: "Dissolving" in stage_times_s, 5, "dissolve")
+    assert stage_times_s["Dissolving"] - stage_times_s["Polling"] < 0.55
+
+
+def test_successor_waits_for_slower_members_in_order_to_finish(election):
+    election.add_devices(14, rtt_ms=50)
+    election.add_devices(6, rtt_ms=250)
+    reassign_before_certificate(election, EvidenceStored)
+    election.wait_until(lambda: not election.get_state().open_clusters, 5, "end of the cluster")
+    assert election.get_state().ballot_count == 20
+
+
+def test_successor_that_learns_of_its_cluster_last_polls_at_once(
+    election, monkeypatch, stage_times_s
+):
+    world = election.world
+    election.add_devices(20, rtt_ms=300)
+    _, coordinator = wait_for_cluster(election)
+    successor = min(set(range(8)) - {coordinator, election.find_leader()})
+    monkeypatch.setattr(Supervisor, "_select_successor", lambda *_: successor)
+
+    def delay_ledger(sender, receiver, message):
+        if receiver != successor or not type(message).__module__.startswith("ruvera.consensus"):
+            return True
+        tag = message.__struct_config__.tag
+        world.schedule(0.35, world._deliver_message, sender, receiver, tag, encode(message))
+        return False
+
+    requests = record_messages(election, ForwardRequest)
+    world.message_filters.append(delay_ledger)
+    election.crash_server(coordinator)
+    world.run_until(lambda: "Polling" in stage_times_s, 5, poll_interval_s=0.001)
+    assert successor in {sender for sender, _, _ in requests}
