@@ -20,7 +20,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise, product
-from math import ceil
+from math import ceil, inf
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -73,6 +73,7 @@ class Scenario:
     liar_share: float
     liar_response_time_ms: int
     fault_s: float
+    fault_duration_s: float
     fault_region: int
     loss_share: float
     jitter_ms: float
@@ -161,11 +162,13 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
         task.add_done_callback(asyncio.Task.result)
     disturbance = Disturbance(scenario.loss_share, scenario.jitter_ms, scenario.mean_stall_ms)
     replay.schedule_at(TRACE_START_S, replay.start_disturbance, disturbance)
+    replay.schedule_at(TRACE_START_S, replay.count_suspicions)
     start_s, end_s = scenario.window_s
     groups = {"latency_s": [item for item in devices if start_s <= item.row.arrival_s < end_s]}
     if run.fault:
         fault_s = TRACE_START_S + scenario.fault_s
         replay.schedule_at(fault_s, replay.inject_fault, run.fault, scenario.fault_region)
+        replay.schedule_at(fault_s + scenario.fault_duration_s, replay.end_fault)
         groups = {
             name: [device for device in devices if start_s <= device.cast_s - fault_s < end_s]
             for name, (start_s, end_s) in FAULT_WINDOWS_S.items()
@@ -176,7 +179,9 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
         lambda: all(item.finish_s for item in list_connected(measured)), timeout_s, 0.5
     )
     summary = summarize_run(groups, replay.entries)
-    replay.end_faults()
+    summary |= {"evictions": replay.eviction_count, "leader_changes": replay.leader_change_count}
+    replay.end_fault()
+    replay.start_disturbance(Disturbance())
     replay.verify_count(devices)
     loop.close()
     labels = {"seed": run.seed, "fault": run.fault, "leader_region": run.leader_region}
@@ -199,6 +204,7 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
     help="Measure the casts of the 3 s before and the 5 s after this fault, instead of --window-s.",
 )
 @click.option("--fault-s", default=7.0, show_default=True, help="The fault's time in the trace.")
+@click.option("--fault-duration-s", default=inf, help="End a pause or a cut after this time.")
 @click.option("--fault-region", default=0, type=click.IntRange(0, 3), help="0 is the busiest.")
 @click.option(
     "--leader-region", "leader_regions", multiple=True, default=[1], type=click.IntRange(0, 1)

@@ -2,7 +2,7 @@
 
 import asyncio
 import sys
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -43,6 +43,7 @@ FAULT_KINDS = ("kill", "pause", "cut")
 # Linux adds this to the round trip, and doubles the sum each time that a segment is lost again.
 MIN_RETRANSMISSION_TIMEOUT_S = 0.2
 MEAN_STALL_INTERVAL_S = 1.0
+SUSPICION_POLL_INTERVAL_S = 0.02
 
 
 @dataclass(frozen=True)
@@ -105,6 +106,7 @@ class Replay(World[TallyNode]):
             initialize_storage(host.disk, self.election.manifest)
             host.start()
         self.disturbance = Disturbance()
+        self.leader_change_count = self.eviction_count = 0
         self.entries: list[Entry] = []
         self.contexts = [node.context for node in self.list_programs()]
         self._sockets: list[DeviceSocket] = []
@@ -143,6 +145,16 @@ class Replay(World[TallyNode]):
         self.disturbance = disturbance
         for host in self.hosts if disturbance.mean_stall_ms else ():
             self._schedule_stall(host)
+
+    def count_suspicions(self, term: int = 0, live_servers: Iterable[int] = ()) -> None:
+        """From now on, count new leaders and the servers that leave the list of live ones."""
+        replicas = [node.context.replica for node in self.list_programs()]
+        for replica in replicas:
+            if replica.is_leader and replica.term >= term:
+                self.leader_change_count += 0 < term < replica.term
+                self.eviction_count += len(set(live_servers).difference(replica.live_servers))
+                term, live_servers = replica.term, replica.live_servers
+        self.schedule(SUSPICION_POLL_INTERVAL_S, self.count_suspicions, term, live_servers)
 
     async def run_device(self, device: TimedDevice, rng: Random) -> None:
         """Cast the ballot of `device`, and resume it if the device vanishes and returns."""
@@ -193,12 +205,11 @@ class Replay(World[TallyNode]):
                 host.crash()
             self.contexts = [host.program.context for host in self.hosts if host.program]
 
-    def end_faults(self) -> None:
-        """Heal the network and resume every server. Killed servers stay down."""
-        self.disturbance, self._paused_hosts = Disturbance(), []
+    def end_fault(self) -> None:
+        """Heal the cut or end the pause. Killed servers stay down."""
         self.heal_partitions()
-        for host in self.hosts:
-            host.resume()
+        while self._paused_hosts:
+            self._paused_hosts.pop().resume()
 
     def verify_count(self, devices: list[TimedDevice]) -> None:
         """Close the election, and compare every server's result with the counted choices."""

@@ -127,3 +127,18 @@ def test_successor_that_learns_of_its_cluster_last_polls_at_once(
     election.crash_server(coordinator)
     world.run_until(lambda: "Polling" in stage_times_s, 5, poll_interval_s=0.001)
     assert successor in {sender for sender, _, _ in requests}
+
+
+def test_roster_that_arrives_during_a_leader_election_is_not_lost(election, stage_times_s):
+    starts = record_messages(election, StartCluster, lambda _: len(starts) == 1)
+    election.add_devices(20, rtt_ms=50)
+    election.wait_until(lambda: starts, 15, "roster")
+    leader, [(_, _, message)] = election.find_leader(), starts
+    lobby, coordinator = (election.world.hosts[(leader + offset) % 8] for offset in (2, 3))
+    election.crash_server(leader)
+    replica = coordinator.program.context.replica
+    election.world.run_until(lambda: not replica.is_live, 2, poll_interval_s=0.001)
+    coordinator.program.coordinator._handle_start(lobby.index, message)
+    coordinator.program.context.connectivity._record_contact()
+    election.world.run_for(0.001)
+    assert "CollectingDeals" in stage_times_s

@@ -80,8 +80,13 @@ class Coordinator:
 
     def _start_round(self, lobby: int, message: StartCluster, deals: DealCollector) -> None:
         context = self._context
+        # A roster that is dropped during a leader election would cost its members seconds.
+        is_listed = context.runtime.server_index in context.replica.live_servers
+        may_open = (
+            is_listed and context.replica.is_ready and context.state.unconfirmed_recovery is None
+        )
         is_stale = context.liveness.detect_backlog()
-        if is_stale or not context.is_voting_live or len(self.rounds) >= MAX_ROUND_COUNT:
+        if is_stale or not may_open or len(self.rounds) >= MAX_ROUND_COUNT:
             return
         voters = [ticket.voter_index for ticket in message.tickets]
         if sum(context.state.get_receipt_index(voter) is None for voter in voters) < MIN_SET_SIZE:
