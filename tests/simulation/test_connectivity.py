@@ -2,7 +2,7 @@
 
 import pytest
 
-from ruvera.node.connectivity import RegionProbe
+from ruvera.node.connectivity import CONTACT_LIFETIME_S, RegionProbe
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol import frames
 from tests.simulation.final_checks import wait_for_receipts
@@ -69,15 +69,20 @@ def test_timeout_adapts_to_a_slow_network(election):
 
 
 def test_coordinator_without_contact_sends_no_roster_then_or_later(election):
-    rosters = record_frames(election, frames.Roster)
-    starts = record_messages(election, StartCluster)
-    record_messages(election, RegionProbe, lambda _: bool(starts) and not is_healed)
-    is_healed = False
-    devices = election.add_devices(20, rtt_ms=50)
+    world, rosters = election.world, record_frames(election, frames.Roster)
+    starts = record_messages(election, StartCluster, lambda _: len(starts) == 1)
+    devices = election.add_devices(20, rtt_ms=50, region=1)
     election.wait_until(lambda: starts, 15, "roster")
-    election.world.run_for(1)
-    is_healed = True
-    election.world.run_for(0.5)
+    (lobby, _, message), coordinator = starts[0], 2
+    world.message_filters.append(
+        lambda sender, _, item: sender != coordinator or not isinstance(item, RegionProbe)
+    )
+    world.run_for(CONTACT_LIFETIME_S)
+    world.hosts[lobby].runtime.send(coordinator, message)
+    world.run_for(0.5)
+    world.message_filters.pop()
+    world.run_for(0.5)
+    assert len(starts) == 2
     assert rosters == []
     wait_for_receipts(election, devices, timeout_s=40)
     assert election.list_exposed_voters() == []
