@@ -18,11 +18,10 @@ from benchmarks.state_machine import build_ledger
 from ruvera.consensus.log import CHECKPOINT_INTERVAL_ENTRIES, Log
 from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.store import LedgerStore, Metadata
-from ruvera.election.checkpoint import Checkpoint, compute_checkpoint_digest, pack_signatures
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.server.database import Database
 from ruvera.server.storage import GroupCommitStorage
-from tests.support.ledgers import LedgerBuilder, sign_as_servers
+from tests.support.ledgers import LedgerBuilder, sign_checkpoint
 
 SERVER_COUNT = 5
 # Server 4 shares a region with server 0. Server 3 is alone, 30 to 90 ms from the others.
@@ -43,10 +42,7 @@ async def write_ledger(ledger: LedgerBuilder, data_directory: Path) -> None:
         log = Log(manifest, store, ElectionMachine(manifest))
         while entries := ledger.log[log.size : log.size + CHECKPOINT_INTERVAL_ENTRIES]:
             log.append_records([LogRecord(1, *entry) for entry in entries])
-            root = log.get_root(log.size)
-            digest = compute_checkpoint_digest(manifest.digest, 1, log.size, root)
-            signatures = sign_as_servers(ledger.election, digest, range(manifest.majority))
-            log.commit(Checkpoint(1, log.size, root, pack_signatures(signatures)), is_verified=True)
+            log.commit(sign_checkpoint(ledger.election, 1, log.size, log.get_root(log.size)))
             is_durable = asyncio.Event()
             store.call_when_durable(is_durable.set)
             await is_durable.wait()

@@ -61,7 +61,13 @@ class Report:
     has_term_changed: bool = False
     root: bytes | None = None
 
-    def append(self, payload: bytes, known_verdict: bytes | None = None) -> bytes:
+    def is_admissible(self, payload: bytes) -> bool:
+        """Admit every payload."""
+        return True
+
+    def append(
+        self, payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+    ) -> bytes:
         end_s = monotonic() + self.judge_us / 1e6
         while monotonic() < end_s:
             pass

@@ -28,10 +28,10 @@ PAYLOAD_SIZE = 750
 SATURATION_RATE = 400
 VARIANTS = {
     "all-enabled": None,
-    "no-checkpoint-wait": ("leader.CHECKPOINT_WAIT_S", 0),
+    "no-certificate-wait": ("leader.CERTIFICATE_WAIT_S", 0),
     "no-passive-servers": ("leader.FULL_ROUND_INTERVAL_S", 0),
     "no-deferred-submissions": ("submissions.MIN_ROUND_ENTRIES_TO_DEFER", inf),
-    "no-longer-rounds": ("leader.ROUND_INTERVAL_PER_ENTRY_S", 0),
+    "no-longer-rounds": ("leader.BATCH_INTERVAL_PER_ENTRY_S", 0),
     "no-longer-relay-batches": ("relay.FLUSH_DELAY_PER_ENTRY_S", 0),
     "no-longer-fetch-delay": ("catch_up.REORDER_DELAY_PER_ENTRY_S", 0),
 }

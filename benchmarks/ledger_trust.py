@@ -20,14 +20,19 @@ ENTRIES_PER_S = 55
 BALLOTS_PER_S = 40_000 / 60
 PAYLOAD_SIZE = 750
 FUNCTIONS = {
-    "follower.verify_leader_message": "signed rounds",
-    "leader.sign_leader_message": "signed rounds",
-    "context.is_valid_checkpoint": "sampled checkpoints",
+    "follower.verify_append": "signed rounds",
+    "leader.sign_append": "signed rounds",
+    "follower.is_endorsed": "endorsements",
+    "endorsement.verify_checkpoint": "endorsers",
+    "follower.verify_checkpoint": "unendorsed rounds",
+    "leader.verify_server_signature": "leader's certificates",
+    "safety.Safety.sign_round": "safety rules",
+    "safety.Safety.adopt_certificate": "safety rules",
     "authentication.PeerKeys.compute_mac": "MACs",
     "log.Log.has_prefix": "log matching by root",
     "submissions.Submissions.handle_tick": "watched submissions",
     "disk_monitor.DiskMonitor.handle_tick": "disk monitor",
-    "follower.verify_authority": "signed votes",
+    "follower.verify_view_signatures": "signed votes",
     "campaign.Campaign.add_reply": "signed votes",
 }
 

@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.leader import MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_ENTRIES
-from ruvera.consensus.messages import AcknowledgementBatch, Complaint, FetchReply, Submit
+from ruvera.consensus.messages import AcknowledgementBatch, FetchReply, IgnoredEntry, Submit
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
+from ruvera.consensus.submission_queue import MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_ENTRIES
 from ruvera.consensus.submissions import CENSORSHIP_AGE_S, COMPLAINT_AGE_S, RESEND_AGE_S
 from ruvera.election.entries import TermStarted, encode_entry
-from tests.consensus.test_authority import request_vote
+from tests.consensus.test_false_messages import request_vote
 from tests.consensus.test_heavy_load import deliver_large_round
 from tests.support.malicious_replica import Attack
 from tests.support.replicas import start_cluster, start_cluster_with_malicious_leader
@@ -50,7 +50,7 @@ def test_false_complaints_depose_nobody_and_are_bounded():
     payloads = [encode_entry(TermStarted(1, 1)), b"first", b"second"]
     for victim in victims:
         for payload in payloads:
-            cluster.deliver_message(liar, victim, Complaint(payload))
+            cluster.deliver_message(liar, victim, IgnoredEntry(payload))
     cluster.world.run_for(2 * CENSORSHIP_AGE_S)
     assert {replica.term for replica in cluster.list_replicas()} == {term}
     assert {payload for payload, _ in cluster.committed[size:]} == {b"first"}
@@ -101,10 +101,10 @@ def test_one_server_cannot_fill_the_queue_of_the_leader(payload_count, payload_s
     cluster.commit_payloads()
 
 
-def test_leader_is_deposed_only_if_a_majority_suspects_it():
-    cluster = start_cluster(5)
+def test_leader_is_deposed_only_if_a_quorum_suspects_it():
+    cluster = start_cluster(8)
     leader, followers = cluster.find_leader(), cluster.list_followers()
-    for suspecting_count in (2, 3):
+    for suspecting_count in (3, 5):
         assert cluster.find_leader() == leader
         for follower in followers[:suspecting_count]:
             cluster.get_replica(follower).suspect_leader("test")
@@ -120,6 +120,6 @@ def test_complaint_does_not_interrupt_a_long_catch_up():
     cluster.hosts[victim].wipe_disk()
     cluster.start_servers([victim])
     cluster.world.run_for(1)
-    cluster.deliver_message(liar, victim, Complaint(b"entry"))
+    cluster.deliver_message(liar, victim, IgnoredEntry(b"entry"))
     cluster.world.run_for(CENSORSHIP_AGE_S - COMPLAINT_AGE_S + 1)
     assert cluster.get_replica(victim).leader_index == leader

@@ -17,7 +17,7 @@ def replace_server(cluster, index):
     return peers
 
 
-@pytest.mark.parametrize("server_count", [3, 5])
+@pytest.mark.parametrize("server_count", [3, 6])
 def test_old_process_exits_instead_of_completing_a_second_majority(server_count):
     cluster = start_cluster(server_count)
     cluster.world.expected_exits = (SupersededError,)
@@ -55,7 +55,9 @@ def test_leader_can_neither_forge_nor_replay_a_rejoined_entry():
     cluster.restart_servers([victim])
     cluster.wait_until_live()
     forged = Rejoined(victim, b"forged", cluster.get_context(victim).nonce, bytes(64))
-    cluster.get_replica(leader)._leader._send_round((encode_entry(forged), *earlier_payloads))
+    cluster.get_replica(leader)._leader._send_round(
+        None, (encode_entry(forged), *earlier_payloads), None
+    )
     cluster.world.run_for(3)
     assert cluster.get_replica(victim).is_live
 
@@ -80,7 +82,7 @@ def test_truncated_rejoined_entry_restores_the_previous_incarnation():
     cluster.restart_servers([restarted])
     cluster.wait_until_live()
     incarnations = cluster.get_context(restarted).log.incarnations
-    index = incarnations.get_rejoin_index(restarted)
+    index = cluster.get_replica(restarted).committed_size - 1
     incarnations.truncate(index + 1)
     assert incarnations.is_superseded(restarted, nonce)
     incarnations.truncate(index)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ruvera.consensus.catch_up import MIN_PROVED_VERDICTS
 from ruvera.consensus.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
 from ruvera.consensus.tree import LogTree
-from tests.support.malicious_replica import sign_checkpoint
+from tests.support.malicious_replica import sign_statement
 from tests.support.replicas import Server, start_cluster
 
 
@@ -22,12 +22,14 @@ def test_false_verdict_in_the_log_of_the_leader_is_never_adopted(checkpoint_kind
     cluster = start_cluster(5)
     context, followers = cluster.get_context(cluster.find_leader()), cluster.list_followers()
     log = context.log
-    log._machine.append = lambda payload, known_verdict: b"false"
+    log._machine.append = lambda *_: b"false"
     log.append_records([LogRecord(context.term, b"entry", b"false")])
     context.matched_size = log.size
     checkpoint = {
         "none": None,
-        "unsigned": sign_checkpoint(context, log.size, log.get_root(log.size), {}).checkpoint,
+        "unsigned": sign_statement(
+            context, replace(log.checkpoint, size=log.size, root=log.get_root(log.size)), {}
+        ),
         "other_root": log.checkpoint,
     }[checkpoint_kind]
     cluster.rewrite_messages(
@@ -43,13 +45,33 @@ def test_false_verdict_in_the_log_of_the_leader_is_never_adopted(checkpoint_kind
         assert (b"entry", b"false") not in cluster.hosts[follower].program.entries
 
 
+def test_verdicts_under_a_checkpoint_with_another_prefix_are_refused():
+    """A slice can be in two logs, and have other verdicts in each."""
+    cluster, other_cluster = start_cluster(3), start_cluster(3, seed=1)
+    leader, victim = cluster.find_leader(), cluster.list_followers()[0]
+    cluster.world.block_links(cluster.indexes, [victim])
+    for item in (cluster, other_cluster):
+        item.commit_payloads(MIN_PROVED_VERDICTS)
+    log, other_log = cluster.get_context(leader).log, other_cluster.get_context(leader).log
+    size, first_index = log.size, cluster.get_context(victim).log.size
+    assert log.read_records(first_index, size) == other_log.read_records(first_index, size)
+    request = FetchRequest(first_index, size, log.get_root(size), 0)
+    cluster.get_replica(victim)._catch_up._recent_requests.append(request)
+    records = tuple(log.read_records(first_index, size))
+    for source, expected_size in [(other_log, first_index), (log, size)]:
+        proof = VerdictProof(source.checkpoint, source.tree.prove_slice(first_index, size, size))
+        reply = FetchReply(request, records, log.tree.prove_slice(first_index, size, size), proof)
+        cluster.deliver_message(leader, victim, reply)
+        assert cluster.get_context(victim).log.size == expected_size
+
+
 def test_verdicts_under_a_checkpoint_are_not_computed_again(monkeypatch):
     cluster = start_cluster(3)
     payloads = cluster.commit_payloads(MIN_PROVED_VERDICTS)
     cluster.world.run_for(1)
     judged_payloads, append = set(), Server.append
 
-    def record_judgement(server, payload, known_verdict=None):
+    def record_judgement(server, payload, known_verdict=None, is_vouched=False):
         if known_verdict is None:
             judged_payloads.add(payload)
         return append(server, payload, known_verdict)
@@ -81,10 +103,10 @@ def test_false_terms_of_fetched_records_do_not_advance_the_log():
     )
     server = wipe_follower(cluster)
     cluster.wait_until_converged()
-    assert cluster.get_context(server.index).log.position[0] == server.replica.term
+    assert cluster.get_context(server.index).log.get_end().term == server.replica.term
 
 
-def test_fetched_checkpoint_without_a_majority_commits_nothing():
+def test_fetched_checkpoint_without_a_quorum_commits_nothing():
     cluster = start_cluster(3)
 
     def remove_signatures(_, reply):
@@ -94,7 +116,9 @@ def test_fetched_checkpoint_without_a_majority_commits_nothing():
 
     cluster.rewrite_messages(FetchReply, remove_signatures)
     server = wipe_follower(cluster)
-    cluster.world.run_until(lambda: server.entries, 3, poll_interval_s=0.001)
+    replies = cluster.record_messages(FetchReply)
+    cluster.world.run_for(3)
+    assert any(reply.checkpoint for _, _, reply in replies)
     assert server.committed_size == 0
 
 
@@ -102,7 +126,7 @@ def test_fetched_checkpoint_without_a_majority_commits_nothing():
 def test_request_outside_the_log_gets_an_empty_reply(first_index, end_index):
     cluster = start_cluster(3)
     replies = cluster.record_messages(FetchReply)
-    request = FetchRequest(cluster.get_replica(0).term, first_index, end_index, 0)
+    request = FetchRequest(first_index, end_index, cluster.get_replica(0).get_root(1), 0)
     cluster.deliver_message(1, 0, request)
     assert replies == [(0, 1, FetchReply(request))]
 

@@ -14,7 +14,7 @@ def test_one_candidate_replaces_a_lost_region_of_200_servers_within_2_s():
     request_count = cluster.world.message_counts[vote_tag]
     cluster.crash_servers(cluster.indexes[region::4])
     cluster.world.run_until(lambda: cluster.find_leader() is not None, timeout_s=1.7)
-    cluster.commit_payloads(timeout_s=0.3)
+    cluster.commit_payloads(timeout_s=0.45)
     assert cluster.world.message_counts[vote_tag] == request_count + 199
     survivors = tuple(index for index in cluster.indexes if index % 4 != region)
     for _ in range(10):
@@ -47,7 +47,7 @@ def test_follower_stays_live_during_its_early_pre_vote():
     cluster = start_cluster(5)
     follower, requests = cluster.list_followers()[0], cluster.record_messages(PreVoteRequest)
     cluster.world.block_links([cluster.find_leader()], [follower])
-    cluster.world.run_for(0.9)
+    cluster.world.run_until(lambda: requests, timeout_s=1)
     assert {sender for sender, _, _ in requests} == {follower}
     assert cluster.get_replica(follower).is_live
 
@@ -138,6 +138,6 @@ def test_deposed_leader_does_not_append_its_queued_entries():
     cluster = start_cluster(3)
     leader = cluster.find_leader()
     cluster.get_replica(leader).submit(b"queued")
-    cluster.get_context(leader).observe_term(cluster.get_replica(leader).term + 1)
+    cluster.get_context(leader).enter_term(cluster.get_replica(leader).term + 1)
     cluster.world.run_for(0.1)
     assert b"queued" not in cluster.hosts[leader].program.accepted

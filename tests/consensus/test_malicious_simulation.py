@@ -8,12 +8,12 @@ import sys
 
 import pytest
 
-from ruvera.consensus.errors import ForkError, SupersededError
+from ruvera.consensus.errors import SupersededError
 from tests.consensus.test_replica_simulation import FaultInjector, run_fault_phase, use_small_limits
 from tests.support.malicious_replica import Attack
 from tests.support.replicas import ReplicaCluster
 
-SERVER_COUNTS = (5, 5, 8, 9, 5, 6, 9, 21)
+SERVER_COUNTS = (5, 6, 8, 9, 5, 12, 9, 25)
 PROGRESS_TIMEOUT_S = 300
 MAX_EXPECTED_TERM = 1_000_000
 
@@ -39,7 +39,7 @@ class DuplicateInjector(FaultInjector):
 def recover_if_required(cluster):
     """Run `ruvera recover` if a cold start could depend on the votes of malicious servers."""
     servers = cluster.list_honest_servers()
-    data_count = sum(server.replica._context.has_data for server in servers)
+    data_count = sum(server.replica._context.safety.has_data for server in servers)
     if cluster.attacks and data_count < 3 * len(cluster.indexes) / 4:
         cluster.recover_servers(
             [index for index in cluster.indexes if index not in cluster.attacks]
@@ -47,7 +47,7 @@ def recover_if_required(cluster):
 
 
 def wait_until_committed(cluster):
-    """Submit a payload on every honest server until the honest part of a majority commits it."""
+    """Submit a payload on every honest server until the honest part of a quorum commits it."""
     payload, manifest = cluster.create_payload(), cluster.manifest
 
     def submit_and_check():
@@ -55,7 +55,7 @@ def wait_until_committed(cluster):
         pending = [server for server in servers if not server.has_committed(payload)]
         for server in pending:
             server.replica.submit(payload)
-        return len(servers) - len(pending) >= manifest.majority - len(cluster.attacks)
+        return len(servers) - len(pending) >= manifest.quorum - len(cluster.attacks)
 
     cluster.world.run_until(submit_and_check, PROGRESS_TIMEOUT_S, poll_interval_s=1)
 
@@ -70,9 +70,6 @@ def run_simulation(seed):
     malicious_count = rng.choice([0, 1, fault_limit, fault_limit, fault_limit])
     for index in [rng.choice([1, others[1]]), *others[2:]][:malicious_count]:
         cluster.attacks[index] = {attack for attack in Attack if rng.random() < 0.6}
-    lies = {Attack.FORGE, Attack.EQUIVOCATE, Attack.USURP}
-    if any(attacks & lies for attacks in cluster.attacks.values()):
-        cluster.allow_forks()
     has_duplicate = malicious_count == 0 or rng.random() < 0.3
     injector = DuplicateInjector(cluster, others[0]) if has_duplicate else FaultInjector(cluster)
     world.expected_exits += (SupersededError,) * has_duplicate
@@ -102,6 +99,4 @@ if __name__ == "__main__":
     for seed in range(first_seed, first_seed + seed_count):
         print(f"seed {seed}: ", end="", flush=True)
         result = run_simulation(seed)
-        errors = [error for host in result.hosts for error in host.exit_errors]
-        fork_count = sum(isinstance(error, ForkError) for error in errors)
-        print(f"{result.world.now_s:.0f} s, {fork_count} restarts after a fork")
+        print(f"{result.world.now_s:.0f} s, {len(result.committed)} entries")

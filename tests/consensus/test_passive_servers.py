@@ -2,11 +2,12 @@
 
 from msgspec.structs import replace
 
-from ruvera.consensus.authentication import sign_leader_message
-from ruvera.consensus.leader import CHECKPOINT_WAIT_S
-from ruvera.consensus.log import MAX_DEFERRED_ENTRIES
+from ruvera.consensus.authentication import sign_append
+from ruvera.consensus.leader import CERTIFICATE_WAIT_S
+from ruvera.consensus.log import MAX_UNFLUSHED_ENTRIES
 from ruvera.consensus.messages import AcknowledgementBatch, Append
 from ruvera.consensus.store import LedgerStore
+from tests.consensus.test_heavy_load import deliver_large_round
 from tests.support.replicas import start_cluster
 
 SUBMISSION_INTERVAL_S = 0.02
@@ -20,9 +21,9 @@ def run_steady_load(cluster, duration_s):
 
 
 def start_cluster_with_slow_followers():
-    """Return 10 servers, of which 7 sign each round, and the 3 that are slower."""
-    cluster = start_cluster(10)
-    slow_servers = cluster.list_followers()[-3:]
+    """Return 12 servers, of which 10 sign each round, and the 2 that are slower."""
+    cluster = start_cluster(12)
+    slow_servers = cluster.list_followers()[-2:]
     for server in slow_servers:
         cluster.hosts[server].extra_fsync_s = 0.1
     run_steady_load(cluster, 1)
@@ -33,7 +34,7 @@ def make_always_passive(cluster, server):
     context = cluster.get_context(cluster.find_leader())
     cluster.rewrite_messages(
         Append,
-        lambda _, append: sign_leader_message(
+        lambda _, append: sign_append(
             cluster.manifest, context.signing_key, replace(append, passive_servers=(server,))
         ),
     )
@@ -63,9 +64,12 @@ def test_passive_servers_sign_as_soon_as_a_checkpoint_is_overdue():
     while not rounds or rounds[-1][2].passive_servers:
         run_steady_load(cluster, SUBMISSION_INTERVAL_S)
     cluster.crash_servers(cluster.list_followers()[:4])
-    size = cluster.get_context(cluster.find_leader()).log.size
-    run_steady_load(cluster, CHECKPOINT_WAIT_S + 0.2)
-    assert len(cluster.committed) > size
+    context = cluster.get_context(cluster.find_leader())
+    size = context.log.size
+    run_steady_load(cluster, CERTIFICATE_WAIT_S + 0.2)
+    assert context.safety.lock.size >= size
+    run_steady_load(cluster, CERTIFICATE_WAIT_S + 0.2)
+    assert len(cluster.committed) >= size
 
 
 def test_leader_cannot_make_a_server_defer_writes_without_bound():
@@ -76,14 +80,14 @@ def test_leader_cannot_make_a_server_defer_writes_without_bound():
         cluster.commit_payloads(100)
     cluster.world.run_for(0.1)
     deferred_count = len(cluster.committed) - count_durable_entries(cluster, follower)
-    assert 0 < deferred_count <= MAX_DEFERRED_ENTRIES
+    assert 0 < deferred_count <= MAX_UNFLUSHED_ENTRIES
 
 
 def test_passive_server_acknowledges_to_deliver_its_deferred_submissions():
     cluster = start_cluster(5)
     follower = cluster.list_followers()[0]
     make_always_passive(cluster, follower)
-    cluster.commit_payloads(100)
+    deliver_large_round(cluster, follower)
     cluster.get_replica(follower).submit(b"deferred")
     assert cluster.get_context(follower).deferred_payloads == [b"deferred"]
     cluster.world.run_for(0.5)
@@ -96,5 +100,5 @@ def test_silent_signers_are_replaced_before_they_leave_the_live_servers():
     run_steady_load(cluster, 0.7)
     rounds = cluster.record_messages(Append)
     run_steady_load(cluster, 0.6)
-    assert {len(append.live_servers) for _, _, append in rounds} == {10}
-    assert {len(append.passive_servers) for _, _, append in rounds} == {0, 2}
+    assert {len(append.live_servers) for _, _, append in rounds} == {12}
+    assert {len(append.passive_servers) for _, _, append in rounds} == {0, 1}

@@ -3,14 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.messages import ElectionKind, VoterStatus
-from ruvera.consensus.quorum import count_required_servers, describe_missing_quorum, has_quorum
+from ruvera.consensus.messages import VoterStatus
+from ruvera.consensus.quorum import can_win, count_required_servers, describe_missing_quorum
+from ruvera.election.checkpoint import QuorumKind
 from tests.support.replicas import get_election
 
 MEMBER = VoterStatus(
     term=1,
-    last_term=1,
-    size=9,
+    lock_term=1,
+    lock_size=9,
     nonce=b"",
     is_member=True,
     has_data=True,
@@ -25,10 +26,10 @@ EMPTY = replace(RESTARTED, has_data=False)
 @pytest.mark.parametrize(
     ("kind", "voter_count", "voter_fields", "candidate_fields"),
     [
-        (ElectionKind.MEMBERS, 5, ["is_member"], ["is_member"]),
-        (ElectionKind.COLD_START, 6, ["has_data", "has_cold_start_delay_elapsed"], []),
+        (QuorumKind.MEMBERS, 5, ["is_member"], ["is_member"]),
+        (QuorumKind.COLD_START, 6, ["has_data", "has_cold_start_delay_elapsed"], ["has_data"]),
         (
-            ElectionKind.RECOVERY,
+            QuorumKind.RECOVERY,
             5,
             ["has_recovery_consent", "has_cold_start_delay_elapsed"],
             ["has_recovery_consent", "has_data"],
@@ -37,12 +38,12 @@ EMPTY = replace(RESTARTED, has_data=False)
 )
 def test_smallest_quorum_needs_every_condition(kind, voter_count, voter_fields, candidate_fields):
     manifest, others = get_election(8).manifest, [MEMBER] * (voter_count - 1)
-    assert has_quorum(manifest, kind, MEMBER, [*others, MEMBER])
-    changes = [{"has_leader": True}, {"size": 10}, {"last_term": 2, "size": 1}]
+    assert can_win(manifest, kind, MEMBER, [*others, MEMBER])
+    changes = [{"has_leader": True}, {"lock_size": 10}, {"lock_term": 2, "lock_size": 1}]
     for change in changes + [{name: False} for name in voter_fields]:
-        assert not has_quorum(manifest, kind, MEMBER, [*others, replace(MEMBER, **change)])
+        assert not can_win(manifest, kind, MEMBER, [*others, replace(MEMBER, **change)])
     for name in candidate_fields:
-        assert not has_quorum(manifest, kind, replace(MEMBER, **{name: False}), [*others, MEMBER])
+        assert not can_win(manifest, kind, replace(MEMBER, **{name: False}), [*others, MEMBER])
 
 
 @pytest.mark.parametrize(
@@ -50,8 +51,8 @@ def test_smallest_quorum_needs_every_condition(kind, voter_count, voter_fields, 
     [
         ([], 5, "no leader"),
         ([MEMBER] * 5, 5, "no leader"),
-        ([MEMBER] * 4, 5, "no majority"),
-        ([MEMBER, *[RESTARTED] * 3], 6, "no majority"),
+        ([MEMBER] * 4, 5, "no quorum"),
+        ([MEMBER, *[RESTARTED] * 3], 6, "no quorum"),
         ([*[MEMBER] * 4, RESTARTED], 6, "cold start needs"),
         ([*[MEMBER] * 4, EMPTY], 7, "cold start needs"),
     ],

@@ -3,13 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.errors import CorruptLedgerError
+from ruvera.consensus.errors import CorruptLedgerError, ForkError
 from ruvera.consensus.messages import LogRecord, VoteReply
 from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.recovery import verify_stored_log
 from ruvera.consensus.store import LedgerStore
+from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
 from ruvera.election.checkpoint import verify_server_signatures
 from ruvera.election.entries import Recovered, compute_recovery_digest
+from tests.consensus.test_store import write_record
 from tests.support.replicas import start_cluster
 
 SURVIVORS = [0, 1, 2, 3, 4]
@@ -33,7 +35,7 @@ def list_recoveries(cluster):
     return [(index, entry) for index, entry in entries if isinstance(entry, Recovered)]
 
 
-def test_majority_resumes_from_the_most_advanced_log_and_signs_the_record(cluster):
+def test_quorum_resumes_from_the_most_advanced_log_and_signs_the_record(cluster):
     cluster.start_servers([5, 6])
     cluster.world.run_for(120)
     assert cluster.find_leader() is None
@@ -66,7 +68,7 @@ def test_consent_is_used_once(cluster):
 
 def test_vote_without_a_signed_consent_is_not_counted(cluster):
     def remove_consent(_, reply):
-        return replace(reply, vote=reply.vote and replace(reply.vote, recovery_signature=None))
+        return replace(reply, recovery_signature=None)
 
     cluster.rewrite_messages(VoteReply, remove_consent)
     cluster.recover_servers(SURVIVORS)
@@ -74,11 +76,11 @@ def test_vote_without_a_signed_consent_is_not_counted(cluster):
     assert not list_recoveries(cluster)
 
 
-def test_more_advanced_logs_without_consent_veto_a_recovery(cluster):
+def test_recovery_waits_for_higher_locks_without_consent(cluster):
     cluster.hosts[1].wipe_disk()
     cluster.recover_servers([0, 1, 5, 6, 7])
     cluster.crash_servers([4])
-    cluster.world.run_for(120)
+    cluster.world.run_for(HIGHER_LOCK_WAIT_S)
     assert not list_recoveries(cluster)
     cluster.recover_servers([2])
     cluster.wait_until_converged(timeout_s=30)
@@ -92,27 +94,52 @@ def test_empty_disks_alone_cannot_recover(cluster):
     assert cluster.find_leader() is None
 
 
-def test_server_that_returns_with_omitted_entries_adopts_the_recovered_log():
-    cluster = start_cluster(5)
-    lost = [cluster.find_leader(), cluster.list_followers()[0]]
-    wiped, *lagging = survivors = [index for index in cluster.indexes if index not in lost]
-    cluster.crash_servers(lagging)
-    cluster.get_context(wiped).observe_term(40 + wiped)  # The lost servers reach a later term.
+def drop_commit():
+    """Return a stopped cluster whose survivors lack a commit, with them and the lost servers."""
+    cluster = start_cluster(8)
+    lost = [cluster.find_leader(), *cluster.list_followers()[:2]]
+    survivors = [index for index in cluster.indexes if index not in lost]
+    cluster.crash_servers(survivors[:3])
+    size = len(cluster.committed)
+    cluster.commit_payloads()
     cluster.world.run_for(5)
-    [payload] = cluster.commit_payloads()
-    cluster.world.run_for(5)
-    cluster.crash_servers(lost)
-    cluster.hosts[wiped].wipe_disk()
-    cluster.allow_forks()
+    checkpoint = cluster.get_replica(lost[0]).checkpoint
+    cluster.crash_servers(cluster.indexes)
+    del cluster.committed[size:]
+    cluster.dropped_branch_servers = set(lost)
+    for index in survivors[3:]:
+        cluster.hosts[index].wipe_disk()
+    return cluster, survivors, lost, checkpoint
+
+
+def test_server_that_returns_with_a_dropped_commit_halts_and_keeps_it():
+    cluster, survivors, lost, checkpoint = drop_commit()
     cluster.recover_servers(survivors)
     cluster.wait_until_live(timeout_s=20)
+    cluster.world.expected_exits = (ForkError,)
     cluster.start_servers(lost)
-    cluster.wait_until_honest_servers_agree(timeout_s=20)
-    assert not any(server.has_committed(payload) for server in cluster.list_honest_servers())
+    cluster.world.run_for(20)
+    for index in lost:
+        host = cluster.hosts[index]
+        assert [type(error) for error in host.exit_errors] == [ForkError]
+        assert LedgerStore(host.disk).read_latest_checkpoint() == checkpoint
+        host.wipe_disk()
+    cluster.start_servers(lost)
+    cluster.wait_until_converged()
+
+
+def test_server_that_signed_a_close_consents_only_to_a_log_with_it():
+    cluster, survivors, _, checkpoint = drop_commit()
+    cluster.required_checkpoints[survivors[-1]] = checkpoint
+    cluster.recover_servers(survivors)
+    replica = cluster.get_replica(survivors[-1])
+    cluster.world.run_until(lambda: "lacks the close" in replica.describe_blocker(), 60)
+    cluster.world.run_for(120)
+    assert not list_recoveries(cluster)
 
 
 class AcceptingMachine:
-    def append(self, payload, known_verdict=None):
+    def append(self, payload, known_verdict=None, is_vouched=False):
         return known_verdict or b"accepted"
 
     def truncate(self, size):
@@ -125,11 +152,12 @@ class AcceptingMachine:
 def test_verification_reports_the_log_and_refuses_false_verdicts_and_checkpoints(cluster):
     disk, size, term = cluster.hosts[2].disk, len(cluster.committed), cluster.get_replica(2).term
     store = LedgerStore(disk)
-    store.write_records(size, [LogRecord(term, b"entry", b"accepted")])
+    write_record(disk, size, LogRecord(term, b"entry", b"accepted"))
     assert verify_stored_log(disk, cluster.manifest, AcceptingMachine()) == (term, size + 1, size)
-    store.write_records(size, [LogRecord(term, b"entry", b"false")])
+    write_record(disk, size, LogRecord(term, b"entry", b"false"))
     with pytest.raises(CorruptLedgerError, match=f"verdict of entry {size} violates"):
         verify_stored_log(disk, cluster.manifest, AcceptingMachine())
     store.write_latest_checkpoint(replace(store.read_latest_checkpoint(), signatures=b""))
-    with pytest.raises(CorruptLedgerError, match="no majority signed"):
+    store.flush_writes()
+    with pytest.raises(CorruptLedgerError, match="no quorum signed"):
         verify_stored_log(disk, cluster.manifest, AcceptingMachine())

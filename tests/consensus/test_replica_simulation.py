@@ -13,7 +13,7 @@ from ruvera.consensus import catch_up, log
 from tests.simulation.world import Conditions
 from tests.support.replicas import ReplicaCluster
 
-SERVER_COUNTS = (3, 4, 5, 3, 5, 9, 2, 21)
+SERVER_COUNTS = (3, 4, 5, 3, 6, 9, 2, 25)
 FAULT_STEP_COUNT = 300
 
 

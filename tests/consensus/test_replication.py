@@ -2,9 +2,10 @@
 
 import pytest
 
-from ruvera.consensus.leader import CHECKPOINT_WAIT_S, MAX_UNCOMMITTED_ENTRIES
-from ruvera.consensus.messages import Append, Commit, FetchRequest
+from ruvera.consensus.leader import BATCH_INTERVAL_S, CERTIFICATE_WAIT_S
+from ruvera.consensus.messages import Append, FetchRequest
 from ruvera.consensus.replica import MAX_PAYLOAD_BYTES
+from ruvera.consensus.submission_queue import MAX_UNCOMMITTED_ENTRIES
 from ruvera.crypto.merkle import verify_inclusion
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import hash_ledger_leaf
@@ -19,7 +20,7 @@ def test_entries_submitted_on_any_server_commit_on_all(server_count):
     payloads = [cluster.create_payload() for _ in cluster.indexes]
     for replica, payload in zip(cluster.list_replicas(), payloads, strict=True):
         replica.submit(payload)
-    cluster.world.run_for(0.3)
+    cluster.world.run_for(0.45)
     cluster.wait_until_converged(timeout_s=0)
     assert set(payloads) <= set(cluster.committed_indexes)
     assert all(replica.describe_blocker() is None for replica in cluster.list_replicas())
@@ -40,23 +41,23 @@ def test_proof_covers_the_entry_with_its_verdict():
     assert replica.read_entries(replica.committed_size + 5, 10) == []
 
 
-def test_nothing_commits_until_a_majority_has_fsynced():
+def test_nothing_commits_until_a_quorum_has_fsynced_both_phases():
     cluster = start_cluster(5)
-    for index in cluster.list_followers()[:3]:
+    for index in cluster.list_followers()[:2]:
         cluster.hosts[index].extra_fsync_s = 1.0
     start_s = cluster.world.now_s
     cluster.commit_payloads()
-    assert cluster.world.now_s - start_s > 1.0
+    assert cluster.world.now_s - start_s > 2.0
 
 
 def test_minority_commits_nothing_and_its_entries_are_replaced():
-    cluster = start_cluster(5)
+    cluster = start_cluster(6)
     leader = cluster.find_leader()
     cluster.world.isolate_servers([leader, cluster.list_followers()[0]])
     cluster.get_replica(leader).submit(b"from the minority")
     cluster.world.run_for(10)
     assert not cluster.get_replica(leader).is_leader
-    assert "no majority: 2 of 5" in cluster.get_replica(leader).describe_blocker()
+    assert "no quorum: 2 of 6" in cluster.get_replica(leader).describe_blocker()
     cluster.commit_payloads(3)
     cluster.world.heal_partitions()
     cluster.wait_until_converged()
@@ -81,23 +82,42 @@ def test_invalid_signature_does_not_enter_a_checkpoint(server_count):
 def test_rounds_are_pipelined():
     cluster = start_cluster(3)
     cluster.world.conditions.remote_delay_s = 0.2
-    checkpoint_count = len(cluster.checkpoints)
+    rounds = cluster.record_messages(Append)
     for _ in range(10):
         cluster.get_replica(cluster.find_leader()).submit(cluster.create_payload())
-        cluster.world.run_for(1.2 * CHECKPOINT_WAIT_S)
-    cluster.world.run_for(0.6)
-    assert len(cluster.checkpoints) == checkpoint_count + 10
+        cluster.world.run_for(1.2 * CERTIFICATE_WAIT_S)
+    assert len({append for _, _, append in rounds if append.payloads}) == 10
+    cluster.wait_until_converged(timeout_s=1.2)
 
 
-def test_rounds_announce_the_checkpoints_under_steady_load():
+def test_each_round_prepares_entries_and_commits_earlier_ones_under_steady_load():
     cluster = start_cluster(9)
-    commits, fetches = cluster.record_messages(Commit), cluster.record_messages(FetchRequest)
+    rounds, fetches = cluster.record_messages(Append), cluster.record_messages(FetchRequest)
     size = len(cluster.committed)
     for _ in range(100):
         cluster.get_replica(cluster.find_leader()).submit(cluster.create_payload())
         cluster.world.run_for(0.02)
-    assert commits == fetches == []
-    assert all(replica.committed_size >= size + 88 for replica in cluster.list_replicas())
+    assert fetches == [] and all(append.payloads for _, _, append in rounds)
+    assert all(replica.committed_size >= size + 84 for replica in cluster.list_replicas())
+
+
+def test_idle_leader_starts_the_second_round_at_once():
+    cluster = start_cluster(3)
+    cluster.world.conditions.remote_delay_s = 0.01
+    cluster.world.run_for(1)
+    cluster.commit_payloads(timeout_s=BATCH_INTERVAL_S + 0.01)
+
+
+def test_prepared_entry_is_not_committed():
+    cluster = start_cluster(5)
+    cluster.world.message_filters.append(
+        lambda _, __, message: not isinstance(message, Append) or message.payloads
+    )
+    leader = cluster.find_leader()
+    cluster.get_replica(leader).submit(b"prepared")
+    cluster.world.run_for(0.5)
+    assert cluster.get_context(leader).safety.lock.size == len(cluster.committed) + 1
+    assert b"prepared" not in cluster.committed_indexes
 
 
 def test_round_leaves_before_the_leader_judges_it():
@@ -149,7 +169,11 @@ def test_reserved_and_oversized_entries_are_refused(payload):
 
 def test_lost_checkpoint_announcement_is_fetched():
     cluster = start_cluster(5)
-    cluster.world.message_filters.append(lambda _, __, message: not isinstance(message, Commit))
+    cluster.world.message_filters.append(
+        lambda _, __, item: (
+            not isinstance(item, Append) or item.round_number or not item.certificate
+        )
+    )
     cluster.commit_payloads()
     cluster.wait_until_converged(timeout_s=1)
 
@@ -158,7 +182,7 @@ def test_lost_checkpoint_announcement_is_fetched():
 def test_dead_relays_neither_stall_commits_nor_evict_live_servers(seed):
     cluster = start_cluster(25, seed)
     leader = cluster.get_replica(cluster.find_leader())
-    dead = cluster.world.rng.sample(cluster.list_followers(), 12)
+    dead = cluster.world.rng.sample(cluster.list_followers(), 25 - cluster.manifest.quorum)
     survivors = set(cluster.indexes) - set(dead)
     cluster.crash_servers(dead)
     for _ in range(40):

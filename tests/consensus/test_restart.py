@@ -49,7 +49,7 @@ def test_acknowledgement_of_an_earlier_incarnation_is_not_counted():
 
     def delay_acknowledgement(sender, receiver, message):
         is_delayed = isinstance(message, AcknowledgementBatch) and sender != leader
-        if is_delayed and sender == restarted:
+        if is_delayed and sender == restarted and message.items[0].signature:
             delayed.append(message)
         return not is_delayed
 
@@ -59,11 +59,11 @@ def test_acknowledgement_of_an_earlier_incarnation_is_not_counted():
     cluster.hosts[restarted].wipe_disk()
     cluster.start_servers([restarted])
     cluster.world.run_for(1)
-    assert delayed[-1].items[0].signature
-    cluster.hosts[leader].runtime.send(leader, delayed[-1])
+    assert delayed[0].items[0].signature
+    cluster.hosts[leader].runtime.send(leader, delayed[0])
     cluster.world.run_for(0.1)
     assert cluster.find_leader() == leader
-    assert b"entry" not in cluster.committed_indexes
+    assert cluster.get_context(leader).safety.lock.size == len(cluster.committed)
 
 
 def test_vote_of_an_earlier_incarnation_is_not_counted():
@@ -71,7 +71,7 @@ def test_vote_of_an_earlier_incarnation_is_not_counted():
     superseded = cluster.get_replica(cluster.list_followers()[0])
     cluster.crash_servers([cluster.find_leader()])
     # A member whose nonce is not the log's latest, as when a replaced machine is resumed.
-    superseded._context.nonce = b"earlier"
+    superseded._context.nonce = superseded._context.safety.nonce = b"earlier"
     cluster.world.run_for(30)
     assert cluster.find_leader() is None
 
@@ -112,20 +112,22 @@ def test_restarted_majority_resumes_beside_a_running_minority(is_leader_restarte
 
 
 def test_cold_start_adopts_the_only_log_with_a_committed_entry():
-    cluster = start_cluster(5)
-    leader, (rolled_back, *lagging, _) = cluster.find_leader(), cluster.list_followers()
-    snapshot = cluster.hosts[rolled_back].disk.create_snapshot()
+    cluster = start_cluster(6)
+    leader, followers = cluster.find_leader(), cluster.list_followers()
+    rolled_back, lagging = followers[:2], followers[2:4]
+    snapshots = {index: cluster.hosts[index].disk.create_snapshot() for index in rolled_back}
     cluster.crash_servers(lagging)
     cluster.commit_payloads()
     cluster.crash_servers(cluster.indexes)
     cluster.hosts[leader].wipe_disk()
-    cluster.hosts[rolled_back].restore_disk(snapshot)
+    for index, snapshot in snapshots.items():
+        cluster.hosts[index].restore_disk(snapshot)
     cluster.world.run_for(1)
     cluster.start_servers(cluster.indexes)
     cluster.wait_until_converged()
 
 
-def test_more_advanced_log_vetoes_a_cold_start_by_three_quarters():
+def test_cold_start_by_three_quarters_waits_for_a_server_with_a_higher_lock():
     cluster = start_cluster(8)
     followers = cluster.list_followers()
     holders = (cluster.find_leader(), followers[6])

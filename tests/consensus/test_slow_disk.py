@@ -2,6 +2,7 @@
 
 import pytest
 
+from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.messages import RelayRequest
 from tests.support.replicas import start_cluster
 
@@ -30,12 +31,12 @@ def test_slow_follower_is_named_and_is_neither_live_nor_a_relay(commit_interval_
     assert cluster.get_replica(0).lagging_servers == ()
 
 
-def test_slow_server_stays_live_if_the_election_cannot_close_without_it():
+def test_slow_server_stays_live_if_the_quorum_needs_it():
     cluster = start_cluster(5)
     slow, failed, *_ = cluster.list_followers()
     cluster.crash_servers([failed])
-    cluster.hosts[slow].extra_fsync_s = SLOW_FSYNC_S
-    cluster.commit_payloads()
+    cluster.hosts[slow].extra_fsync_s = 1.1 * SLOW_WRITE_S
+    cluster.commit_payloads(timeout_s=4 * SLOW_FSYNC_S)
     cluster.world.run_for(10)
     cluster.wait_until_live(timeout_s=SLOW_FSYNC_S + 1)
 

@@ -22,6 +22,12 @@ def cluster():
     return cluster
 
 
+def write_record(disk, index, record):
+    ledger_store = LedgerStore(disk)
+    ledger_store.write_records(index, [record], lambda: None)
+    ledger_store.flush_writes()
+
+
 def restart_server(cluster):
     cluster.start_servers([0])
     cluster.wait_until_converged()
@@ -52,14 +58,16 @@ def test_missing_entry_stops_the_server(cluster):
 
 
 def test_log_shorter_than_its_checkpoint_stops_the_server(cluster):
-    LedgerStore(cluster.hosts[0].disk).truncate_records(500)
+    ledger_store = LedgerStore(cluster.hosts[0].disk)
+    ledger_store.truncate_records(500)
+    ledger_store.flush_writes()
     with pytest.raises(CorruptLedgerError, match="it has 500 entries"):
         restart_server(cluster)
 
 
 def test_replaced_entry_with_a_valid_checksum_stops_the_server(cluster):
-    LedgerStore(cluster.hosts[0].disk).write_records(7, [LogRecord(1, b"other", b"accepted")])
-    with pytest.raises(CorruptLedgerError, match="differ from those that a majority signed"):
+    write_record(cluster.hosts[0].disk, 7, LogRecord(1, b"other", b"accepted"))
+    with pytest.raises(CorruptLedgerError, match="differ from those that a quorum signed"):
         restart_server(cluster)
 
 

@@ -1,7 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.checkpoint import verify_checkpoint
+from ruvera.election.checkpoint import (
+    Checkpoint,
+    QuorumKind,
+    compute_checkpoint_digest,
+    is_valid_checkpoint,
+    pack_signatures,
+    verify_checkpoint,
+)
 from ruvera.election.entries import ClusterAborted, Verdict, encode_verdict
 from ruvera.election.receipt import (
     RECEIPT_VERSION,
@@ -14,7 +21,7 @@ from ruvera.election.receipt import (
 )
 from ruvera.errors import InputError, VerificationError
 from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder
+from tests.support.ledgers import LedgerBuilder, sign_as_servers
 
 ELECTION = create_test_election(5, 30)
 MANIFEST = ELECTION.manifest
@@ -44,7 +51,7 @@ def test_receipt_file_proves_the_voters_own_commitment(ledger):
 @pytest.mark.parametrize(
     ("fields", "message"),
     [
-        ({"version": 2}, "unsupported receipt version 2"),
+        ({"version": 3}, "unsupported receipt version 3"),
         ({"manifest_digest": bytes(32)}, "another election"),
         ({"voter_index": 10}, "voter 10 is not in the subtotal"),
     ],
@@ -78,8 +85,10 @@ def test_entry_of_another_type_is_neither_a_receipt_nor_a_key(ledger):
         verify_election_key(MANIFEST, receipt.entry)
 
 
-@pytest.mark.parametrize(("signers", "message"), [([0, 1], "fewer"), ([0, 1, 1], "duplicate")])
-def test_minority_cannot_issue_a_receipt(ledger, signers, message):
+@pytest.mark.parametrize(
+    ("signers", "message"), [([0, 1, 2], "fewer"), ([0, 1, 2, 2], "duplicate")]
+)
+def test_fewer_than_a_quorum_cannot_issue_a_receipt(ledger, signers, message):
     ledger.count_ballots(range(10))
     receipt = build_receipt(ledger, 0)
     proven = replace(receipt.entry, checkpoint=ledger.create_checkpoint(signers))
@@ -88,12 +97,16 @@ def test_minority_cannot_issue_a_receipt(ledger, signers, message):
 
 
 def test_checkpoint_signatures_cover_every_field(ledger):
-    checkpoint = ledger.create_checkpoint([4, 0, 2])
+    checkpoint = ledger.create_checkpoint([4, 0, 2, 1])
     verify_checkpoint(MANIFEST, checkpoint)
     signatures = checkpoint.signatures
     for fields in [
         {"term": 2},
         {"size": 1},
+        {"kind": None},
+        {"kind": QuorumKind.RECOVERY},
+        {"next_size": 1},
+        {"next_root": bytes(32)},
         {"root": bytes(32)},
         {"signatures": signatures + b"\0"},
         {"signatures": signatures[66:] + signatures[:66]},
@@ -101,6 +114,29 @@ def test_checkpoint_signatures_cover_every_field(ledger):
     ]:
         with pytest.raises(VerificationError):
             verify_checkpoint(MANIFEST, replace(checkpoint, **fields))
+
+
+@pytest.mark.parametrize(
+    ("version", "kind", "required_count"),
+    [
+        (3, QuorumKind.MEMBERS, 6),
+        (3, QuorumKind.COLD_START, 7),
+        (3, QuorumKind.FULL_START, 9),
+        (3, QuorumKind.RECOVERY, 6),
+        (3, None, None),
+        (2, None, 5),
+        (2, QuorumKind.MEMBERS, 6),
+    ],
+)
+def test_kind_and_manifest_version_decide_the_quorum(version, kind, required_count):
+    election = create_test_election(9, voter_count=10)
+    manifest = replace(election.manifest, version=version)
+    statement = Checkpoint(1, 1, bytes(32), b"", kind)
+    digest = compute_checkpoint_digest(manifest.digest, statement)
+    for count in range(10):
+        signatures = pack_signatures(sign_as_servers(election, digest, range(count)))
+        is_valid = is_valid_checkpoint(manifest, replace(statement, signatures=signatures))
+        assert is_valid == (required_count is not None and count >= required_count)
 
 
 @pytest.mark.parametrize(

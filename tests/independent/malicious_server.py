@@ -14,12 +14,13 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from ruvera.consensus import messages
-from ruvera.consensus.authentication import compute_vote_digest, sign_leader_message
+from ruvera.consensus.authentication import compute_vote_digest, sign_append
 from ruvera.consensus.leader import Leader
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.election.checkpoint import (
     Checkpoint,
+    QuorumKind,
     ServerSignature,
     compute_checkpoint_digest,
     pack_signatures,
@@ -91,7 +92,7 @@ class MaliciousServer:
         return frames
 
     def _sign_message(self, message):
-        return sign_leader_message(self._context.manifest, self._key, message)
+        return sign_append(self._context.manifest, self._key, message)
 
     def _forge_quorum(self, digest):
         """Return this server's signature: once, repeated, or under every server's index."""
@@ -154,21 +155,27 @@ class MaliciousServer:
         if "usurp" not in self._get_behaviors() or replica.is_leader:
             return
         server_count, size = manifest.server_count, replica.committed_size
-        root, kind = replica.get_root(size), self._rng.choice(list(messages.ElectionKind))
+        root, kind = replica.get_root(size), self._rng.choice(list(QuorumKind))
         own_term = (replica.term // server_count + 1) * server_count + self._index
         for term in (replica.term, own_term):
-            votes = pack_signatures(self._forge_quorum(compute_vote_digest(manifest, term, kind)))
+            base = replica._context.safety.lock
+            vote = messages.Vote(self._index, replica._context.nonce, *base.rank, True)
+            votes = tuple(
+                replace(vote, server=item.server_index, signature=item.signature)
+                for item in self._forge_quorum(compute_vote_digest(manifest, term, kind, vote))
+            )
             first_payload = entries.encode_entry(entries.TermStarted(term, self._index))
             payloads = (first_payload, *self._forge_payloads())
-            append = messages.Append(term, time.monotonic(), size, root, payloads, size, (), ())
-            digest = compute_checkpoint_digest(manifest.digest, term, append.size, root)
+            append = messages.Append(term, time.monotonic(), size, root, payloads, 1, size, (), ())
+            statement = Checkpoint(term, append.size, root, b"", kind, append.size, root)
+            digest = compute_checkpoint_digest(manifest.digest, statement)
             signatures = pack_signatures(self._forge_quorum(digest))
             status = messages.VoterStatus(term, term, 2**20, b"", True, True, False, True, True)
             for message in (
                 messages.VoteRequest(0, status, kind, b""),
-                self._sign_message(replace(append, authority=messages.Authority(kind, votes))),
+                self._sign_message(replace(append, view=messages.View(term, kind, base, votes))),
                 self._sign_message(
-                    messages.Commit(Checkpoint(term, append.size, root, signatures))
+                    replace(append, certificate=replace(statement, signatures=signatures))
                 ),
             ):
                 self._context.runtime.broadcast(set(range(server_count)) - {self._index}, message)

@@ -86,8 +86,10 @@ class PublicRecord:
 
     def count_checkpoint_signers(self, checkpoint):
         signatures = struct.iter_unpack(">H64s", checkpoint["signatures"])
-        fields = (checkpoint[name] for name in ("term", "size", "root"))
-        return self.count_signers(signatures, "checkpoint", *fields)
+        fields = (
+            checkpoint[name] for name in ("term", "size", "root", "kind", "next_size", "next_root")
+        )
+        return self.count_signers(signatures, "certificate", *fields)
 
     def count_statement_signers(self, entry):
         """Count the valid statements of `entry`."""

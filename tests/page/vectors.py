@@ -18,6 +18,12 @@ from ruvera.crypto.group import (
 )
 from ruvera.crypto.merkle import MerkleTree, hash_leaf, iterate_proof_nodes
 from ruvera.crypto.proofs import prove_ballot, prove_sealed
+from ruvera.election.checkpoint import (
+    Checkpoint,
+    QuorumKind,
+    compute_checkpoint_digest,
+    pack_signatures,
+)
 from ruvera.election.credentials import format_code, format_link
 from ruvera.election.files import encode_json_document
 from ruvera.election.manifest import encode_manifest
@@ -26,9 +32,18 @@ from ruvera.page.site import pin_manifest
 from ruvera.protocol.shares import encode_openings
 from tests.page.device_vectors import generate_device_vectors
 from tests.support.clusters import create_open_ledger, create_receipt
-from tests.support.ledgers import LedgerBuilder
+from tests.support.ledgers import LedgerBuilder, sign_as_servers
 
 VECTORS_PATH = Path(__file__).with_name("vectors.json")
+
+
+def sign_single_phase(ledger: LedgerBuilder, receipt: Receipt) -> Checkpoint:
+    """Return the checkpoint of `receipt` as release 0.3.0 would have signed it."""
+    checkpoint = receipt.entry.checkpoint
+    statement = Checkpoint(checkpoint.term, checkpoint.size, checkpoint.root, b"")
+    digest = compute_checkpoint_digest(ledger.manifest.digest, statement)
+    signatures = sign_as_servers(ledger.election, digest, range(ledger.manifest.server_count))
+    return replace(statement, signatures=pack_signatures(signatures))
 
 
 def generate_code_vectors(ledger: LedgerBuilder) -> list[dict]:
@@ -131,7 +146,7 @@ def generate_receipt_vectors(ledger: LedgerBuilder) -> list[dict]:
 
     cases = {
         "valid": receipt,
-        "unknown version": replace(receipt, version=2),
+        "unknown version": replace(receipt, version=3),
         "another election": replace(receipt, manifest_digest=bytes(32)),
         "voter outside the subtotal": replace(receipt, voter_index=10),
         "entry that is not a subtotal": opening_receipt,
@@ -139,6 +154,9 @@ def generate_receipt_vectors(ledger: LedgerBuilder) -> list[dict]:
         "wrong index": replace_entry(index=0),
         "changed payload": replace_entry(payload=receipt.entry.payload[:-1] + b"\x07"),
         "changed term": replace_checkpoint(term=2),
+        "changed kind": replace_checkpoint(kind=QuorumKind.RECOVERY),
+        "changed next size": replace_checkpoint(next_size=0),
+        "single-phase checkpoint": replace_entry(checkpoint=sign_single_phase(ledger, receipt)),
         "minority of signatures": replace_checkpoint(signatures=signatures[:66]),
         "duplicate signature": replace_checkpoint(signatures=signatures[:66] * 2),
         "truncated signatures": replace_checkpoint(signatures=signatures + b"\x00"),

@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable
 from dataclasses import replace
 
-from ruvera.consensus.messages import Append, Commit, FetchReply, RejoinRequest, Submit, VoteRequest
+from ruvera.consensus.messages import Append, FetchReply, RejoinRequest, Submit, VoteRequest
 from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
 from ruvera.node.lobby.messages import StartCluster
@@ -19,7 +19,7 @@ logger = logging.getLogger(__name__)
 Revert = Callable[[], None]
 
 TRIGGER_TYPES = (
-    *(Append, Commit, Submit, VoteRequest, RejoinRequest, FetchReply),
+    *(Append, Submit, VoteRequest, RejoinRequest, FetchReply),
     *(StartCluster, StoreEvidence, EvidenceStored),
 )
 TRIGGER_TIMEOUT_S = 3.0

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted, decode_entry
+from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted
 from ruvera.node.evidence.store import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
 from ruvera.runtime import Table
@@ -10,7 +10,6 @@ from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE, check_history
 from ruvera.simulator.device_runner import extract_ballot
 from ruvera.simulator.history import DeviceHistory, ServerResult, StoredSubtotal
 from tests.simulation.election import SimulatedDevice, SimulatedElection
-from tests.simulation.trust_monitor import TrustMonitor
 from tests.simulation.violations import ViolationError
 
 RESULT_TIMEOUT_S = 60
@@ -72,26 +71,12 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
         election.schedule_close()
     results = _wait_for_results(election, election.manifest.grace_s + timeout_s)
     election.wait_for_devices(election.devices)
-    # A fork can restart a server after the result. It must then report the same one again.
-    may_fork = isinstance(election.ledger, TrustMonitor) and election.ledger.may_fork
-    results += _wait_for_results(election, timeout_s if may_fork else 0)
-    has_forked = isinstance(election.ledger, TrustMonitor) and election.ledger.has_forked
-    if has_forked:
-        election.ledger.follow_branch(election.list_honest_nodes()[0])
     violations = check_history(
         [_build_history(index, device) for index, device in enumerate(election.devices)],
         [_build_stored_subtotal(entry) for entry in election.ledger.subtotals],
         results,
         election.close_s - MAX_CLOCK_ERROR_S,
     )
-    if has_forked:
-        # A fork can drop receipted entries, which their receipts then prove.
-        prefixes = tuple(f"row {index} " for index in _list_rows_with_dropped_receipts(election))
-        violations = [
-            item
-            for item in violations
-            if item.promise != "P1" or not item.description.startswith(prefixes)
-        ]
     if violations:
         raise ViolationError(violations[0].promise, violations[0].description)
     check_grace(election)
@@ -126,15 +111,6 @@ def _wait_for_results(election: SimulatedElection, timeout_s: float) -> list[Ser
         "result on every server",
     )
     return [ServerResult(host.index, list(host.program.context.state.counts)) for host in hosts]
-
-
-def _list_rows_with_dropped_receipts(election: SimulatedElection) -> list[int]:
-    return [
-        index
-        for index, device in enumerate(election.devices)
-        if device.has_receipt
-        and decode_entry(device.result.receipt.entry.payload) not in election.ledger.subtotals
-    ]
 
 
 def _build_history(row_index: int, device: SimulatedDevice) -> DeviceHistory:

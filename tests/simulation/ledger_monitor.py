@@ -141,7 +141,7 @@ class LedgerMonitor:
                     raise ViolationError("P1", f"leader {sender} lacks committed entries")
                 self._check_payloads(message.payloads)
             case AcknowledgementBatch():
-                if any(item.server == sender and item.is_member for item in message.items):
+                if any(item.server == sender and item.is_ready for item in message.items):
                     self._check_caught_up(sender, "acknowledged as a member")
                 self._check_payloads(message.payloads)
             case VoteReply() if message.status.is_member:

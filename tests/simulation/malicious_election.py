@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
-from ruvera.consensus.errors import ForkError, SupersededError
+from ruvera.consensus.errors import SupersededError
 from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.node.node import TallyNode
 from ruvera.runtime import Runtime, Storage
@@ -13,8 +13,6 @@ from tests.simulation.world import Disk
 from tests.support.closing import MemoryClosingStore
 from tests.support.malicious_replica import Attack
 from tests.support.malicious_server import Coalition, MaliciousServer, ServerAttack
-
-FORKING_ATTACKS = {Attack.FORGE, Attack.EQUIVOCATE, Attack.USURP}
 
 
 class MaliciousElection(SimulatedElection):
@@ -32,8 +30,6 @@ class MaliciousElection(SimulatedElection):
         self.attacks = set(attacks)
         self.coalition = Coalition({}, self.attacks)
         super().__init__(seed, server_count, grace_s=grace_s)
-        if malicious_servers and self.attacks & FORKING_ATTACKS:
-            self._allow_forks()
 
     def duplicate_process(self, index: int, peers: set[int], disk: Disk) -> Callable[[], None]:
         """Start a second process of server `index` on `disk`. `peers` stay linked to the first.
@@ -54,7 +50,7 @@ class MaliciousElection(SimulatedElection):
         def stop_old_process() -> None:
             world.duplicates.pop(index)[0].crash()
             # The first machine may have rejoined last, and so superseded the second process.
-            if not has_rejoined or ForkError in map(type, old_host.exit_errors):
+            if not has_rejoined:
                 self.crash_server(index)
             host.start()
 
@@ -66,7 +62,6 @@ class MaliciousElection(SimulatedElection):
         Each malicious server runs a copy of its process for `side`. Return a function that heals.
         """
         world = self.world
-        self._allow_forks()
         others = {host.index for host in self.list_honest_hosts()} - side
         reverts = [world.block_links(side, others), world.block_links(others, side)]
         indexes = [index for index in sorted(self.malicious_servers) if world.hosts[index].program]
@@ -76,7 +71,8 @@ class MaliciousElection(SimulatedElection):
             duplicate.start()
             nonce = host.program.context.replica._context.nonce
             context = duplicate.program.context.replica._context
-            context.nonce, context.is_member = nonce, True
+            context.nonce = context.safety.nonce = nonce
+            context.is_ready = context.safety.is_member = True
 
         def heal_fork() -> None:
             for revert in reverts:
@@ -85,10 +81,6 @@ class MaliciousElection(SimulatedElection):
                 world.duplicates.pop(index)[0].crash()
 
         return heal_fork
-
-    def _allow_forks(self) -> None:
-        self.ledger.may_fork = True
-        self.world.expected_exits += (ForkError,)
 
     def _create_ledger_monitor(self) -> TrustMonitor:
         return TrustMonitor(self.world, self.manifest, self.malicious_servers)

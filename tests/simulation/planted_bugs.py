@@ -6,10 +6,11 @@ from typing import Any
 from unittest.mock import patch
 
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.incarnations import Incarnations
-from ruvera.consensus.leader import Leader
+from ruvera.consensus.log import Log
+from ruvera.consensus.rejoin import Incarnations
 from ruvera.consensus.store import LedgerStore
 from ruvera.election.entries import Entry, Rejection, SubtotalCommitted, Verdict
+from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
 from ruvera.ledger.rules import clusters
 from ruvera.node.gateway.gateway import Gateway
@@ -27,16 +28,15 @@ def _wrap_function(owner: object, name: str, wrapper: Callable[..., Any]) -> Pat
 
 
 def acknowledge_before_fsync() -> Patch:
-    return patch.object(LedgerStore, "call_when_durable", lambda store, callback: callback())
+    def call_at_once(store: LedgerStore, callback: Callable[[], None]) -> None:
+        store.flush_writes()
+        callback()
+
+    return patch.object(LedgerStore, "call_when_durable", call_at_once)
 
 
 def commit_with_minority() -> Patch:
-    def add_signature(original: Callable, leader: Leader, pending: Any, item: Any) -> None:
-        original(leader, pending, item)
-        if len(pending.signatures) == leader._context.manifest.majority - 1:
-            leader._commit_round(item.size, pending)
-
-    return _wrap_function(Leader, "_add_signature", add_signature)
+    return patch.object(Manifest, "quorum", property(lambda manifest: manifest.majority - 1))
 
 
 def issue_receipt_for_rejected_entry() -> Patch:
@@ -60,11 +60,13 @@ def vote_before_rejoin() -> Iterator[None]:
 
     def initialize_context(original: Callable, context: ReplicaContext, *arguments: Any) -> None:
         original(context, *arguments)
-        context.is_member = True
+        context.nonce = context.safety.nonce = b"nonce"
+        context.is_ready = context.safety.is_member = True
 
     with (
         _wrap_function(ReplicaContext, "__init__", initialize_context),
         patch.object(Incarnations, "is_current", lambda *_: True),
+        patch.object(Log, "get_nonce", lambda *_: b"nonce"),
     ):
         yield
 

@@ -5,7 +5,9 @@ from contextlib import contextmanager
 from operator import attrgetter
 from unittest.mock import patch
 
+from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.election.entries import Verdict
+from ruvera.election.manifest import Manifest
 from tests.simulation.planted_bugs import Patch
 
 
@@ -15,8 +17,12 @@ def adopt_fetched_verdicts() -> Patch:
     )
 
 
+def _count_signers_of_a_view(manifest: Manifest, kind: QuorumKind) -> int:
+    return 1 if kind is QuorumKind.MEMBERS else count_required_signers(manifest, kind)
+
+
 def follow_unelected_leader() -> Patch:
-    return patch("ruvera.consensus.follower.verify_authority", lambda *_: None)
+    return patch("ruvera.consensus.safety.count_required_signers", _count_signers_of_a_view)
 
 
 def accept_f_attesters() -> Patch:
@@ -48,7 +54,7 @@ def open_with_majority() -> Iterator[None]:
 
 
 def keep_superseded_process() -> Patch:
-    return patch("ruvera.consensus.incarnations.Incarnations.is_superseded", lambda *_: False)
+    return patch("ruvera.consensus.rejoin.Incarnations.is_superseded", lambda *_: False)
 
 
 PLANTED_TRUST_BUGS = {

@@ -22,17 +22,12 @@ MIN_ABORT_AGE_S = 19.5
 
 
 class TrustMonitor(LedgerMonitor):
-    """Adds the rules of trust between servers to the checks of `LedgerMonitor`.
-
-    With `may_fork`, malicious servers lie to the ledger, so committed entries may be replaced.
-    `entries` and `subtotals` then follow the branch of the honest server that committed last.
-    """
+    """Adds the rules of trust between servers to the checks of `LedgerMonitor`."""
 
     def __init__(
         self, world: World[TallyNode], manifest: Manifest, malicious_servers: Collection[int]
     ) -> None:
         super().__init__(world, manifest)
-        self.may_fork = self.has_forked = False
         self._malicious_servers = set(malicious_servers)
         self._judged_entries: set[tuple[int, bytes, bytes]] = set()
         self._voters_by_term: defaultdict[int, set[int]] = defaultdict(set)
@@ -47,8 +42,13 @@ class TrustMonitor(LedgerMonitor):
             return
         append_payload, submit_payload = context.machine.append, context.replica.submit
 
-        def check_append(payload: bytes, known_verdict: bytes | None = None) -> bytes:
-            index, verdict = context.machine.size, append_payload(payload, known_verdict)
+        def check_append(
+            payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+        ) -> bytes:
+            index, verdict = (
+                context.machine.size,
+                append_payload(payload, known_verdict, is_vouched),
+            )
             if known_verdict is None:
                 self._judged_entries.add((index, payload, verdict))
             elif (index, payload, verdict) not in self._judged_entries:
@@ -65,15 +65,8 @@ class TrustMonitor(LedgerMonitor):
 
     def check_frame(self, socket: DeviceSocket, frame: Frame) -> None:
         is_honest = socket.host.index not in self._malicious_servers
-        if is_honest and socket.runtime is socket.host.runtime and not self.may_fork:
+        if is_honest and socket.runtime is socket.host.runtime:
             super().check_frame(socket, frame)
-
-    def follow_branch(self, node: TallyNode) -> None:
-        """Make `entries` and `subtotals` those that `node` has committed."""
-        self._pairs = node.context.replica.read_entries(0, node.context.state.size)
-        self.entries, self.subtotals = [], []
-        for index, (payload, verdict) in enumerate(self._pairs):
-            self._record_entry(index, payload, entries.decode_verdict(verdict))
 
     def _record_entry(self, index: int, payload: bytes, verdict: Verdict) -> None:
         time_s = self._commit_times_s.setdefault((index, payload), self._world.now_s)
@@ -89,16 +82,12 @@ class TrustMonitor(LedgerMonitor):
         for pair_index, pair in enumerate(pairs, first_index):
             if pair_index == len(self._pairs):
                 self._log_entry(pair_index, pair)
-                if not self.may_fork:
-                    self._check_durable(pair_index, pair)
+                self._check_durable(pair_index, pair)
                 self._pairs.append(pair)
                 self._latest_commit_term = node.context.replica.term
                 self._record_entry(pair_index, pair[0], entries.decode_verdict(pair[1]))
             elif pair != self._pairs[pair_index]:
-                if not self.may_fork:
-                    raise ViolationError("P1", f"committed entry {pair_index} was replaced")
-                self.has_forked = True
-                self.follow_branch(node)
+                raise ViolationError("P1", f"committed entry {pair_index} was replaced")
         if verdict.is_accepted:
             self._check_accepted_entry(node, entry)
 
@@ -124,8 +113,8 @@ class TrustMonitor(LedgerMonitor):
             case entries.ElectionClosed():
                 self.is_closed = True
                 self._check_closing_root(node)
-            case entries.Rejoined(server=replica.server_index) if replica.is_member:
-                if replica.log.incarnations.get_nonce(entry.server) != replica.nonce:
+            case entries.Rejoined(server=replica.server_index) if replica.is_ready:
+                if not replica.log.incarnations.is_current(entry.server, replica.nonce):
                     raise ViolationError("identity", f"server {entry.server} has two processes")
 
     def _check_attesters(self, entry: entries.SubtotalCommitted) -> None:
@@ -160,7 +149,7 @@ class TrustMonitor(LedgerMonitor):
                 voters = {leader, *self._malicious_servers, *self._voters_by_term[term]}
                 if len(voters) < self._majority:
                     raise ViolationError("authority", f"only {voters} elected leader {leader}")
-        if host is self._world.hosts[sender] and not self.may_fork:
+        if host is self._world.hosts[sender]:
             super()._check_message(sender, receiver, message)
         return True
 

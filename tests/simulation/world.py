@@ -23,7 +23,6 @@ from itertools import count
 from random import Random
 from typing import Any, Generic, TypeVar
 
-from ruvera.consensus.errors import ForkError
 from ruvera.errors import VerificationError
 from ruvera.runtime import DeleteRange, MessageT, Put, Runtime, Storage, Table
 from ruvera.serialization import Decoder, Record, encode
@@ -209,8 +208,6 @@ class SimulatedRuntime:
         except self.world.expected_exits as error:
             self.host.exit_errors.append(error)
             self.host.crash()
-            if isinstance(error, ForkError):
-                self.world.schedule(RESTART_DELAY_S, self.host.start)
         except Exception as error:
             error.add_note(f"on server {self.server_index} at {self.world.now_s:.4f} s")
             raise
@@ -314,7 +311,7 @@ class World(Generic[ProgramT]):
         self.now_s = 0.0
         self.wall_time_origin_s: float = START_WALL_TIME_S
         self.hosts = [Host(self, index, region) for index, region in enumerate(regions)]
-        # These end one process instead of the run. After a ForkError, the process is restarted.
+        # These end one process instead of the run.
         self.expected_exits: tuple[type[Exception], ...] = ()
         # By server index: a second host with that identity, and the peers that are linked to it.
         self.duplicates: dict[int, tuple[Host[ProgramT], set[int]]] = {}

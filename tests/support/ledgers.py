@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from random import Random
 
+import msgspec
 from msgspec.structs import replace
 
 from ruvera.crypto import threshold
@@ -15,8 +16,10 @@ from ruvera.election.amendments import AmendmentKind, sign_amendment, sign_resum
 from ruvera.election.checkpoint import (
     Checkpoint,
     ProvenEntry,
+    QuorumKind,
     ServerSignature,
     compute_checkpoint_digest,
+    count_required_signers,
     hash_ledger_leaf,
     pack_signatures,
 )
@@ -125,6 +128,20 @@ def create_resumption(state: ElectionState) -> Entry:
     """Return the officer's confirmation of the recovery that `state` waits for."""
     recovery, count = state.unconfirmed_recovery, len(state.amendments.entries)
     return sign_resumption(state.manifest, OFFICER_KEY, recovery.term, recovery.index, count)
+
+
+def sign_checkpoint(
+    election: TestElection, term: int, size: int, root: bytes, signers: Sequence[int] | None = None
+) -> Checkpoint:
+    """Return a commit of the kind that the release of the election's manifest wrote."""
+    manifest = election.manifest
+    checkpoint = Checkpoint(term, size, root, b"")
+    if not manifest.allows_single_phase:
+        checkpoint = Checkpoint(term, size, root, b"", QuorumKind.MEMBERS, size, root)
+    digest = compute_checkpoint_digest(manifest.digest, checkpoint)
+    signers = signers or range(count_required_signers(manifest, checkpoint.kind))
+    signatures = pack_signatures(sign_as_servers(election, digest, signers))
+    return msgspec.structs.replace(checkpoint, signatures=signatures)
 
 
 class LedgerBuilder:
@@ -318,11 +335,7 @@ class LedgerBuilder:
 
     def create_checkpoint(self, server_indexes: Sequence[int] | None = None) -> Checkpoint:
         size = len(self.log)
-        root = self.tree.get_root(size)
-        digest = compute_checkpoint_digest(self.manifest.digest, 1, size, root)
-        signers = server_indexes or range(self.manifest.majority)
-        signatures = sign_as_servers(self.election, digest, signers)
-        return Checkpoint(1, size, root, pack_signatures(signatures))
+        return sign_checkpoint(self.election, 1, size, self.tree.get_root(size), server_indexes)
 
     def prove_entry(self, index: int) -> ProvenEntry:
         proof = self.tree.prove_inclusion(index, len(self.log))

@@ -16,22 +16,27 @@ from typing import Any
 from msgspec.structs import replace
 
 from ruvera.consensus import messages
-from ruvera.consensus.authentication import sign_leader_message
+from ruvera.consensus.authentication import compute_vote_digest, sign_append
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import AcknowledgementBatch, Append, Commit, RelayRequest
+from ruvera.consensus.messages import AcknowledgementBatch, Append, RelayRequest
 from ruvera.consensus.replica import Replica
+from ruvera.consensus.safety import Prefix, build_statement
+from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import (
     Checkpoint,
+    QuorumKind,
     ServerSignature,
     compute_checkpoint_digest,
     hash_ledger_leaf,
     pack_signatures,
 )
+from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.runtime import Runtime, call_periodically
 from ruvera.serialization import Record
 
 ATTACK_INTERVAL_S = 0.2
+BRANCH_ROUND = 2**30
 
 
 class Attack(Enum):
@@ -39,7 +44,7 @@ class Attack(Enum):
     REPLAY = auto()  # sends any message that it has seen, to anyone
     WITHHOLD = auto()  # drops some message types, to some receivers
     CENSOR = auto()  # ignores the submissions of others
-    EQUIVOCATE = auto()  # as the leader, gives half of the servers another round and checkpoint
+    EQUIVOCATE = auto()  # as the leader, gives half of the servers another round and its commit
     USURP = auto()  # claims the most advanced log and high terms, and campaigns incessantly
 
 
@@ -66,15 +71,30 @@ def mutate_value(value: Any, rng: Random) -> Any:
     return value
 
 
-def sign_checkpoint(
-    context: ReplicaContext, size: int, root: bytes, signatures: dict[int, bytes]
-) -> Commit:
-    """Return the Commit of a checkpoint with `signatures` and the leader's own, valid or not."""
-    digest = compute_checkpoint_digest(context.manifest.digest, context.term, size, root)
+def sign_statement(
+    context: ReplicaContext, statement: Checkpoint, signatures: dict[int, bytes]
+) -> Checkpoint:
+    """Return `statement` with `signatures` and the server's own, whether or not they suffice."""
+    digest = compute_checkpoint_digest(context.manifest.digest, statement)
     signatures = {**signatures, context.server_index: context.signing_key.sign(digest)}
     packed = pack_signatures(ServerSignature(*item) for item in signatures.items())
-    commit = Commit(Checkpoint(context.term, size, root, packed))
-    return sign_leader_message(context.manifest, context.signing_key, commit)
+    return replace(statement, signatures=packed)
+
+
+def forge_view(
+    manifest: Manifest,
+    signing_keys: dict[int, SigningKey],
+    term: int,
+    kind: QuorumKind,
+    context: ReplicaContext,
+) -> messages.View:
+    """Return a view on the lock of `context`, with a vote by each of `signing_keys`."""
+    base, votes = context.safety.lock, []
+    for server, key in signing_keys.items():
+        vote = messages.Vote(server, context.log.get_nonce(server, base.size), *base.rank, True)
+        signature = key.sign(compute_vote_digest(manifest, term, kind, vote))
+        votes.append(replace(vote, signature=signature))
+    return messages.View(term, kind, base, tuple(votes))
 
 
 class MaliciousRuntime:
@@ -108,7 +128,7 @@ class MaliciousRuntime:
                 handler(sender, message)
             elif isinstance(message, AcknowledgementBatch):
                 handler(sender, replace(message, payloads=()))
-            elif not isinstance(message, messages.Submit | messages.Complaint):
+            elif not isinstance(message, messages.Submit | messages.IgnoredEntry):
                 handler(sender, message)
 
         is_ledger_message = message_type.__module__ == messages.__name__
@@ -132,22 +152,40 @@ class MaliciousRuntime:
                 self._runtime.send(receiver, self._distort_message(message, 0.1))
 
     def equivocate(self, deceived_servers: list[int], payload: bytes) -> None:
-        """Send `payload` and its checkpoint to `deceived_servers`, and another to the rest."""
+        """Run both phases on `payload` with `deceived_servers`, and on another with the rest."""
         context, leader = self._context, self._replica._leader
-        append = leader._build_append((payload,))
-        tree = deepcopy(context.log.tree)
+        view, tree = context.safety.view, deepcopy(context.log.tree)
+        first_append = leader._build_append(
+            (payload,), BRANCH_ROUND, certificate=leader._certificate
+        )
         tree.append(hash_ledger_leaf(payload, self.false_verdict))
-        self._deceived_servers, self._branch_signatures = deceived_servers, {}
-        self._runtime.broadcast(deceived_servers, append)
-        leader._send_round((b"not " + payload,))
+        prefix = Prefix(tree.size, tree.get_root(tree.size))
+        self._deceived_servers = deceived_servers
+        leader._queue.add_payload(self.server_index, b"not " + payload)
+        leader._schedule_round()
 
-        def announce_checkpoint() -> None:
-            root = tree.get_root(tree.size)
-            commit = sign_checkpoint(context, tree.size, root, self._branch_signatures)
-            self._runtime.broadcast(deceived_servers, commit)
-            self._deceived_servers = []
+        def run_round(append: Append, remaining_count: int) -> None:
+            self._branch_signatures = signatures = {}
+            self._runtime.broadcast(deceived_servers, append)
 
-        self._runtime.call_later(ATTACK_INTERVAL_S, announce_checkpoint)
+            def start_next_round() -> None:
+                statement = build_statement(view, prefix, append.certificate)
+                next_append = replace(
+                    append,
+                    previous_size=prefix.size,
+                    previous_root=prefix.root,
+                    payloads=(),
+                    certificate=sign_statement(context, statement, signatures),
+                )
+                next_append = sign_append(context.manifest, context.signing_key, next_append)
+                run_round(next_append, remaining_count - 1)
+
+            if remaining_count:
+                self._runtime.call_later(ATTACK_INTERVAL_S, start_next_round)
+            else:
+                self._deceived_servers = []
+
+        run_round(first_append, 2)
 
     def _record_message(self, message: Record) -> None:
         self._seen.setdefault(type(message), deque(maxlen=50)).append(message)
@@ -155,15 +193,15 @@ class MaliciousRuntime:
     def _distort_message(self, message: Any, forge_probability: float) -> Record:
         context, rng = self._context, self._rng
         if Attack.USURP in self.attacks and hasattr(message, "status"):
-            status = replace(message.status, last_term=2**30, is_member=True)
+            status = replace(message.status, lock_term=2**30, is_member=True)
             if isinstance(message, messages.VoteReply):
                 status = replace(status, term=2**31 - 1)
             message = replace(message, status=status)
         if Attack.FORGE not in self.attacks or rng.random() >= forge_probability:
             return message
         message = mutate_value(message, rng)
-        if isinstance(message, Append | Commit):
-            return sign_leader_message(context.manifest, context.signing_key, message)
+        if isinstance(message, Append):
+            return sign_append(context.manifest, context.signing_key, message)
         if isinstance(message, AcknowledgementBatch):
             items = [
                 replace(
@@ -192,22 +230,24 @@ class MaliciousRuntime:
             if Attack.EQUIVOCATE in attacks and not self._deceived_servers and rng.random() < 0.05:
                 peers = rng.sample(context.peers, rng.choice([1, len(context.peers) // 2]))
                 self.equivocate(peers, b"branch %d" % rng.getrandbits(32))
-        elif Attack.USURP in attacks and self._replica._election._campaign is None:
+        elif Attack.USURP in attacks and self._replica._view_change._campaign is None:
             self._runtime.send(context.term_owner, AcknowledgementBatch(2**31 - 1, ()))
             with suppress(VerificationError):
-                self._replica._election.start_pre_vote(is_overdue=True)
+                self._replica._view_change.start_pre_vote(is_overdue=True)
 
     def _invent_messages(self) -> None:
         """Add the types that a run without faults lacks to the messages that can be forged."""
         log = self._context.log
-        self._record_message(messages.Complaint(b"complaint %d" % self._rng.getrandbits(32)))
-        self._record_message(messages.AuthorityRequest(self._context.term))
+        self._record_message(messages.IgnoredEntry(b"complaint %d" % self._rng.getrandbits(32)))
+        self._record_message(messages.ViewRequest(self._context.term))
         if (checkpoint := log.checkpoint) is not None:
             index = self._rng.randrange(checkpoint.size)
             proof = log.tree.prove_slice(index, index + 1, checkpoint.size)
-            self._record_message(messages.ForkNotice(checkpoint))
+            self._record_message(messages.CommitProofRequest(checkpoint.size))
+            self._record_message(messages.EndorsementRequest(checkpoint, (b"inadmissible",)))
+            self._record_message(messages.Endorsement(checkpoint.root, bytes(64)))
             self._record_message(
-                messages.ForkProof(checkpoint, index, log.tree.get_leaf(index), proof)
+                messages.CommitProof(checkpoint, index, log.tree.get_leaf(index), proof)
             )
 
     def _sample_peers(self) -> list[int]:

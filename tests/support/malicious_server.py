@@ -10,10 +10,10 @@ from typing import Any, get_args
 from msgspec.structs import replace
 
 from ruvera.consensus import messages
-from ruvera.consensus.authentication import compute_vote_digest, sign_leader_message
+from ruvera.consensus.authentication import sign_append
 from ruvera.crypto.signing import SigningKey
 from ruvera.election import entries
-from ruvera.election.checkpoint import ServerSignature, pack_signatures
+from ruvera.election.checkpoint import QuorumKind, ServerSignature
 from ruvera.election.entries import Verdict, encode_entry, encode_verdict
 from ruvera.node.coordinator.finishing import Attesting, Dissolving
 from ruvera.node.coordinator.messages import ForwardReply
@@ -27,7 +27,7 @@ from ruvera.runtime import Runtime, call_periodically
 from ruvera.serialization import Record, encode
 from tests.support.forgery import Forger
 from tests.support.ledgers import corrupt_key_share, create_dissolve_proof, create_subtotal
-from tests.support.malicious_replica import Attack, MaliciousRuntime
+from tests.support.malicious_replica import Attack, MaliciousRuntime, forge_view
 
 MESSAGE_INTERVAL_S = 0.2
 ENTRY_INTERVAL_S = 2.0
@@ -155,8 +155,8 @@ class MaliciousServer:
             case entries.KeyDealt(dealer, dealing):
                 digest = entries.compute_dealing_digest(manifest.digest, dealer, dealing)
                 return replace(record, signature=key.sign(digest))
-            case messages.Append() | messages.Commit():
-                return sign_leader_message(manifest, key, record)
+            case messages.Append():
+                return sign_append(manifest, key, record)
             case Envelope():
                 message = self._forger.forge_record(self._rng.choice(get_args(RoutedMessage)))
                 fields = (self.server_index, self._rng.choice(self._peers), encode(message))
@@ -177,11 +177,18 @@ class MaliciousServer:
         """Submit `entry`, without the checks of the production code."""
         replica, payload = self._context.replica, encode_entry(entry)
         if replica.is_leader:
-            replica._leader.enqueue_payload(self.server_index, payload)
+            self._force_payload(payload)
         elif replica.leader_index is not None:
             self._runtime.send(replica.leader_index, messages.Submit(payload))
             if self._rng.random() < 0.1:
-                self._runtime.broadcast(self._peers, messages.Complaint(payload))
+                self._runtime.broadcast(self._peers, messages.IgnoredEntry(payload))
+
+    def _force_payload(self, payload: bytes) -> None:
+        """As the leader, append `payload` even if it is inadmissible."""
+        leader = self._context.replica._leader
+        if leader._queue.has_room(self.server_index, payload):
+            leader._queue.add_payload(self.server_index, payload)
+            leader._schedule_round()
 
     def _filter_payload(self, payload: bytes) -> None:
         entry = entries.decode_entry(payload)
@@ -241,24 +248,25 @@ class MaliciousServer:
             payload = encode_entry(entries.GraceStarted(entries.convert_to_ms(state.closes_at_s)))
             record = messages.LogRecord(replica.term, payload, encode_verdict(Verdict()))
             replica._context.log.append_records([record])
-            replica._leader._send_round((b"after a forged verdict",))
+            self._force_payload(b"after a forged verdict")
 
     def _forge_authority(self) -> None:
         manifest, replica = self._context.manifest, self._context.replica
-        log, kind = replica._context.log, messages.ElectionKind.MEMBERS
+        log, kind = replica._context.log, QuorumKind.MEMBERS
         term = (replica.term // manifest.server_count + 1) * manifest.server_count
         term += self.server_index
-        votes = self._coalition.sign_digest(compute_vote_digest(manifest, term, kind))
+        view = forge_view(manifest, self._coalition.signing_keys, term, kind, replica._context)
         append = messages.Append(
             term=term,
             sent_at_s=0.0,
-            previous_size=log.size,
-            previous_root=log.get_root(log.size),
+            previous_size=view.base.size,
+            previous_root=view.base.root,
             payloads=(encode_entry(entries.TermStarted(term, self.server_index)),),
+            round_number=1,
             committed_size=log.committed_size,
             live_servers=replica.live_servers,
             lagging_servers=(),
-            authority=messages.Authority(kind, pack_signatures(votes)),
+            view=view,
         )
         self._runtime.broadcast(self._peers, self._sign_record(append))
 

@@ -6,8 +6,7 @@ from functools import cache
 from itertools import count
 
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.errors import ForkError
-from ruvera.consensus.messages import AcknowledgementBatch, VoteReply
+from ruvera.consensus.messages import AcknowledgementBatch, Append, VoteReply
 from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.consensus.relay import RELAY_GROUP_SIZE
 from ruvera.consensus.replica import Replica, initialize_storage
@@ -18,6 +17,8 @@ from ruvera.serialization import Record, encode
 from tests.simulation.world import World
 from tests.support.elections import TestElection, create_test_election
 from tests.support.malicious_replica import Attack, MaliciousRuntime
+
+INADMISSIBLE_PREFIX = b"inadmissible"
 
 
 @cache
@@ -45,15 +46,42 @@ class Server:
             cluster.signing_keys[self.index],
             self,
             cluster.relay_group_size,
+            cluster.required_checkpoints.get(self.index),
         )
         if isinstance(runtime, MaliciousRuntime):
             runtime.attach_replica(self.replica)
+        else:
+            self._check_signed_logs(self.replica._context)
         self.replica.start()
+
+    def _check_signed_logs(self, context: ReplicaContext) -> None:
+        """Require that each signature leaves only with its entries and its lock on the disk."""
+        send_acknowledgement, store = context._send_acknowledgement, context.store
+
+        def check_acknowledgement(receiver: int, append: Append, statement: Checkpoint | None):
+            if statement is not None:
+                records = store.read_records(statement.next_size - 1, 1)
+                assert [record.term for record in records] == [statement.term]
+                assert store.read_metadata(context.manifest).term >= statement.term
+                if statement.size:
+                    assert store.read_lock().lock.rank >= (statement.term, statement.size)
+            send_acknowledgement(receiver, append, statement)
+
+        context._send_acknowledgement = check_acknowledgement
 
     def has_committed(self, payload: bytes) -> bool:
         return any(item == payload for item, _ in self.entries[: self.committed_size])
 
-    def append(self, payload: bytes, known_verdict: bytes | None = None) -> bytes:
+    def is_admissible(self, payload: bytes) -> bool:
+        return not payload.startswith(INADMISSIBLE_PREFIX)
+
+    def verify_upgrade(self) -> None:
+        """Allow an upgrade at any time."""
+
+    def append(
+        self, payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+    ) -> bytes:
+        assert self.is_admissible(payload) or not is_vouched or self.index in self.cluster.attacks
         verdict = b"duplicate" if payload in self.accepted else b"accepted"
         assert known_verdict in (None, verdict)
         self.accepted.add(payload)
@@ -69,10 +97,8 @@ class Server:
         checkpoint = self.replica.checkpoint
         assert checkpoint is not None and checkpoint.size == size > self.committed_size
         entries = self.entries[self.committed_size : size]
-        if not self.cluster.may_fork:
+        if self.index not in self.cluster.dropped_branch_servers:
             self.cluster.record_commit(checkpoint, self.committed_size, entries)
-        elif verified := self.replica._context.log.verified_checkpoint:
-            self.cluster.record_checkpoint(verified)
         self.committed_size = size
 
 
@@ -91,8 +117,9 @@ class ReplicaCluster:
         self.committed_indexes: dict[bytes, int] = {}
         self.checkpoints: dict[Checkpoint, set[int]] = {}  # with their signers
         self.attacks: dict[int, set[Attack]] = {}  # by malicious server; set before it starts
-        self.may_fork = False
-        self._voters_by_term: defaultdict[int, set[int]] = defaultdict(set)
+        self.dropped_branch_servers: set[int] = set()
+        self.required_checkpoints: dict[int, Checkpoint] = {}
+        self.voters_by_term: defaultdict[int, set[int]] = defaultdict(set)
         self.world: World[Server] = World(
             seed,
             [server.region for server in self.manifest.servers],
@@ -135,11 +162,6 @@ class ReplicaCluster:
 
     def list_honest_servers(self) -> list[Server]:
         return [server for server in self.world.list_programs() if server.index not in self.attacks]
-
-    def allow_forks(self) -> None:
-        """Stop requiring that commits agree, and restart the servers on a losing branch."""
-        self.may_fork = True
-        self.world.expected_exits += (ForkError,)
 
     def find_leader(self) -> int | None:
         """Return the running leader with the highest term."""
@@ -240,29 +262,27 @@ class ReplicaCluster:
             assert self.committed[index] == entry, f"servers committed different entries at {index}"
 
     def record_checkpoint(self, checkpoint: Checkpoint) -> None:
-        """Require that a majority signed `checkpoint`."""
+        """Require that a quorum signed `checkpoint`."""
         if checkpoint not in self.checkpoints:
             assert is_valid_checkpoint(self.manifest, checkpoint)
             signatures = unpack_signatures(checkpoint.signatures)
             self.checkpoints[checkpoint] = {item.server_index for item in signatures}
 
     def _check_message(self, sender: int, receiver: int, message: Record) -> bool:
-        """An honest server signs only what is on its disk, and only for an elected leader."""
+        """An honest server votes only in a stored term, and signs only for an elected leader."""
         if self.attacks.get(sender) or not isinstance(message, VoteReply | AcknowledgementBatch):
             return True
         store = LedgerStore(self.world.get_endpoint(sender, receiver).disk)
         if isinstance(message, VoteReply):
             if message.vote is not None:
                 assert store.read_metadata(self.manifest).term >= message.status.term
-                self._voters_by_term[message.status.term].add(sender)
+                self.voters_by_term[message.status.term].add(sender)
             return True
         for item in message.items:
             if item.server == sender and item.signature:
-                records = store.read_records(item.size - 1, 1)
-                assert [record.term for record in records] == [message.term]
                 leader = message.term % self.manifest.server_count
-                voters = {leader, *self.attacks, *self._voters_by_term[message.term]}
-                assert len(voters) >= self.manifest.majority
+                voters = {leader, *self.attacks, *self.voters_by_term[message.term]}
+                assert len(voters) >= self.manifest.quorum
         return True
 
 

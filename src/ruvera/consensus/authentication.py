@@ -1,65 +1,71 @@
-"""Signatures on votes and on the leader's messages, and MACs on acknowledgements."""
+"""Signatures on votes, views, rounds and endorsements, and MACs on acknowledgements."""
 
 from hashlib import blake2b
-from typing import TypeVar
 
 import nacl.signing
 from msgspec.structs import replace
 from nacl.public import Box
 
-from ruvera.consensus.messages import (
-    MAC_SIZE,
-    Acknowledgement,
-    Append,
-    Authority,
-    Commit,
-    ElectionKind,
-)
-from ruvera.consensus.quorum import compute_required_votes
+from ruvera.consensus.messages import MAC_SIZE, Acknowledgement, Append, View, Vote
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import (
-    unpack_signatures,
+    Checkpoint,
+    QuorumKind,
+    verify_checkpoint,
     verify_server_signature,
-    verify_server_signatures,
 )
 from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
 from ruvera.serialization import encode
 
-LeaderMessageT = TypeVar("LeaderMessageT", Append, Commit)
 
-
-def compute_vote_digest(manifest: Manifest, term: int, kind: ElectionKind) -> bytes:
+def compute_vote_digest(manifest: Manifest, term: int, kind: QuorumKind, vote: Vote) -> bytes:
     """Return the message that a server signs to vote for the owner of `term`."""
-    return hash_fields("ledger-vote", manifest.digest, term, kind)
+    unsigned_vote = encode(replace(vote, signature=b""))
+    return hash_fields("view-vote", manifest.digest, term, kind, unsigned_vote)
 
 
-def verify_authority(manifest: Manifest, term: int, authority: Authority) -> None:
-    """Require that a quorum of `authority.kind` voted for the owner of `term`."""
-    verify_server_signatures(
-        manifest,
-        compute_vote_digest(manifest, term, authority.kind),
-        unpack_signatures(authority.signatures),
-        compute_required_votes(manifest, authority.kind),
-    )
+def verify_vote(manifest: Manifest, term: int, kind: QuorumKind, vote: Vote) -> None:
+    """Require that `vote.server` signed `vote`."""
+    digest = compute_vote_digest(manifest, term, kind, vote)
+    verify_server_signature(manifest, vote.server, digest, vote.signature)
 
 
-def sign_leader_message(
-    manifest: Manifest, signing_key: SigningKey, message: LeaderMessageT
-) -> LeaderMessageT:
-    """Return `message` with a signature on all its other fields."""
-    return replace(message, signature=signing_key.sign(_hash_leader_message(manifest, message)))
+def verify_view_signatures(manifest: Manifest, view: View) -> None:
+    """Require valid signatures on the votes and on the base of `view`."""
+    if len({vote.server for vote in view.votes}) != len(view.votes):
+        raise VerificationError(f"the view of term {view.term} has two votes of one server")
+    for vote in view.votes:
+        verify_vote(manifest, view.term, view.kind, vote)
+    if view.base.certificate is not None:
+        verify_checkpoint(manifest, view.base.certificate)
 
 
-def verify_leader_message(manifest: Manifest, message: Append | Commit) -> None:
-    """Require that the owner of `message.term` signed `message`."""
-    digest = _hash_leader_message(manifest, message)
-    owner = message.term % manifest.server_count
-    verify_server_signature(manifest, owner, digest, message.signature)
+def compute_content_digest(
+    manifest: Manifest, certificate: Checkpoint | None, payloads: tuple[bytes, ...]
+) -> bytes:
+    """Return the message that an endorser signs."""
+    return hash_fields("endorsement", manifest.digest, encode((certificate, payloads)))
 
 
-def _hash_leader_message(manifest: Manifest, message: Append | Commit) -> bytes:
-    return hash_fields("ledger-round", manifest.digest, encode(replace(message, signature=b"")))
+def sign_append(manifest: Manifest, signing_key: SigningKey, append: Append) -> Append:
+    """Return `append` with a signature on all its other fields."""
+    content_digest = compute_content_digest(manifest, append.certificate, append.payloads)
+    return replace(append, signature=signing_key.sign(_hash_append(content_digest, append)))
+
+
+def verify_append(manifest: Manifest, append: Append) -> bytes:
+    """Require that the owner of `append.term` signed `append`, and return its content digest."""
+    content_digest = compute_content_digest(manifest, append.certificate, append.payloads)
+    owner = append.term % manifest.server_count
+    verify_server_signature(manifest, owner, _hash_append(content_digest, append), append.signature)
+    return content_digest
+
+
+def _hash_append(content_digest: bytes, append: Append) -> bytes:
+    header = replace(append, certificate=None, payloads=(), signature=b"")
+    return hash_fields("append", content_digest, encode(header))
 
 
 class PeerKeys:

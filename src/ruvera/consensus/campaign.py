@@ -1,34 +1,45 @@
-"""One phase of a candidate's campaign, and the mandate that its votes give the leader."""
+"""The replies to a candidate's request, and the view that they form."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from ruvera.consensus.authentication import compute_vote_digest
+from ruvera.consensus.authentication import verify_vote
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import Authority, ElectionKind, VoteReply, VoterStatus
-from ruvera.consensus.voter import compute_consent_digest
-from ruvera.election.checkpoint import ServerSignature, pack_signatures, verify_server_signature
-from ruvera.election.entries import Entry, Recovered, Rejoined, TermStarted, encode_entry
+from ruvera.consensus.messages import Lock, View, VoteReply, VoterStatus
+from ruvera.election.checkpoint import QuorumKind, ServerSignature, verify_server_signature
+from ruvera.election.entries import (
+    Entry,
+    Recovered,
+    Rejoined,
+    TermStarted,
+    compute_recovery_digest,
+    encode_entry,
+)
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 
 
-@dataclass(frozen=True, slots=True)
-class Mandate:
-    """What an elected leader starts its term with."""
+class Mandate(NamedTuple):
+    """A new leader's view, and the entries that follow its base."""
 
-    authority: Authority
-    voter_nonces: dict[int, bytes]
+    view: View
     first_payloads: tuple[bytes, ...]
+
+
+def compute_consent_digest(manifest: Manifest, term: int, base_size: int) -> bytes:
+    """Return the digest of the Recovered entry that follows the TermStarted of `term`."""
+    return compute_recovery_digest(manifest.digest, term, base_size + 1)
 
 
 @dataclass(slots=True)
 class Campaign:
     """The replies to one request. `kind` is None in the pre-vote."""
 
-    kind: ElectionKind | None
+    kind: QuorumKind | None
     request_id: int
     deadline_s: float
     status: VoterStatus
+    base: Lock
     replies: dict[int, VoteReply] = field(default_factory=dict)
     # Started after deferring to other candidates, and so not given up for one again.
     is_overdue: bool = False
@@ -40,31 +51,31 @@ class Campaign:
     def add_reply(self, manifest: Manifest, sender: int, reply: VoteReply) -> None:
         """Add `reply`, which after the pre-vote must hold a valid vote."""
         if self.kind is not None:
-            if reply.vote is None:
-                raise VerificationError(f"the vote of server {sender} has no signature")
-            digest = compute_vote_digest(manifest, self.status.term, self.kind)
-            verify_server_signature(manifest, sender, digest, reply.vote.signature)
-            if self.kind is ElectionKind.RECOVERY:
-                digest = compute_consent_digest(manifest.digest, self.status)
-                signature = reply.vote.recovery_signature or b""
-                verify_server_signature(manifest, sender, digest, signature)
+            if reply.vote is None or reply.vote.server != sender:
+                raise VerificationError(f"the reply of server {sender} lacks its vote")
+            verify_vote(manifest, self.status.term, self.kind, reply.vote)
+            if self.kind is QuorumKind.RECOVERY:
+                digest = compute_consent_digest(manifest, self.status.term, self.base.size)
+                verify_server_signature(manifest, sender, digest, reply.recovery_signature or b"")
         self.replies[sender] = reply
 
-    def build_mandate(self, context: ReplicaContext, kind: ElectionKind) -> Mandate:
-        """Return the mandate of the votes, which form a quorum of `kind`."""
-        entries: list[Entry] = [TermStarted(context.term, context.server_index)]
-        signatures, consents, nonces = [], [], {}
+    def build_mandate(self, context: ReplicaContext, kind: QuorumKind) -> Mandate:
+        """Return the mandate of the votes that count for `base`. They may be too few."""
+        base, term = self.base, self.status.term
+        votes, consents, rejoins = [], [], []
         for server, reply in sorted(self.replies.items()):
-            if (vote := reply.vote) is None:
+            vote, latest_nonce = reply.vote, context.log.get_nonce(server, base.size)
+            if vote is None or vote.rank > base.rank:
                 continue
-            nonces[server] = nonce = reply.status.nonce
-            signatures.append(ServerSignature(server, vote.signature))
-            if vote.recovery_signature:
-                consents.append(ServerSignature(server, vote.recovery_signature))
-            if vote.rejoin_signature:
-                previous_nonce = context.log.incarnations.get_nonce(server)
-                entries.append(Rejoined(server, nonce, previous_nonce, vote.rejoin_signature))
-        if kind is ElectionKind.RECOVERY:
-            entries.insert(1, Recovered(context.term, self.status.size + 1, tuple(consents)))
-        authority = Authority(kind, pack_signatures(signatures))
-        return Mandate(authority, nonces, tuple(map(encode_entry, entries)))
+            if kind is QuorumKind.MEMBERS and vote.nonce != latest_nonce:
+                continue
+            votes.append(vote)
+            if reply.recovery_signature:
+                consents.append(ServerSignature(server, reply.recovery_signature))
+            if reply.rejoin_signature:
+                rejoins.append(Rejoined(server, vote.nonce, latest_nonce, reply.rejoin_signature))
+        is_recovery = kind is QuorumKind.RECOVERY
+        recovered = [Recovered(term, base.size + 1, tuple(consents))] if is_recovery else []
+        entries: list[Entry] = [TermStarted(term, context.server_index), *recovered, *rejoins]
+        payloads = tuple(map(encode_entry, entries))
+        return Mandate(View(term, kind, base, tuple(votes)), payloads)

@@ -10,7 +10,7 @@ from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.follower import Follower
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
-from ruvera.election.checkpoint import hash_ledger_leaf, is_valid_checkpoint, verify_checkpoint
+from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf, verify_checkpoint
 from ruvera.errors import VerificationError
 
 MAX_FETCH_ENTRIES = 1024
@@ -39,13 +39,13 @@ class CatchUp:
         self._follower = follower
         self._is_check_scheduled = False
         self._source = context.server_index
+        self._verified_checkpoint: Checkpoint | None = None
         self.reset_term_state()
 
     def reset_term_state(self) -> None:
         """Drop the previous term's request."""
         self._request: FetchRequest | None = None
-        # Each with the leader's root at its `end_index`.
-        self._recent_requests: deque[tuple[FetchRequest, bytes]] = deque(maxlen=MAX_RECENT_REQUESTS)
+        self._recent_requests: deque[FetchRequest] = deque(maxlen=MAX_RECENT_REQUESTS)
         self._failure_count = 0
         self._has_tried_log_end = False
 
@@ -72,11 +72,10 @@ class CatchUp:
         self._context.runtime.call_later(min(delay_s, MAX_REORDER_DELAY_S), check_gap)
 
     def handle_fetch_request(self, sender: int, request: FetchRequest) -> None:
-        """Reply with the requested entries that are known to be in the leader's log."""
+        """Reply with the requested entries if this log has the requested root."""
         context, log, first_index = self._context, self._context.log, request.first_index
-        if (
-            request.term != context.term
-            or not first_index <= request.end_index <= context.matched_size
+        if first_index > request.end_index or not log.has_prefix(
+            request.end_index, request.end_root
         ):
             context.runtime.send(sender, FetchReply(request))
             return
@@ -84,7 +83,7 @@ class CatchUp:
         records = tuple(_limit_bytes(log.read_records(first_index, max_end_index)))
         end_index = first_index + len(records)
         proof = log.tree.prove_slice(first_index, end_index, request.end_index)
-        verdict_proof, verified = None, log.verified_checkpoint
+        verdict_proof, verified = None, log.checkpoint
         if len(records) >= MIN_PROVED_VERDICTS and verified and verified.size >= end_index:
             verdict_proof = VerdictProof(
                 verified, log.tree.prove_slice(first_index, end_index, verified.size)
@@ -95,13 +94,11 @@ class CatchUp:
     def handle_fetch_reply(self, sender: int, reply: FetchReply) -> None:
         """Merge a slice, even a late one, and request the next. An invalid one times out."""
         log, first_index = self._context.log, reply.request.first_index
-        root = dict(self._recent_requests).get(reply.request)
-        if root is None:
+        if reply.request not in self._recent_requests:
             return
-        is_connected = bool(reply.records) and self._verify_records(reply, root)
-        checkpoint = reply.checkpoint
-        if checkpoint is not None and not is_valid_checkpoint(self._context.manifest, checkpoint):
-            checkpoint = None  # An honest source may have it from a malicious leader.
+        is_connected = bool(reply.records) and self._verify_records(reply)
+        if (checkpoint := reply.checkpoint) is not None:
+            self._verify_checkpoint(checkpoint)
         is_usable = bool(reply.records or checkpoint) and not log.is_backlogged
         if reply.request == self._request and sender == self._source:
             self._request = None
@@ -111,27 +108,33 @@ class CatchUp:
                 self._send_request(first_index + len(reply.records))
         if reply.records:
             self._follower.merge_records(first_index, is_connected, _list_trusted_records(reply))
-        if checkpoint is not None and self._is_matched(checkpoint.size, checkpoint.root):
-            self._context.commit(checkpoint, is_verified=True)
+        if checkpoint is not None:
+            self._context.adopt_certificate(checkpoint)
+            self._context.apply_commits()
         self._follower.apply_buffered_rounds()
         self.schedule_gap_check()
 
-    def _verify_records(self, reply: FetchReply, root: bytes) -> bool:
+    def _verify_records(self, reply: FetchReply) -> bool:
         """Verify both proofs of a slice, and return whether it connects to this log."""
         tree, request = self._context.log.tree, reply.request
         first_index = request.first_index
         leaves = [hash_ledger_leaf(record.payload, record.verdict) for record in reply.records]
-        shared_size = tree.verify_slice(first_index, leaves, request.end_index, reply.proof, root)
+        shared_size = tree.verify_slice(
+            first_index, leaves, request.end_index, reply.proof, request.end_root
+        )
         if reply.verdict_proof is not None:
             checkpoint, proof = reply.verdict_proof.checkpoint, reply.verdict_proof.proof
             size = tree.verify_slice(first_index, leaves, checkpoint.size, proof, checkpoint.root)
+            # A verdict depends on every earlier entry.
             if shared_size == first_index and size != first_index:
                 raise VerificationError(f"verdict_proof has another prefix before {first_index}")
-            verify_checkpoint(self._context.manifest, checkpoint)
+            self._verify_checkpoint(checkpoint)
         return shared_size == first_index
 
-    def _is_matched(self, size: int, root: bytes) -> bool:
-        return size <= self._context.matched_size and self._context.log.has_prefix(size, root)
+    def _verify_checkpoint(self, checkpoint: Checkpoint) -> None:
+        if checkpoint != self._verified_checkpoint:
+            verify_checkpoint(self._context.manifest, checkpoint)
+            self._verified_checkpoint = checkpoint
 
     def _should_continue(self, reply: FetchReply) -> bool:
         """Return whether a large gap remains, and the source has not slowed the transfer."""
@@ -171,12 +174,14 @@ class CatchUp:
         return context.runtime.rng.choice(tiers[self._failure_count % len(tiers)])
 
     def _send_request(self, first_index: int) -> None:
-        committed_size = self._context.log.committed_size
-        # Without a gap, the request is only for a checkpoint.
-        end_index, root = self._follower.find_gap_end(first_index) or (first_index, b"")
-        request = FetchRequest(self._context.term, first_index, end_index, committed_size)
+        log = self._context.log
+        gap_end = self._follower.find_gap_end(first_index)
+        if gap_end is None:  # The request is only for a checkpoint.
+            first_index = min(first_index, log.size)
+            gap_end = first_index, log.get_root(first_index)
+        request = FetchRequest(first_index, *gap_end, log.committed_size)
         self._request = request
-        self._recent_requests.append((request, root))
+        self._recent_requests.append(request)
         self._context.runtime.send(self._source, request)
         # The timeout grows with each failure, so that a slow link is not sent duplicates forever.
         timeout_s = FETCH_TIMEOUT_S * min(1 + self._failure_count, 8)
@@ -190,7 +195,7 @@ class CatchUp:
 
 
 def _list_trusted_records(reply: FetchReply) -> list[LogRecord]:
-    """Return the records of a verified `reply`, with verdicts only if a majority signed them."""
+    """Return the records of a verified `reply`, with verdicts only if they are committed."""
     if reply.verdict_proof is not None:
         return list(reply.records)
     return [LogRecord(record.term, record.payload, NO_VERDICT) for record in reply.records]

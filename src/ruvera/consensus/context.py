@@ -1,4 +1,4 @@
-"""The state that the roles of one replica share."""
+"""The state that the roles of one replica share, and the writes that its safety rules require."""
 
 import logging
 from collections.abc import Callable
@@ -6,22 +6,25 @@ from math import inf
 
 from msgspec.structs import replace
 
-from ruvera.consensus.authentication import PeerKeys
+from ruvera.consensus.authentication import PeerKeys, compute_vote_digest
 from ruvera.consensus.clock import ActiveClock
 from ruvera.consensus.disk_monitor import DiskMonitor
-from ruvera.consensus.incarnations import compute_rejoin_digest
-from ruvera.consensus.log import Log, StateMachine, get_rank
+from ruvera.consensus.log import Log, StateMachine
 from ruvera.consensus.messages import (
     NONCE_SIZE,
     Acknowledgement,
     AcknowledgementBatch,
     Append,
-    ElectionKind,
+    Lock,
+    View,
+    Vote,
 )
+from ruvera.consensus.rejoin import compute_rejoin_digest
+from ruvera.consensus.safety import Prefix, Safety
 from ruvera.consensus.store import LedgerStore, Metadata
 from ruvera.consensus.suspicion import Suspicions
 from ruvera.crypto.signing import SigningKey
-from ruvera.election.checkpoint import Checkpoint, compute_checkpoint_digest, is_valid_checkpoint
+from ruvera.election.checkpoint import Checkpoint, QuorumKind, compute_checkpoint_digest
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import Runtime, Storage
 
@@ -29,10 +32,10 @@ logger = logging.getLogger(__name__)
 
 
 class ReplicaContext:
-    """One incarnation of a server: its term, its membership and its log.
+    """One process of a server. Only these methods change `safety`, and they store each change.
 
-    Only server `term % server_count` may lead a term. A term therefore has one leader even if
-    servers forget their votes, and concurrent candidates never split the votes of one term.
+    Only server `term % server_count` may lead a term, so concurrent candidates never split the
+    votes of one term.
     """
 
     def __init__(
@@ -42,29 +45,39 @@ class ReplicaContext:
         manifest: Manifest,
         signing_key: SigningKey,
         machine: StateMachine,
+        required_checkpoint: Checkpoint | None,
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
         self.signing_key = signing_key
+        self.machine = machine
         self.peer_keys = PeerKeys(manifest, signing_key)
         self.server_index = runtime.server_index
         self.peers = tuple(i for i in range(manifest.server_count) if i != self.server_index)
         self.clock = ActiveClock(runtime)
         self.store = LedgerStore(storage)
+        self._metadata = metadata = self.store.read_metadata(manifest)
         self.log = Log(manifest, self.store, machine)
-        self.disk_monitor = DiskMonitor(self.store, self.clock, self._write_metadata)
+        self.disk_monitor = DiskMonitor(self.store, self.clock, self._write_probe)
         self.suspicions = Suspicions(self.clock, manifest.fault_limit)
-        # False until the stored log is loaded, and again once the process is about to stop.
-        self.is_running = False
         self.nonce = runtime.rng.randbytes(NONCE_SIZE)
-        metadata = self.store.read_metadata(manifest)
+        self.safety = Safety(
+            manifest,
+            self.server_index,
+            self.nonce,
+            term=metadata.term,
+            lock=self.log.lock,
+            has_data=metadata.has_data,
+            has_recovery_consent=metadata.has_recovery_consent,
+            required_prefix=Prefix(required_checkpoint.size, required_checkpoint.root)
+            if required_checkpoint
+            else None,
+        )
         self.term = metadata.term
-        self.has_data = metadata.has_data
-        self.has_recovery_consent = metadata.has_recovery_consent
-        # Whether this incarnation durably holds its own committed Rejoined entry.
-        self.is_member = False
-        # The kind of election in which this incarnation voted for the leader of `term`.
-        self.vote_kind: ElectionKind | None = None
+        # False until the stored log is loaded.
+        self.is_running = False
+        # Whether this process is a member, and has stored and applied the commit that says so.
+        self.is_ready = False
         # The length of the prefix that is known to equal the log of `term`'s leader.
         self.matched_size = 0
         self.live_servers: tuple[int, ...] = ()
@@ -81,8 +94,6 @@ class ReplicaContext:
         # Submitted payloads that leave with the next acknowledgement.
         self.deferred_payloads: list[bytes] = []
         self.term_listeners: list[Callable[[], None]] = []
-        self._invalid_checkpoint: Checkpoint | None = None
-        self._is_rejoin_committed = False
 
     @property
     def term_owner(self) -> int:
@@ -90,24 +101,56 @@ class ReplicaContext:
         return self.term % self.manifest.server_count
 
     @property
-    def may_acknowledge(self) -> bool:
-        """Whether this is a member, or a voter in the cold start or recovery of this term."""
-        return self.is_member or self.vote_kind in (ElectionKind.COLD_START, ElectionKind.RECOVERY)
+    def base(self) -> Lock:
+        """The log that this server's votes name, and that it extends as a leader."""
+        return self.safety.get_base(self.log.get_end())
 
     def get_region(self, server: int) -> int:
         """Return the region of `server`."""
         return self.manifest.servers[server].region
 
-    def observe_term(self, term: int) -> None:
+    def finish_replay(self) -> None:
+        """Start to run on the log that has been loaded."""
+        if self.log.checkpoint is not None:
+            self.adopt_certificate(self.log.checkpoint)
+        if self.safety.is_upgrading:
+            self.machine.verify_upgrade()
+        self.matched_size, self.is_running = self.log.committed_size, True
+
+    def enter_term(self, term: int) -> None:
         """Advance to `term` if it is later than the current one."""
-        if term <= self.term:
-            return
-        self.term = term
-        self.has_leader, self.vote_kind = False, None
-        self.matched_size = self.log.committed_size
-        self._write_metadata()
-        for listener in self.term_listeners:
-            listener()
+        self.safety.enter_term(term)
+        self._store_changes()
+
+    def cast_vote(self, term: int, kind: QuorumKind) -> Vote | None:
+        """Enter `term` and sign a vote, which must be sent only after `call_when_durable`."""
+        vote = self.safety.cast_vote(term, kind, self.log.get_end())
+        if vote is None:
+            return None
+        self._store_changes()
+        digest = compute_vote_digest(self.manifest, term, kind, vote)
+        return replace(vote, signature=self.signing_key.sign(digest))
+
+    def accept_view(self, view: View) -> bool:
+        """Return whether to follow the leader of `view`, whose signatures are verified."""
+        is_accepted = self.safety.accept_view(view)
+        self._store_changes()
+        return is_accepted
+
+    def adopt_certificate(self, certificate: Checkpoint) -> None:
+        """Lock the verified `certificate`. `apply_commits` then applies what it commits."""
+        was_member = self.safety.is_member
+        self.safety.adopt_certificate(certificate, self.log)
+        self._store_changes()
+        if self.safety.is_member and not was_member:
+            self.store.write_metadata(self._metadata)  # So that the callback is never immediate.
+            self.store.call_when_durable(self._become_ready)
+
+    def apply_commits(self) -> None:
+        """Pass the newly committed entries to the state machine."""
+        if self.safety.checkpoint is not None:
+            self.log.commit(self.safety.checkpoint)
+            self.matched_size = max(self.matched_size, self.log.committed_size)
 
     def record_leader_contact(self) -> None:
         """Record that this server sent or accepted an Append of the current term."""
@@ -122,28 +165,9 @@ class ReplicaContext:
             self.suspicions.add_server(self.term_owner)
             self.has_leader = False
 
-    def check_announced_checkpoint(self, checkpoint: Checkpoint) -> bool:
-        """Return whether a majority signed `checkpoint`, and suspect its leader otherwise."""
-        if checkpoint is self._invalid_checkpoint:
-            return False
-        if is_valid_checkpoint(self.manifest, checkpoint):
-            return True
-        self._invalid_checkpoint = checkpoint
-        if checkpoint.term % self.manifest.server_count == self.term_owner:
-            self.suspect_leader(f"no majority signed its checkpoint of size {checkpoint.size}")
-        return False
-
-    def verify_latest_checkpoint(self) -> Checkpoint | None:
-        """Verify the current checkpoint if necessary, and return the latest valid one."""
-        log = self.log
-        is_verified = log.checkpoint is log.verified_checkpoint
-        if log.checkpoint and not is_verified and self.check_announced_checkpoint(log.checkpoint):
-            log.mark_verified(log.checkpoint)
-        return log.verified_checkpoint
-
     def sign_rejoin(self, previous_nonce: bytes) -> bytes | None:
-        """Sign this incarnation's Rejoined entry, unless it has one. It never rejoins twice."""
-        if self._is_rejoin_committed or previous_nonce == self.nonce:
+        """Sign this process's Rejoined entry, unless it needs none."""
+        if not self.safety.may_rejoin(previous_nonce):
             return None
         digest = compute_rejoin_digest(self.manifest, self.server_index, self.nonce, previous_nonce)
         return self.signing_key.sign(digest)
@@ -154,52 +178,50 @@ class ReplicaContext:
         self.store.call_when_durable(lambda: callback() if self.term == term else None)
 
     def acknowledge_append(self, receiver: int, append: Append) -> None:
-        """After fsync, send `receiver` this server's signature at the size that `append` names."""
-        self.call_when_durable(lambda: self._send_acknowledgement(receiver, append))
+        """After fsync, acknowledge the merged `append`, and sign its round if that is safe."""
+        statement = None
+        if append.round_number:
+            prefix = Prefix(append.size, self.log.get_root(append.size))
+            statement = self.safety.sign_round(append.term, prefix, append.certificate, self.log)
+        self.call_when_durable(lambda: self._send_acknowledgement(receiver, append, statement))
 
-    def commit(self, checkpoint: Checkpoint, *, is_verified: bool) -> None:
-        """Commit up to `checkpoint`, and become a member if it covers this incarnation."""
-        if self.log.is_on_losing_branch and get_rank(checkpoint) < get_rank(
-            self.log.rival_checkpoint
-        ):
-            return
-        self.log.commit(checkpoint, is_verified=is_verified)
-        incarnations = self.log.incarnations
-        if (
-            not self._is_rejoin_committed
-            and incarnations.is_current(self.server_index, self.nonce)
-            and incarnations.get_rejoin_index(self.server_index) < checkpoint.size
-        ):
-            self._is_rejoin_committed = self.has_data = True
-            self.has_recovery_consent = False
-            self._write_metadata()
-            self.store.call_when_durable(self._become_member)
-
-    def _become_member(self) -> None:
-        self.is_member = True
+    def _become_ready(self) -> None:
+        self.is_ready = True
         logger.info("rejoined in term %d with %d entries", self.term, self.log.committed_size)
 
-    def _send_acknowledgement(self, receiver: int, append: Append) -> None:
-        size, signature = append.size, None
-        # As in Raft, entries of earlier terms commit only under an entry of the current one.
-        if size > append.committed_size and self.log.get_last_term(size) == self.term:
-            root = self.log.get_root(size)
-            digest = compute_checkpoint_digest(self.manifest.digest, self.term, size, root)
-            signature = self.signing_key.sign(digest)
+    def _send_acknowledgement(
+        self, receiver: int, append: Append, statement: Checkpoint | None
+    ) -> None:
+        digest = statement and compute_checkpoint_digest(self.manifest.digest, statement)
         item = Acknowledgement(
             server=self.server_index,
             nonce=self.nonce,
-            is_member=self.is_member,
+            is_ready=self.is_ready,
             has_slow_disk=self.disk_monitor.is_slow,
             sent_at_s=append.sent_at_s,
-            size=size,
-            signature=signature,
+            round_number=append.round_number,
+            signature=self.signing_key.sign(digest) if digest else None,
         )
         item = replace(item, mac=self.peer_keys.compute_mac(self.term_owner, self.term, item))
         payloads, self.deferred_payloads = tuple(self.deferred_payloads), []
         self.runtime.send(receiver, AcknowledgementBatch(self.term, (item,), payloads))
 
-    def _write_metadata(self) -> None:
-        self.store.write_metadata(
-            Metadata(self.manifest.digest, self.term, self.has_data, self.has_recovery_consent)
+    def _store_changes(self) -> None:
+        safety = self.safety
+        if safety.lock is not self.log.lock:
+            self.log.set_lock(safety.lock)
+        metadata = Metadata(
+            self.manifest.digest, safety.term, safety.has_data, safety.has_recovery_consent
         )
+        if metadata != self._metadata:
+            self._metadata = metadata
+            self.store.write_metadata(metadata)
+        if safety.term != self.term:
+            self.term, self.has_leader = safety.term, False
+            self.matched_size = self.log.committed_size
+            for listener in self.term_listeners:
+                listener()
+
+    def _write_probe(self) -> None:
+        self.store.write_metadata(self._metadata)
+        self.store.flush_writes()

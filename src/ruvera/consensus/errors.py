@@ -18,18 +18,19 @@ class SupersededError(LedgerError):
 
 
 class ForkError(LedgerError):
-    """This process committed entries that other servers have replaced. It must be restarted."""
+    """This server committed entries that a later commit has replaced. It never truncates them."""
 
-    def __init__(self, shared_size: int, committed_size: int) -> None:
+    def __init__(self, committed_size: int, term: int) -> None:
         super().__init__(
-            f"the ledger has forked between entries {shared_size} and {committed_size}, through a "
-            "malicious server or `ruvera recover`, and receipted ballots may be lost. Tell the "
-            "election officer, and start this server again: it then adopts the others' entries"
+            f"the ledger has forked: a commit of term {term} contradicts this server's "
+            f"{committed_size} committed entries, through `ruvera recover` or more faults than "
+            "the election tolerates. Receipted ballots may be lost. Tell the election officer, "
+            "keep this data directory as evidence, and start the server with an empty one"
         )
 
 
 class CorruptLedgerError(LedgerError):
-    """The stored ledger is damaged, or contradicts what a majority committed."""
+    """The stored ledger is damaged, or contradicts what a quorum committed."""
 
     def __init__(self, cause: str) -> None:
         super().__init__(

@@ -1,6 +1,7 @@
 """The leader's failure detector."""
 
 from collections.abc import Collection
+from heapq import nsmallest
 from math import ceil, inf
 
 from ruvera.consensus.context import ReplicaContext
@@ -18,7 +19,7 @@ SLOW_DISK_TIMEOUT_S = 30.0
 SILENCE_TIMEOUT_S = 0.5
 # How long a server that was live under the previous leader stays so without any reply.
 NEW_TERM_GRACE_S = 0.4
-# The share of all servers that signs each round beyond a majority, so that no one server delays it.
+# The share of all servers that signs each round beyond a quorum, so that no one server delays it.
 SPARE_SIGNER_SHARE = 0.1
 
 
@@ -35,7 +36,8 @@ class FailureDetector:
         self.relay_ranks_s = list(self._last_round_s)
         self._last_contact_s = [now_s] * server_count
         self._live_until_s = [-inf] * server_count
-        self._lag_s = [0.0] * server_count
+        # Until a server acknowledges, it is neither among the fastest nor lagging.
+        self._lag_s = [CONGESTED_LAG_S] * server_count
         self._slow_disk_servers: set[int] = set()
         for server in context.live_servers:
             timeout_s = LIVE_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
@@ -52,7 +54,7 @@ class FailureDetector:
                 self.relay_ranks_s[item.server] -= MAX_LAG_S
             else:
                 self._slow_disk_servers.discard(item.server)
-        if item.is_member and now_s - item.sent_at_s < MAX_LAG_S:
+        if item.is_ready and now_s - item.sent_at_s < MAX_LAG_S:
             self._live_until_s[item.server] = now_s + LIVE_TIMEOUT_S
 
     def evict_server(self, server: int) -> None:
@@ -63,7 +65,7 @@ class FailureDetector:
         """Return the members that are caught up and acknowledged recently, in order.
 
         Those with a slow disk would delay the clusters that they serve, and are omitted unless
-        the election cannot close without them.
+        the quorum needs them.
         """
         servers = [index for index, end_s in enumerate(self._live_until_s) if now_s < end_s]
         fast_servers = [index for index in servers if index not in self._slow_disk_servers]
@@ -78,11 +80,18 @@ class FailureDetector:
         return tuple(sorted(servers))
 
     def list_passive_servers(self, silent_servers: Collection[int]) -> tuple[int, ...]:
-        """Return the live servers whose signatures arrive too late for a checkpoint."""
+        """Return the live servers whose signatures arrive too late for a certificate."""
         manifest = self._context.manifest
-        signer_count = manifest.majority + ceil(SPARE_SIGNER_SHARE * manifest.server_count)
+        signer_count = manifest.quorum + ceil(SPARE_SIGNER_SHARE * manifest.server_count)
         servers = [server for server in self._context.live_servers if server not in silent_servers]
         return tuple(sorted(servers, key=self._lag_s.__getitem__)[signer_count:])
+
+    def list_endorsers(self, silent_servers: Collection[int]) -> list[int]:
+        """Return the 2f live peers that acknowledge soonest, so that f of them are honest."""
+        context = self._context
+        excluded = {*silent_servers, context.server_index}
+        servers = [server for server in context.live_servers if server not in excluded]
+        return nsmallest(2 * context.manifest.fault_limit, servers, key=self._lag_s.__getitem__)
 
     def list_silent_servers(self, now_s: float) -> list[int]:
         """Return the peers that have not acknowledged for SILENCE_TIMEOUT_S."""
@@ -90,7 +99,7 @@ class FailureDetector:
         return [peer for peer in self._context.peers if self._last_contact_s[peer] < oldest_s]
 
     def has_quorum(self, now_s: float) -> bool:
-        """Return whether a majority, this server included, acknowledged recently."""
+        """Return whether a quorum, this server included, acknowledged recently."""
         oldest_s = now_s - QUORUM_TIMEOUT_S
         if self._last_contact_s[self._context.server_index] <= oldest_s:
             return False  # The leader's own disk has stalled, so it is not live for its duties.
@@ -101,5 +110,9 @@ class FailureDetector:
             and len(live_servers) >= self._context.manifest.quorum
         ):
             return False
-        contact_count = sum(contact_s > oldest_s for contact_s in self._last_contact_s)
-        return contact_count >= self._context.manifest.majority
+        # An acknowledgement may wait for two consecutive fsyncs.
+        contact_count = sum(
+            contact_s > oldest_s - QUORUM_TIMEOUT_S * (server in self._slow_disk_servers)
+            for server, contact_s in enumerate(self._last_contact_s)
+        )
+        return contact_count >= self._context.manifest.quorum

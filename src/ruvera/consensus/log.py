@@ -9,14 +9,22 @@ from itertools import islice
 from typing import Protocol
 
 from ruvera.consensus.errors import CorruptLedgerError
-from ruvera.consensus.incarnations import Incarnations
-from ruvera.consensus.messages import LogRecord
-from ruvera.consensus.payloads import read_started_term
-from ruvera.consensus.store import LedgerStore
+from ruvera.consensus.messages import Lock, LogRecord, View
+from ruvera.consensus.payloads import decode_consensus_entry, read_started_term
+from ruvera.consensus.rejoin import Incarnations
+from ruvera.consensus.safety import FIRST_LOCK
+from ruvera.consensus.store import LedgerStore, StoredLock
 from ruvera.consensus.tree import LogTree
-from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf
+from ruvera.election.checkpoint import (
+    Checkpoint,
+    ProvenEntry,
+    QuorumKind,
+    hash_ledger_leaf,
+    verify_server_signatures,
+)
+from ruvera.election.entries import Recovered, compute_recovery_digest
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InvariantError
+from ruvera.errors import InvariantError, VerificationError
 
 # The verdict of a record that the state machine has yet to judge.
 NO_VERDICT = b""
@@ -27,19 +35,22 @@ CACHE_ENTRIES = 2048
 MAX_UNSYNCED_ENTRIES = 4096
 MAX_PENDING_CALLBACKS = 1024
 # Far below MAX_UNSYNCED_ENTRIES, so that a leader cannot make a passive server backlogged.
-MAX_DEFERRED_ENTRIES = 128
-
-
-def get_rank(checkpoint: Checkpoint | None) -> tuple[int, int, bytes]:
-    """Return the key by which one checkpoint wins a fork against another."""
-    return (checkpoint.term, checkpoint.size, checkpoint.root) if checkpoint else (0, 0, b"")
+MAX_UNFLUSHED_ENTRIES = 256
 
 
 class StateMachine(Protocol):
     """The deterministic application of the log."""
 
-    def append(self, payload: bytes, known_verdict: bytes | None = None) -> bytes:
-        """Apply `payload` speculatively and return its verdict, computing it unless known."""
+    def is_admissible(self, payload: bytes) -> bool:
+        """Check the signatures in `payload` whose validity no other entry can change."""
+
+    def append(
+        self, payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+    ) -> bytes:
+        """Apply `payload` speculatively and return its verdict, computing it unless known.
+
+        If `is_vouched`, an honest server has found `payload` admissible.
+        """
 
     def truncate(self, size: int) -> None:
         """Undo the entries from index `size` on."""
@@ -47,20 +58,21 @@ class StateMachine(Protocol):
     def commit(self, size: int) -> None:
         """Make the first `size` entries final."""
 
+    def verify_upgrade(self) -> None:
+        """Raise an error if the entries of an earlier release may not be continued."""
+
 
 class Log:
     """Holds 68 bytes of memory for each entry, and the most recent records."""
 
     def __init__(self, manifest: Manifest, store: LedgerStore, machine: StateMachine) -> None:
         self.checkpoint: Checkpoint | None = None
-        # The latest committed checkpoint whose signatures this server has verified.
-        self.verified_checkpoint: Checkpoint | None = None
-        # A verified checkpoint of another branch, which outranked `verified_checkpoint`.
-        self.rival_checkpoint = store.read_rival_checkpoint()
         self.committed_size = 0
         self.incarnations = Incarnations(manifest)
         self.tree = LogTree()
+        self._manifest = manifest
         self._store = store
+        self._stored_lock = store.read_lock() or StoredLock(FIRST_LOCK)
         self._machine = machine
         self._saved_checkpoint: Checkpoint | None = None
         self._terms = array("I")
@@ -82,32 +94,43 @@ class Log:
         )
 
     @property
-    def is_on_losing_branch(self) -> bool:
-        """Whether this log contradicts `rival_checkpoint`."""
-        return self.rival_checkpoint is not None and self.contradicts(self.rival_checkpoint)
+    def lock(self) -> Lock:
+        """The highest certificate. Its entries are kept even if the log replaces them."""
+        return self._stored_lock.lock
 
-    @property
-    def position(self) -> tuple[int, int]:
-        """The last term and the size. A losing branch has term 0, and so loses elections too."""
-        return (0 if self.is_on_losing_branch else self.get_last_term(self.size)), self.size
+    def set_lock(self, lock: Lock) -> None:
+        """Store `lock`, whose entries this log holds."""
+        self._write_lock(StoredLock(lock))
 
-    def record_rival(self, checkpoint: Checkpoint) -> None:
-        """Store the verified `checkpoint` of another branch, unless a higher one is known."""
-        if get_rank(checkpoint) > get_rank(self.rival_checkpoint):
-            self.rival_checkpoint = checkpoint
-            self._store.write_rival_checkpoint(checkpoint)
+    def restore_locked_entries(self) -> None:
+        """Make `lock` a prefix of this log again."""
+        lock, records = self.lock, self._stored_lock.replaced_records
+        if not self.has_prefix(lock.size, lock.root):
+            known_count = self.count_known_records(lock.size - len(records), records)
+            self.truncate(lock.size - len(records) + known_count)
+            self.append_records(records[known_count:])
+
+    def get_end(self) -> Lock:
+        """Return the whole log, ranked by the term of its last entry."""
+        return Lock(self.get_last_term(self.size), self.size, self.get_root(self.size), None)
+
+    def get_nonce(self, server: int, size: int) -> bytes:
+        """Return the latest nonce of `server` in the first `size` entries, or an empty one."""
+        return self.incarnations.get_nonce(server, size)
+
+    def begins_view(self, view: View, size: int) -> bool:
+        """Return whether TermStarted, and in a recovery Recovered, follow the base of `view`.
+
+        So every entry is attributed to the leader that appended it, and no recovery is hidden.
+        """
+        index, is_recovery = view.base.size, view.kind is QuorumKind.RECOVERY
+        if size < index + 1 + is_recovery or self.get_last_term(index + 1) != view.term:
+            return False
+        return not is_recovery or self._is_recovered(view.term, index + 1)
 
     def has_prefix(self, size: int, root: bytes) -> bool:
         """Return whether the first `size` entries exist and have the Merkle root `root`."""
         return size <= self.size and self.get_root(size) == root
-
-    def contradicts(self, checkpoint: Checkpoint) -> bool:
-        """Return whether this log has passed `checkpoint` without its entries."""
-        has_passed = (self.get_last_term(self.size), self.size) >= (
-            checkpoint.term,
-            checkpoint.size,
-        )
-        return has_passed and not self.has_prefix(checkpoint.size, checkpoint.root)
 
     def get_last_term(self, size: int) -> int:
         """Return the term of the last of the first `size` entries, or 0 if `size` is 0."""
@@ -125,31 +148,32 @@ class Log:
         checkpoint = self._store.read_checkpoint(len(self._stored_checkpoint_sizes))
         if checkpoint is not None and (checkpoint.size <= self.size or not records):
             self._stored_checkpoint_sizes.append(checkpoint.size)
-            self.commit(checkpoint, is_verified=True)
+            self.commit(checkpoint)
             return False
-        if not records and (checkpoint := self._store.read_latest_checkpoint()):
-            self.commit(checkpoint, is_verified=True)
-            self._saved_checkpoint = self.verified_checkpoint
+        if not records:
+            for checkpoint in filter(
+                None, [self._store.read_latest_checkpoint(), self.lock.certificate]
+            ):
+                self.commit(checkpoint)
         return not records
 
-    def append_records(self, records: Sequence[LogRecord], may_defer: bool = False) -> None:
-        """Add `records` at the end, judging those with NO_VERDICT, and start to write them.
+    def append_records(self, records: Sequence[LogRecord], is_vouched: bool = False) -> None:
+        """Add `records` at the end, judging those with NO_VERDICT.
 
-        With `may_defer`, they can wait for the next write, which saves an fsync.
         Their terms follow from the TermStarted entries, since no root covers `LogRecord.term`.
         """
+        if not records:
+            return
         first_index, term, judged_records = self.size, self.get_last_term(self.size), []
         for record in records:
             term = max(term, read_started_term(record.payload))
-            judged_records.append(self._apply_record(term, record))
+            judged_records.append(self._apply_record(term, record, is_vouched))
         self._cache.extend(judged_records)
         self._unsynced_count += len(records)
         on_durable = partial(self._evict_records, len(records))
-        if may_defer and self._unsynced_count <= MAX_DEFERRED_ENTRIES:
-            self._store.defer_records(first_index, judged_records, on_durable)
-        else:
-            self._store.write_records(first_index, judged_records)
-            self._store.call_when_durable(on_durable)
+        self._store.write_records(first_index, judged_records, on_durable)
+        if self._unsynced_count > MAX_UNFLUSHED_ENTRIES:
+            self._store.flush_writes()
 
     def count_known_records(self, first_index: int, records: Sequence[LogRecord]) -> int:
         """Return how many leading `records` have this log's payloads from `first_index` on."""
@@ -159,15 +183,24 @@ class Log:
                 return known_count
         return len(own_records)
 
-    def replace_suffix(
-        self, first_index: int, records: Sequence[LogRecord], may_defer: bool
-    ) -> None:
-        """Replace the uncommitted entries from `first_index` on, if any, with `records`."""
-        if first_index < self.size:
-            self._truncate(first_index)
-        self.append_records(records, may_defer)
+    def truncate(self, size: int) -> None:
+        """Remove the uncommitted entries from index `size` on, if there are any."""
+        if size < self.committed_size:
+            raise InvariantError(f"cannot truncate committed entry {size}")
+        if size >= self.size:
+            return
+        replaced_records = self._stored_lock.replaced_records
+        if records := self.read_records(size, self.lock.size - len(replaced_records)):
+            self._write_lock(StoredLock(self.lock, (*records, *replaced_records)))
+        for _ in range(min(self.size - size, len(self._cache))):
+            self._cache.pop()
+        del self._terms[size:]
+        self.tree.truncate(size)
+        self.incarnations.truncate(size)
+        self._machine.truncate(size)
+        self._store.truncate_records(size)
 
-    def commit(self, checkpoint: Checkpoint, *, is_verified: bool) -> None:
+    def commit(self, checkpoint: Checkpoint) -> None:
         """Commit the entries under `checkpoint`, all of which this log must hold."""
         if checkpoint.size <= self.committed_size:
             return
@@ -177,39 +210,21 @@ class Log:
             )
         if self.get_root(checkpoint.size) != checkpoint.root:
             raise CorruptLedgerError(
-                f"its first {checkpoint.size} entries differ from those that a majority signed"
+                f"its first {checkpoint.size} entries differ from those that a quorum signed"
             )
         self.checkpoint, self.committed_size = checkpoint, checkpoint.size
-        if is_verified:
-            self.mark_verified(checkpoint)
+        sizes = self._stored_checkpoint_sizes
+        if checkpoint.size >= (sizes[-1] if sizes else 0) + CHECKPOINT_INTERVAL_ENTRIES:
+            self._store.write_checkpoint(len(sizes), checkpoint)
+            sizes.append(checkpoint.size)
         self._machine.commit(checkpoint.size)
 
-    def mark_verified(self, checkpoint: Checkpoint) -> None:
-        """Record that a majority signed the committed `checkpoint`. Only such ones are stored."""
-        self.verified_checkpoint = checkpoint
-        if get_rank(checkpoint) >= get_rank(self.rival_checkpoint):
-            self.rival_checkpoint = None
-        if self.should_store(checkpoint):
-            self._store.write_checkpoint(len(self._stored_checkpoint_sizes), checkpoint)
-            self._stored_checkpoint_sizes.append(checkpoint.size)
-
-    def should_store(self, checkpoint: Checkpoint) -> bool:
-        """Return whether `checkpoint` is far enough from the last numbered one to be the next."""
-        sizes = self._stored_checkpoint_sizes
-        return checkpoint.size >= (sizes[-1] if sizes else 0) + CHECKPOINT_INTERVAL_ENTRIES
-
-    def save_verified_checkpoint(self) -> None:
-        """Store `verified_checkpoint`, so that its entries stay committed after a restart."""
-        checkpoint = self.verified_checkpoint
-        if checkpoint is not None and checkpoint is not self._saved_checkpoint:
-            self._saved_checkpoint = checkpoint
-            self._store.write_latest_checkpoint(checkpoint)
-
-    def discard_stored_checkpoints(self, size: int) -> None:
-        """Make the next process treat the entries from index `size` on as uncommitted."""
-        self._store.truncate_checkpoints(bisect_right(self._stored_checkpoint_sizes, size))
-        if self.verified_checkpoint is not None and self.verified_checkpoint.size <= size:
-            self._store.write_latest_checkpoint(self.verified_checkpoint)
+    def save_checkpoint(self) -> None:
+        """Store `checkpoint`, so that its entries stay committed after a restart."""
+        if self.checkpoint is not None and self.checkpoint is not self._saved_checkpoint:
+            self._saved_checkpoint = self.checkpoint
+            self._store.write_latest_checkpoint(self.checkpoint)
+        self._store.flush_writes()
 
     def find_checkpoint(self, min_size: int, max_size: int) -> Checkpoint | None:
         """Return the largest known checkpoint with a size from `min_size` to `max_size`."""
@@ -240,25 +255,30 @@ class Log:
         proof = self.tree.prove_inclusion(index, self.committed_size)
         return ProvenEntry(index, record.payload, record.verdict, proof, self.checkpoint)
 
-    def _apply_record(self, term: int, record: LogRecord) -> LogRecord:
+    def _apply_record(self, term: int, record: LogRecord, is_vouched: bool = False) -> LogRecord:
         known_verdict = None if record.verdict == NO_VERDICT else record.verdict
-        verdict = self._machine.append(record.payload, known_verdict)
+        verdict = self._machine.append(record.payload, known_verdict, is_vouched)
         record = LogRecord(term, record.payload, known_verdict or verdict)
         self.incarnations.record_entry(self.size, record.payload)
         self.tree.append(hash_ledger_leaf(record.payload, record.verdict))
         self._terms.append(record.term)
         return record
 
-    def _truncate(self, size: int) -> None:
-        if size < self.committed_size:
-            raise InvariantError(f"cannot truncate committed entry {size}")
-        for _ in range(min(self.size - size, len(self._cache))):
-            self._cache.pop()
-        del self._terms[size:]
-        self.tree.truncate(size)
-        self.incarnations.truncate(size)
-        self._machine.truncate(size)
-        self._store.truncate_records(size)
+    def _is_recovered(self, term: int, index: int) -> bool:
+        manifest = self._manifest
+        entry = decode_consensus_entry(self.read_records(index, index + 1)[0].payload)
+        if not isinstance(entry, Recovered) or (entry.term, entry.index) != (term, index):
+            return False
+        digest = compute_recovery_digest(manifest.digest, term, index)
+        try:
+            verify_server_signatures(manifest, digest, entry.statements, manifest.quorum)
+        except VerificationError:
+            return False
+        return True
+
+    def _write_lock(self, stored_lock: StoredLock) -> None:
+        self._stored_lock = stored_lock
+        self._store.write_lock(stored_lock)
 
     def _evict_records(self, synced_count: int) -> None:
         # Storage need not return unsynced records, so those stay in the cache.

@@ -1,11 +1,10 @@
 """Messages between replicas. Each may be lost, delayed, duplicated, reordered or false."""
 
-from enum import IntEnum
 from typing import Annotated
 
 from msgspec import Meta
 
-from ruvera.election.checkpoint import Checkpoint
+from ruvera.election.checkpoint import Checkpoint, QuorumKind
 from ruvera.serialization import Bytes32, Index, Record, Signature
 
 NONCE_SIZE = 16
@@ -22,20 +21,51 @@ class LogRecord(Record, frozen=True):
     verdict: bytes
 
 
-class ElectionKind(IntEnum):
-    """Which servers may vote, and how many must. The values are signed."""
+class Lock(Record, frozen=True):
+    """The first `size` entries of a log, which `certificate` proves to be prepared in `term`."""
 
-    MEMBERS = 0
-    COLD_START = 1
-    RECOVERY = 2
+    term: Index
+    size: Index
+    root: Bytes32
+    certificate: Checkpoint | None
+
+    @property
+    def rank(self) -> tuple[int, int]:
+        """The key by which one lock is higher than another."""
+        return self.term, self.size
+
+
+class Vote(Record, frozen=True):
+    """One process's vote, with the rank of its lock. `signature` also covers a term and a kind."""
+
+    server: Index
+    nonce: Nonce
+    lock_term: Index
+    lock_size: Index
+    has_data: bool
+    signature: bytes = b""
+
+    @property
+    def rank(self) -> tuple[int, int]:
+        """The rank of the voter's lock."""
+        return self.lock_term, self.lock_size
+
+
+class View(Record, frozen=True):
+    """The votes that elected the leader of `term`, and the log that it extends."""
+
+    term: Index
+    kind: QuorumKind
+    base: Lock
+    votes: tuple[Vote, ...]
 
 
 class VoterStatus(Record, frozen=True):
     """What a candidate must know of a server to count it toward a quorum."""
 
     term: Index
-    last_term: Index
-    size: Index
+    lock_term: Index
+    lock_size: Index
     nonce: Nonce
     is_member: bool
     has_data: bool
@@ -44,9 +74,9 @@ class VoterStatus(Record, frozen=True):
     has_recovery_consent: bool
 
     @property
-    def log_position(self) -> tuple[int, int]:
-        """The key by which one log is more advanced than another."""
-        return self.last_term, self.size
+    def rank(self) -> tuple[int, int]:
+        """The rank of the server's lock."""
+        return self.lock_term, self.lock_size
 
 
 class PreVoteRequest(Record, frozen=True, tag="ledger.pre_vote"):
@@ -57,43 +87,29 @@ class PreVoteRequest(Record, frozen=True, tag="ledger.pre_vote"):
 
 
 class VoteRequest(Record, frozen=True, tag="ledger.vote"):
-    """Asks for a vote in `status.term`. `voter_nonce` is the receiver's in the candidate's log."""
+    """Asks for a vote in `status.term`. `voter_nonce` is the receiver's in the candidate's base."""
 
     request_id: int
     status: VoterStatus
-    kind: ElectionKind
+    kind: QuorumKind
     voter_nonce: Nonce
-
-
-class Vote(Record, frozen=True):
-    """A voter's signatures: on the term, and on the entries with which the term begins."""
-
-    signature: Signature
-    rejoin_signature: Signature | None
-    recovery_signature: Signature | None
 
 
 class VoteReply(Record, frozen=True, tag="ledger.vote_reply"):
     """Answers a PreVoteRequest, or grants a VoteRequest with `vote`.
 
-    `checkpoint` proves that the candidate's log lacks committed entries.
+    The other two signatures are for the entries with which a cold start or a recovery begins.
     """
 
     request_id: int
     status: VoterStatus
     vote: Vote | None = None
-    checkpoint: Checkpoint | None = None
+    rejoin_signature: Signature | None = None
+    recovery_signature: Signature | None = None
 
 
-class Authority(Record, frozen=True):
-    """The packed signatures of the votes that elected a leader."""
-
-    kind: ElectionKind
-    signatures: bytes
-
-
-class AuthorityRequest(Record, frozen=True, tag="ledger.authority"):
-    """Asks the leader of `term` for a heartbeat with its Authority."""
+class ViewRequest(Record, frozen=True, tag="ledger.view"):
+    """Asks the leader of `term` for a heartbeat with its View."""
 
     term: Index
 
@@ -104,7 +120,7 @@ class Submit(Record, frozen=True, tag="ledger.submit"):
     payload: bytes
 
 
-class Complaint(Record, frozen=True, tag="ledger.complaint"):
+class IgnoredEntry(Record, frozen=True, tag="ledger.ignored_entry"):
     """Asks the receiver to submit an entry that the leader has ignored."""
 
     payload: bytes
@@ -121,8 +137,9 @@ class RejoinRequest(Record, frozen=True, tag="ledger.rejoin"):
 class Append(Record, frozen=True, tag="ledger.append"):
     """One round of replication, signed by the leader. Without payloads, a heartbeat.
 
-    `checkpoint` replaces the Commit of an earlier round. `passive_servers` judge this round, but
-    write and acknowledge it only together with a later one.
+    A `round_number` above 0 asks for a signature that prepares `size` and commits what
+    `certificate` has prepared. `passive_servers` judge this round, but write and acknowledge it
+    only together with a later one.
     """
 
     term: Index
@@ -130,11 +147,13 @@ class Append(Record, frozen=True, tag="ledger.append"):
     previous_size: Annotated[int, Meta(ge=0, lt=2**30)]  # So that `size` is an Index too.
     previous_root: Bytes32
     payloads: tuple[bytes, ...]
+    round_number: Index
     committed_size: Index
     live_servers: tuple[Index, ...]
     lagging_servers: tuple[Index, ...]
-    authority: Authority | None = None
-    checkpoint: Checkpoint | None = None
+    view: View | None = None
+    certificate: Checkpoint | None = None
+    endorsements: bytes | None = None
     passive_servers: tuple[Index, ...] = ()
     signature: bytes = b""
 
@@ -144,31 +163,33 @@ class Append(Record, frozen=True, tag="ledger.append"):
         return self.previous_size + len(self.payloads)
 
 
-class Commit(Record, frozen=True, tag="ledger.commit"):
-    """Announces a new checkpoint, signed by the leader."""
+class EndorsementRequest(Record, frozen=True, tag="ledger.endorse"):
+    """Asks the receiver to check the signatures in the leader's next round."""
 
-    checkpoint: Checkpoint
-    signature: bytes = b""
+    certificate: Checkpoint | None
+    payloads: tuple[bytes, ...]
 
-    @property
-    def term(self) -> int:
-        """The term of the leader that assembled the checkpoint."""
-        return self.checkpoint.term
+
+class Endorsement(Record, frozen=True, tag="ledger.endorsement"):
+    """The sender's signature on the content `digest` of an EndorsementRequest."""
+
+    digest: Bytes32
+    signature: Signature
 
 
 class Acknowledgement(Record, frozen=True):
-    """`server` durably stores the leader's first `size` entries.
+    """`server` durably stores the leader's log up to the Append that was sent at `sent_at_s`.
 
-    `signature` is absent if the leader already had a checkpoint of `size`. `mac` authenticates
-    all fields to the leader, so that a relay cannot change them.
+    `signature` is for the certificate of `round_number`. `mac` authenticates all fields to the
+    leader, so that a relay cannot change them.
     """
 
     server: Index
     nonce: Nonce
-    is_member: bool
+    is_ready: bool
     has_slow_disk: bool
     sent_at_s: float
-    size: Index
+    round_number: Index
     signature: Signature | None
     mac: Annotated[bytes, Meta(max_length=MAC_SIZE)] = b""
 
@@ -198,18 +219,18 @@ class RelayRequest(Record, frozen=True, tag="ledger.relay"):
 
     group: RelayGroup
     other_groups: tuple[RelayGroup, ...]
-    message: Append | Commit
+    message: Append
 
 
 class FetchRequest(Record, frozen=True, tag="ledger.fetch"):
-    """Asks any server for the log of `term`'s leader, from `first_index` to `end_index`.
+    """Asks any server for the entries from `first_index` on of the log with `end_root`.
 
-    The sender knows the leader's root at size `end_index`.
+    That is the leader's root at size `end_index`.
     """
 
-    term: Index
     first_index: Index
     end_index: Index
+    end_root: Bytes32
     committed_size: Index
 
 
@@ -233,14 +254,14 @@ class FetchReply(Record, frozen=True, tag="ledger.fetch_reply"):
     checkpoint: Checkpoint | None = None
 
 
-class ForkNotice(Record, frozen=True, tag="ledger.fork_notice"):
-    """The sender's latest verified checkpoint, which the receiver's log may contradict."""
+class CommitProofRequest(Record, frozen=True, tag="ledger.commit_proof_request"):
+    """Asks a leader whose log contradicts the sender's for a CommitProof."""
 
-    checkpoint: Checkpoint
+    committed_size: Index
 
 
-class ForkProof(Record, frozen=True, tag="ledger.fork_proof"):
-    """Answers a ForkNotice with a checkpoint of higher rank, and one leaf's proof under it."""
+class CommitProof(Record, frozen=True, tag="ledger.commit_proof"):
+    """The sender's latest checkpoint, and one leaf's proof under it."""
 
     checkpoint: Checkpoint
     index: Index

@@ -1,6 +1,6 @@
 """What consensus must know of payloads: their limits, and the entries that it creates itself."""
 
-from ruvera.election.entries import Entry, Recovered, Rejoined, TermStarted, decode_entry
+from ruvera.election.entries import Entry, Recovered, Rejoined, TermStarted, try_decode_entry
 from ruvera.errors import VerificationError
 from ruvera.serialization import encode
 
@@ -19,12 +19,7 @@ _CONSENSUS_TAGS = tuple(
 
 def decode_consensus_entry(payload: bytes) -> Entry | None:
     """Return the entry in `payload` if it is well formed and only a leader may create it."""
-    if not payload.startswith(_CONSENSUS_TAGS, _TAG_OFFSET):
-        return None
-    try:
-        return decode_entry(payload)
-    except VerificationError:
-        return None
+    return try_decode_entry(payload) if payload.startswith(_CONSENSUS_TAGS, _TAG_OFFSET) else None
 
 
 def read_started_term(payload: bytes) -> int:
@@ -33,13 +28,19 @@ def read_started_term(payload: bytes) -> int:
     return entry.term if isinstance(entry, TermStarted) else 0
 
 
+def is_submittable(payload: bytes) -> bool:
+    """Return whether any server may submit `payload`."""
+    is_consensus_entry = payload.startswith(_CONSENSUS_TAGS, _TAG_OFFSET)
+    return len(payload) <= MAX_PAYLOAD_BYTES and not is_consensus_entry
+
+
 def verify_submission(payload: bytes) -> None:
     """Require that a server may submit `payload`."""
     if len(payload) > MAX_PAYLOAD_BYTES:
         raise VerificationError(
             f"ledger entry of {len(payload)} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}"
         )
-    if payload.startswith(_CONSENSUS_TAGS, _TAG_OFFSET):
+    if not is_submittable(payload):
         raise VerificationError("TermStarted, Rejoined and Recovered entries cannot be submitted")
 
 

@@ -58,8 +58,8 @@ class ReadBarrier:
     def handle_request(self, sender: int, request: BarrierRequest) -> None:
         """Reply as a member. Another process may have lost its lock."""
         context = self._context
-        if context.is_member:
-            reply = BarrierReply(request.request_id, context.nonce, *context.log.position)
+        if context.is_ready:
+            reply = BarrierReply(request.request_id, context.nonce, *context.safety.lock.rank)
             context.runtime.send(sender, reply)
 
     def handle_reply(self, sender: int, reply: BarrierReply) -> None:

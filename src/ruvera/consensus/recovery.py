@@ -28,16 +28,17 @@ def verify_stored_log(storage: Storage, manifest: Manifest, machine: StateMachin
     while not log.replay_slice():
         pass
     if log.checkpoint is not None and not is_valid_checkpoint(manifest, log.checkpoint):
-        raise CorruptLedgerError(f"no majority signed its checkpoint of size {log.committed_size}")
+        raise CorruptLedgerError(f"no quorum signed its checkpoint of size {log.committed_size}")
     machine.truncate(log.committed_size)
     records = log.read_records(log.committed_size, log.size)
     for index, record in enumerate(records, log.committed_size):
         if machine.append(record.payload) != record.verdict:
             raise CorruptLedgerError(f"the verdict of entry {index} violates the rules")
-    return LogSummary(*log.position, log.committed_size)
+    return LogSummary(*log.get_end().rank, log.committed_size)
 
 
 def record_recovery_consent(storage: Storage, manifest: Manifest) -> None:
     """Let the server of `storage`, which must be stopped, vote in a recovery until it rejoins."""
     store = LedgerStore(storage)
     store.write_metadata(replace(store.read_metadata(manifest), has_recovery_consent=True))
+    store.flush_writes()

@@ -7,7 +7,6 @@ from ruvera.consensus.messages import (
     Acknowledgement,
     AcknowledgementBatch,
     Append,
-    Commit,
     RelayGroup,
     RelayRequest,
 )
@@ -47,12 +46,11 @@ class FanOut:
                 self._groups_by_region.append(groups)
 
     def send_message(
-        self, message: Append | Commit, last_round_s: Sequence[float], silent: Collection[int]
+        self, message: Append, last_round_s: Sequence[float], silent: Collection[int]
     ) -> None:
         """Send `message`, by way of servers that acknowledged their group's latest round."""
         rng = self._runtime.rng
-        if isinstance(message, Append):
-            silent = {*silent, *message.passive_servers}
+        silent = {*silent, *message.passive_servers}
         for region in self._groups_by_region:
             groups = []
             for servers in region:
@@ -98,10 +96,9 @@ class Relay:
             context.runtime.send(group.relay, RelayRequest(group, (), request.message))
         receivers = [server for server in request.group.servers if server != context.server_index]
         context.runtime.broadcast(receivers, request.message)
-        if isinstance(request.message, Append):
-            self._missing_reply_count = request.group.expected_reply_count
-            entry_count = len(request.message.payloads)
-            self._flush_delay_s = FLUSH_DELAY_S + FLUSH_DELAY_PER_ENTRY_S * entry_count
+        self._missing_reply_count = request.group.expected_reply_count
+        entry_count = len(request.message.payloads)
+        self._flush_delay_s = FLUSH_DELAY_S + FLUSH_DELAY_PER_ENTRY_S * entry_count
 
     def add_acknowledgement(self, sender: int, message: AcknowledgementBatch) -> None:
         """Queue the acknowledgement of `sender`, of the current term, for the leader."""

@@ -2,32 +2,34 @@
 
 import logging
 from collections.abc import Callable
+from functools import partial
 
 from ruvera.consensus.campaign import Mandate
 from ruvera.consensus.catch_up import CatchUp
 from ruvera.consensus.clock import TICK_INTERVAL_S
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.disk_monitor import SLOW_WRITE_S
-from ruvera.consensus.election import LeaderElection
+from ruvera.consensus.endorsement import endorse_content
 from ruvera.consensus.follower import Follower
-from ruvera.consensus.forks import ForkResolver
+from ruvera.consensus.forks import handle_commit_proof, handle_proof_request
 from ruvera.consensus.leader import Leader
 from ruvera.consensus.liveness import LIVE_TIMEOUT_S
 from ruvera.consensus.log import StateMachine
 from ruvera.consensus.messages import (
     AcknowledgementBatch,
     Append,
-    AuthorityRequest,
-    Commit,
-    Complaint,
+    CommitProof,
+    CommitProofRequest,
+    Endorsement,
+    EndorsementRequest,
     FetchReply,
     FetchRequest,
-    ForkNotice,
-    ForkProof,
+    IgnoredEntry,
     PreVoteRequest,
     RejoinRequest,
     RelayRequest,
     Submit,
+    ViewRequest,
     VoteReply,
     VoteRequest,
 )
@@ -37,6 +39,7 @@ from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest, ReadBarr
 from ruvera.consensus.relay import RELAY_GROUP_SIZE, Relay
 from ruvera.consensus.store import initialize_storage
 from ruvera.consensus.submissions import Submissions
+from ruvera.consensus.view_change import ViewChange
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry
 from ruvera.election.manifest import Manifest
@@ -50,10 +53,11 @@ CHECKPOINT_SAVE_INTERVAL_S = 4.0
 
 
 class Replica:
-    """Replicates the log with Raft, and applies it to `machine`. See docs/ledger.md.
+    """Replicates the log, and applies it to `machine`. See docs/ledger.md.
 
     `machine.commit(size)` is called only once `checkpoint` covers `size`, so its listeners may
-    call `prove_entry`, `read_entries` and `submit`.
+    call `prove_entry`, `read_entries` and `submit`. The server signs no log that lacks the entries
+    under `required_checkpoint`.
     """
 
     def __init__(
@@ -64,65 +68,65 @@ class Replica:
         signing_key: SigningKey,
         machine: StateMachine,
         relay_group_size: int = RELAY_GROUP_SIZE,
-        is_admissible: Callable[[bytes], bool] = lambda _: True,
+        required_checkpoint: Checkpoint | None = None,
     ) -> None:
-        self._context = context = ReplicaContext(runtime, storage, manifest, signing_key, machine)
+        self._context = context = ReplicaContext(
+            runtime, storage, manifest, signing_key, machine, required_checkpoint
+        )
         self._relay_group_size = relay_group_size
-        self._is_admissible = is_admissible
-        self._is_replayed = False
         self._leader: Leader | None = None
-        forks = ForkResolver(context, self._step_down)
-        self._follower = Follower(context, forks.handle_conflict)
+        self._follower = Follower(context)
         self._submissions = Submissions(context)
         self._relay = Relay(context)
         self._catch_up = CatchUp(context, self._follower)
-        self._election = LeaderElection(context, self._become_leader)
+        self._view_change = ViewChange(context, self._become_leader)
         self._barrier = ReadBarrier(context)
         context.term_listeners += [
             self._step_down,
             self._follower.reset_term_state,
             self._relay.discard_batch,
             self._catch_up.reset_term_state,
-            self._election.cancel_campaign,
+            self._view_change.cancel_campaign,
         ]
-        self._subscribe(PreVoteRequest, self._election.handle_pre_vote_request)
-        self._subscribe(VoteRequest, self._election.handle_vote_request)
-        self._subscribe(VoteReply, self._election.handle_vote_reply)
+        self._subscribe(PreVoteRequest, self._view_change.handle_pre_vote_request)
+        self._subscribe(VoteRequest, self._view_change.handle_vote_request)
+        self._subscribe(VoteReply, self._view_change.handle_vote_reply)
         self._subscribe(Submit, self._handle_submit)
-        self._subscribe(Complaint, self._handle_complaint)
-        self._subscribe(AuthorityRequest, self._handle_authority_request)
+        self._subscribe(IgnoredEntry, self._handle_complaint)
+        self._subscribe(ViewRequest, self._handle_view_request)
         self._subscribe(RejoinRequest, self._handle_rejoin_request)
-        self._subscribe(Append, self._handle_leader_message)
-        self._subscribe(Commit, self._handle_leader_message)
+        self._subscribe(Append, self._handle_append)
+        self._subscribe(EndorsementRequest, partial(endorse_content, context))
+        self._subscribe(Endorsement, self._handle_endorsement)
         self._subscribe(RelayRequest, self._handle_relay_request)
         self._subscribe(AcknowledgementBatch, self._handle_acknowledgements)
         self._subscribe(FetchRequest, self._catch_up.handle_fetch_request)
         self._subscribe(FetchReply, self._catch_up.handle_fetch_reply)
         self._subscribe(BarrierRequest, self._barrier.handle_request)
         self._subscribe(BarrierReply, self._barrier.handle_reply)
-        self._subscribe(ForkNotice, forks.handle_notice)
-        self._subscribe(ForkProof, forks.handle_proof)
+        self._subscribe(CommitProofRequest, partial(handle_proof_request, context))
+        self._subscribe(CommitProof, partial(handle_commit_proof, context))
 
     @property
     def is_replaying(self) -> bool:
         """Whether this server is still loading its stored log."""
-        return not self._is_replayed
+        return not self._context.is_running
 
     @property
     def is_ready(self) -> bool:
         """Whether this server has rejoined and caught up since its start, and so may answer."""
-        return self._context.is_member
+        return self._context.is_ready
 
     @property
     def is_live(self) -> bool:
-        """Whether a leader recently reported this server and a majority as live."""
+        """Whether a leader recently reported this server and a quorum as live."""
         context = self._context
         contact_age_s = context.runtime.get_monotonic_s() - context.last_append_monotonic_s
         return (
-            context.is_member
+            context.is_ready
             and context.has_leader
             and contact_age_s < LIVE_TIMEOUT_S
-            and len(context.live_servers) >= context.manifest.majority
+            and len(context.live_servers) >= context.manifest.quorum
             and context.server_index in context.live_servers
         )
 
@@ -159,11 +163,11 @@ class Replica:
     @property
     def required_server_count(self) -> int:
         """How many servers must be reachable for the ledger to run, or to resume by itself."""
-        return count_required_servers(self._context.manifest, self._election.last_voters)
+        return count_required_servers(self._context.manifest, self._view_change.last_voters)
 
     @property
     def checkpoint(self) -> Checkpoint | None:
-        """The checkpoint of the committed entries. Its signatures may not be verified yet."""
+        """The verified certificate of the committed entries."""
         return self._context.log.checkpoint
 
     @property
@@ -191,13 +195,9 @@ class Replica:
         self._barrier.add_callback(callback)
 
     def suspect_leader(self, reason: str) -> None:
-        """Stop following the leader for a while. It is deposed if a majority does so."""
+        """Stop following the leader for a while. It is deposed if a quorum does so."""
         if self._context.has_leader:
             self._context.suspect_leader(reason)
-
-    def verify_latest_checkpoint(self) -> Checkpoint | None:
-        """Return `checkpoint` if a majority signed it, and otherwise the last one that is valid."""
-        return self._context.verify_latest_checkpoint()
 
     def get_root(self, size: int) -> bytes:
         """Return the Merkle root of the first `size` entries, which must be committed."""
@@ -220,19 +220,25 @@ class Replica:
         context = self._context
         if self.is_live:
             return None
-        if not self._is_replayed:
+        if self.is_replaying:
             return f"replaying the stored ledger: {context.log.size} entries are loaded"
         if not context.has_leader:
-            return describe_missing_quorum(context.manifest, self._election.last_voters)
+            return describe_missing_quorum(context.manifest, self._view_change.last_voters)
         if context.matched_size < self._follower.leader_size:
             return f"catching up: {context.matched_size} of {self._follower.leader_size} entries"
+        required_prefix = context.safety.required_prefix
+        if required_prefix and not context.log.has_prefix(*required_prefix):
+            return (
+                "the leader's log lacks the close that this server has signed; start a server "
+                "whose data directory has it"
+            )
         if context.disk_monitor.is_slow:
             return f"slow disk: this server's writes take over {SLOW_WRITE_S} s; check its storage"
-        if not context.is_member:
-            return "rejoining: waiting for a majority to commit this server's restart"
+        if not context.is_ready:
+            return "rejoining: waiting for a quorum to commit this server's restart"
         return (
             f"waiting for the leader, server {context.term_owner}, to hear from this server and "
-            "from a majority; if this lasts, check the servers' network and disks"
+            "from a quorum; if this lasts, check the servers' network and disks"
         )
 
     def _subscribe(
@@ -250,33 +256,25 @@ class Replica:
         if not context.log.replay_slice():
             context.runtime.call_later(0.0, self._replay_slice)
             return
-        context.matched_size = context.log.committed_size
-        self._is_replayed = context.is_running = True
-        self._election.start()
-        self._repeat_while_running(TICK_INTERVAL_S, self._handle_tick)
-        self._repeat_while_running(CHECKPOINT_SAVE_INTERVAL_S, context.log.save_verified_checkpoint)
-
-    def _repeat_while_running(self, interval_s: float, callback: Callable[[], None]) -> None:
-        context = self._context
-        call_periodically(
-            context.runtime, interval_s, lambda: callback() if context.is_running else None
-        )
+        context.finish_replay()
+        self._view_change.start()
+        call_periodically(context.runtime, TICK_INTERVAL_S, self._handle_tick)
+        call_periodically(context.runtime, CHECKPOINT_SAVE_INTERVAL_S, context.log.save_checkpoint)
 
     def _handle_tick(self) -> None:
         self._context.disk_monitor.handle_tick()
         self._submissions.handle_tick()
         self._barrier.handle_tick()
         if self._leader is None:
-            self._follower.handle_tick()
-            self._election.handle_tick()
+            self._view_change.handle_tick()
         elif self._leader.has_quorum() and not self._context.log.is_backlogged:
-            self._election.record_leader()
+            self._view_change.record_leader()
             self._leader.handle_tick()
         else:
             self._step_down()
 
     def _become_leader(self, mandate: Mandate) -> None:
-        logger.info("elected leader of term %d (%s)", self.term, mandate.authority.kind.name)
+        logger.info("elected leader of term %d (%s)", self.term, mandate.view.kind.name)
         self._leader = Leader(self._context, mandate, self._relay_group_size)
         self._leader.start()
 
@@ -288,44 +286,46 @@ class Replica:
 
     def _handle_submit(self, sender: int, message: Submit) -> None:
         verify_submission(message.payload)
-        if self._leader is not None and self._is_admissible(message.payload):
+        if self._leader is not None:
             self._leader.enqueue_payload(sender, message.payload)
 
-    def _handle_complaint(self, sender: int, message: Complaint) -> None:
+    def _handle_complaint(self, sender: int, message: IgnoredEntry) -> None:
         self._handle_submit(sender, Submit(message.payload))
         # A server that is still catching up would not see the entry commit in time.
         is_current = self.is_ready or self._context.matched_size >= self._follower.leader_size
-        if self._leader is None and is_current and self._is_admissible(message.payload):
+        if (
+            self._leader is None
+            and is_current
+            and self._context.machine.is_admissible(message.payload)
+        ):
             self._submissions.handle_complaint(sender, message.payload)
 
-    def _handle_authority_request(self, sender: int, request: AuthorityRequest) -> None:
+    def _handle_view_request(self, sender: int, request: ViewRequest) -> None:
         if self._leader is not None and request.term == self.term:
-            self._leader.send_authority(sender)
+            self._leader.send_view(sender)
 
     def _handle_rejoin_request(self, sender: int, request: RejoinRequest) -> None:
         if self._leader is not None:
             self._leader.handle_rejoin_request(sender, request)
 
-    def _handle_leader_message(self, sender: int, message: Append | Commit) -> None:
-        self._follower.verify_message(message)
-        self._follow_leader(sender, message)
+    def _handle_endorsement(self, sender: int, message: Endorsement) -> None:
+        if self._leader is not None:
+            self._leader.endorsements.handle_endorsement(sender, message)
 
-    def _follow_leader(self, sender: int, message: Append | Commit) -> None:
-        if not self._context.is_running:
-            return
-        if isinstance(message, Append):
-            self._follower.handle_append(sender, message)
-        else:
-            self._follower.handle_checkpoint(message.checkpoint)
+    def _handle_append(self, sender: int, append: Append) -> None:
+        self._follow_leader(sender, append, self._follower.verify_message(append))
+
+    def _follow_leader(self, sender: int, append: Append, content_digest: bytes) -> None:
+        self._follower.handle_append(sender, append, content_digest)
         self._catch_up.schedule_gap_check()
 
     def _handle_relay_request(self, sender: int, request: RelayRequest) -> None:
-        context = self._context
-        self._follower.verify_message(request.message)
+        context, append = self._context, request.message
+        content_digest = self._follower.verify_message(append)
         self._relay.forward_request(request)
         # Deferred, so that the forwarded copies leave before this server applies the round.
         context.runtime.call_later(
-            0.0, lambda: self._follow_leader(context.server_index, request.message)
+            0.0, lambda: self._follow_leader(context.server_index, append, content_digest)
         )
 
     def _handle_acknowledgements(self, sender: int, batch: AcknowledgementBatch) -> None:
@@ -337,6 +337,6 @@ class Replica:
             self._leader.handle_acknowledgements(batch.items)
             for payload in batch.payloads:
                 self._handle_submit(sender, Submit(payload))
-        elif batch.term > self.term and self._election.accept_later_term(sender, batch.term):
+        elif batch.term > self.term and self._view_change.accept_later_term(sender, batch.term):
             self._step_down()
-            self._election.start_pre_vote(is_overdue=True)
+            self._view_change.start_pre_vote(is_overdue=True)

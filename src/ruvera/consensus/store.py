@@ -1,4 +1,4 @@
-"""The ledger's format on disk: checksummed metadata, log records and checkpoints."""
+"""The ledger's format on disk: checksummed metadata, log records, checkpoints and the lock."""
 
 import zlib
 from collections import deque
@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from ruvera.consensus.errors import CorruptLedgerError, LedgerError
-from ruvera.consensus.messages import LogRecord
+from ruvera.consensus.messages import Lock, LogRecord
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, VerificationError
@@ -19,7 +19,7 @@ STORE_VERSION = 1
 _METADATA_KEY = b"ledger/metadata"
 _CHECKPOINT_PREFIX = b"ledger/checkpoint/"
 _LATEST_CHECKPOINT_KEY = b"ledger/latest-checkpoint"
-_RIVAL_CHECKPOINT_KEY = b"ledger/rival-checkpoint"
+_LOCK_KEY = b"ledger/lock"
 _INDEX_SIZE = 8
 _CHECKSUM_SIZE = 4
 
@@ -36,6 +36,14 @@ class Metadata(Record, frozen=True):
     has_recovery_consent: bool = False
 
 
+class StoredLock(Record, frozen=True):
+    """`lock`, and those of its entries that the log has replaced. They are its last ones."""
+
+    lock: Lock
+    replaced_records: tuple[LogRecord, ...] = ()
+
+
+_LOCK_DECODER = Decoder[StoredLock](StoredLock, "lock")
 _METADATA_DECODER = Decoder[Metadata](Metadata, "ledger metadata")
 _RECORD_DECODER = Decoder[LogRecord](LogRecord, "log record")
 _CHECKPOINT_DECODER = Decoder[Checkpoint](Checkpoint, "checkpoint")
@@ -52,29 +60,41 @@ def initialize_storage(
 
 
 class LedgerStore:
-    """Reads and writes the ledger's rows, and tells when the writes so far are durable."""
+    """Reads and writes the ledger's rows. Writes wait for `flush_writes`, and are then atomic."""
 
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
         self._issued_write_count = 0
         self._durable_write_count = 0
-        self._deferred_operations: list[Put | DeleteRange] = []
-        self._deferred_callbacks: list[Callable[[], None]] = []
+        self._operations: list[Put | DeleteRange] = []
+        self._lock: StoredLock | None = None
         self._callbacks: deque[tuple[int, Callable[[], None]]] = deque()
+        self._unissued_callbacks: list[Callable[[], None]] = []
 
     @property
     def pending_callback_count(self) -> int:
         """The number of callbacks that wait for an fsync."""
         return len(self._callbacks)
 
+    def flush_writes(self) -> None:
+        """Issue the writes so far, with one fsync."""
+        operations, self._operations = self._operations, []
+        if self._lock is not None:
+            operations.append(_encode_row(Table.METADATA, _LOCK_KEY, self._lock))
+            self._lock = None
+        if operations:
+            self._issued_write_count += 1
+            self._callbacks += [(self._issued_write_count, c) for c in self._unissued_callbacks]
+            self._unissued_callbacks = []
+            self._storage.write(operations, self._handle_durable_write)
+
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         """Run `callback` once every earlier write is durable, which may be at once."""
-        if self._deferred_operations:
-            self._write([])
+        self.flush_writes()
         self.call_after_issued_writes(callback)
 
     def call_after_issued_writes(self, callback: Callable[[], None]) -> None:
-        """Run `callback` once every earlier write that is not deferred is durable."""
+        """Run `callback` once every write that has been flushed is durable."""
         if self._durable_write_count == self._issued_write_count:
             callback()
         else:
@@ -97,7 +117,7 @@ class LedgerStore:
 
     def write_metadata(self, metadata: Metadata) -> None:
         """Replace the stored metadata."""
-        self._write([_encode_row(Table.METADATA, _METADATA_KEY, metadata)])
+        self._operations.append(_encode_row(Table.METADATA, _METADATA_KEY, metadata))
 
     def read_records(self, first_index: int, limit: int) -> list[LogRecord]:
         """Return up to `limit` consecutive durable records from `first_index` on."""
@@ -109,20 +129,25 @@ class LedgerStore:
             records.append(_decode_row(_RECORD_DECODER, key, value, f"entry {index}"))
         return records
 
-    def defer_records(
+    def write_records(
         self, first_index: int, records: Sequence[LogRecord], on_durable: Callable[[], None]
     ) -> None:
-        """Store `records` from `first_index` on, as part of the next write that is issued."""
-        self._deferred_operations += _encode_records(first_index, records)
-        self._deferred_callbacks.append(on_durable)
-
-    def write_records(self, first_index: int, records: Sequence[LogRecord]) -> None:
-        """Store `records` from `first_index` on."""
-        self._write(_encode_records(first_index, records))
+        """Store `records`, which are at least one, from `first_index` on."""
+        self._operations += _encode_records(first_index, records)
+        self._unissued_callbacks.append(on_durable)
 
     def truncate_records(self, size: int) -> None:
         """Delete every record from index `size` on."""
-        self._write([DeleteRange(Table.LOG, _encode_index(size), b"\xff" * _INDEX_SIZE)])
+        self._operations.append(DeleteRange(Table.LOG, _encode_index(size), b"\xff" * _INDEX_SIZE))
+
+    def read_lock(self) -> StoredLock | None:
+        """Return the value of the last `write_lock`, or None."""
+        value = self._storage.get(Table.METADATA, _LOCK_KEY)
+        return None if value is None else _decode_row(_LOCK_DECODER, _LOCK_KEY, value, "the lock")
+
+    def write_lock(self, lock: StoredLock) -> None:
+        """Replace the stored lock."""
+        self._lock = lock
 
     def read_checkpoint(self, sequence_number: int) -> Checkpoint | None:
         """Return the stored checkpoint with `sequence_number`, counted from 0, or None."""
@@ -132,7 +157,7 @@ class LedgerStore:
     def write_checkpoint(self, sequence_number: int, checkpoint: Checkpoint) -> None:
         """Store `checkpoint` under `sequence_number`."""
         key = _CHECKPOINT_PREFIX + _encode_index(sequence_number)
-        self._write([_encode_row(Table.METADATA, key, checkpoint)])
+        self._operations.append(_encode_row(Table.METADATA, key, checkpoint))
 
     def read_latest_checkpoint(self) -> Checkpoint | None:
         """Return the checkpoint of the last `write_latest_checkpoint`, or None."""
@@ -140,36 +165,11 @@ class LedgerStore:
 
     def write_latest_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Replace the one stored checkpoint that has no sequence number."""
-        self._write([_encode_row(Table.METADATA, _LATEST_CHECKPOINT_KEY, checkpoint)])
-
-    def read_rival_checkpoint(self) -> Checkpoint | None:
-        """Return the checkpoint of the last `write_rival_checkpoint`, or None."""
-        return self._read_checkpoint_row(_RIVAL_CHECKPOINT_KEY, "the rival checkpoint")
-
-    def write_rival_checkpoint(self, checkpoint: Checkpoint) -> None:
-        """Replace the stored checkpoint of the winning branch of a fork."""
-        self._write([_encode_row(Table.METADATA, _RIVAL_CHECKPOINT_KEY, checkpoint)])
-
-    def truncate_checkpoints(self, checkpoint_count: int) -> None:
-        """Delete every checkpoint but the first `checkpoint_count` numbered ones."""
-        first_key = _CHECKPOINT_PREFIX + _encode_index(checkpoint_count)
-        self._write(
-            [
-                DeleteRange(Table.METADATA, first_key, _CHECKPOINT_PREFIX + b"\xff" * _INDEX_SIZE),
-                DeleteRange(Table.METADATA, _LATEST_CHECKPOINT_KEY, _LATEST_CHECKPOINT_KEY),
-            ]
-        )
+        self._operations.append(_encode_row(Table.METADATA, _LATEST_CHECKPOINT_KEY, checkpoint))
 
     def _read_checkpoint_row(self, key: bytes, description: str) -> Checkpoint | None:
         value = self._storage.get(Table.METADATA, key)
         return None if value is None else _decode_row(_CHECKPOINT_DECODER, key, value, description)
-
-    def _write(self, operations: Sequence[Put | DeleteRange]) -> None:
-        self._issued_write_count += 1
-        operations = [*self._deferred_operations, *operations]
-        self._callbacks += [(self._issued_write_count, item) for item in self._deferred_callbacks]
-        self._deferred_operations, self._deferred_callbacks = [], []
-        self._storage.write(operations, self._handle_durable_write)
 
     def _handle_durable_write(self) -> None:
         self._durable_write_count += 1

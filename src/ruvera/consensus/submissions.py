@@ -10,7 +10,7 @@ from math import inf
 
 from ruvera.consensus.clock import TICK_INTERVAL_S
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import Complaint, Submit
+from ruvera.consensus.messages import IgnoredEntry, Submit
 from ruvera.consensus.payloads import verify_submission
 from ruvera.errors import VerificationError
 
@@ -120,7 +120,7 @@ class Submissions:
             is_own = watch.origin == context.server_index
             if is_own and watch.age_s >= COMPLAINT_AGE_S and now_s >= self._next_complaint_s:
                 self._next_complaint_s = now_s + REPEAT_INTERVAL_S
-                context.runtime.broadcast(context.peers, Complaint(payload))
+                context.runtime.broadcast(context.peers, IgnoredEntry(payload))
 
     def _abandon_watches(self) -> None:
         """Leave retries to the callers, which know whether their entries are still current."""

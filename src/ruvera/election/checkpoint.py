@@ -1,7 +1,8 @@
-"""Servers' signatures, and the majority-signed checkpoint of a ledger prefix."""
+"""Servers' signatures, and the certificate with which a quorum commits a ledger prefix."""
 
 import struct
 from collections.abc import Iterable, Sequence
+from enum import IntEnum
 from functools import lru_cache
 
 from ruvera.crypto.hashing import hash_fields
@@ -22,14 +23,30 @@ class ServerSignature(Record, frozen=True):
     signature: Signature
 
 
+class QuorumKind(IntEnum):
+    """Which servers may vote and sign, and how many must. The values are signed."""
+
+    MEMBERS = 0
+    COLD_START = 1
+    FULL_START = 2
+    RECOVERY = 3
+
+
 # Checkpoint and ProvenEntry are encoded as maps, because users read them as JSON.
-class Checkpoint(Record, frozen=True, array_like=False):
-    """A majority's statement that it durably stores the `size` entries with Merkle `root`."""
+class Checkpoint(Record, frozen=True, array_like=False, omit_defaults=True):
+    """A certificate: it commits the first `size` entries, and prepares the first `next_size`.
+
+    Its signers durably store those entries. Without `kind` it is a majority's single-phase commit,
+    as written up to release 0.3.0.
+    """
 
     term: Index
     size: Index
     root: Bytes32
     signatures: bytes
+    kind: QuorumKind | None = None
+    next_size: Index = 0
+    next_root: bytes = b""
 
 
 class ProvenEntry(Record, frozen=True, array_like=False):
@@ -82,18 +99,40 @@ def verify_server_signatures(
         verify_server_signature(manifest, item.server_index, digest, item.signature)
 
 
-def compute_checkpoint_digest(manifest_digest: bytes, term: int, size: int, root: bytes) -> bytes:
-    """Return the message that a server signs once the first `size` entries are durable."""
-    return hash_fields("checkpoint", manifest_digest, term, size, root)
+def count_required_signers(manifest: Manifest, kind: QuorumKind | None) -> int:
+    """Return how many votes or signatures form a quorum of `kind`."""
+    match kind:
+        case None:
+            return manifest.majority
+        case QuorumKind.COLD_START:
+            return max(manifest.quorum, (3 * manifest.server_count + 3) // 4)
+        case QuorumKind.FULL_START:
+            return manifest.server_count
+        case QuorumKind.MEMBERS | QuorumKind.RECOVERY:
+            return manifest.quorum
+
+
+def compute_checkpoint_digest(manifest_digest: bytes, checkpoint: Checkpoint) -> bytes:
+    """Return the message that each of `checkpoint.signatures` signs."""
+    fields = (manifest_digest, checkpoint.term, checkpoint.size, checkpoint.root)
+    if checkpoint.kind is None:
+        return hash_fields("checkpoint", *fields)
+    next_fields = (checkpoint.kind, checkpoint.next_size, checkpoint.next_root)
+    return hash_fields("certificate", *fields, *next_fields)
 
 
 def verify_checkpoint(manifest: Manifest, checkpoint: Checkpoint) -> None:
-    """Require that a majority of all servers signed `checkpoint`."""
-    digest = compute_checkpoint_digest(
-        manifest.digest, checkpoint.term, checkpoint.size, checkpoint.root
-    )
+    """Require that a quorum of its kind signed `checkpoint`."""
+    if checkpoint.kind is None and not manifest.allows_single_phase:
+        raise VerificationError(
+            f"a manifest of version {manifest.version} accepts no checkpoint without a kind"
+        )
+    if checkpoint.kind is None and (checkpoint.next_size or checkpoint.next_root):
+        raise VerificationError("a checkpoint without a kind has no next_size or next_root")
+    digest = compute_checkpoint_digest(manifest.digest, checkpoint)
     signatures = unpack_signatures(checkpoint.signatures)
-    verify_server_signatures(manifest, digest, signatures, manifest.majority)
+    required_count = count_required_signers(manifest, checkpoint.kind)
+    verify_server_signatures(manifest, digest, signatures, required_count)
 
 
 def is_valid_checkpoint(manifest: Manifest, checkpoint: Checkpoint) -> bool:

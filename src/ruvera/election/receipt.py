@@ -18,11 +18,11 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Bytes32, Index, Record
 
-RECEIPT_VERSION = 1
+RECEIPT_VERSION = 2
 
 
 class Receipt(Record, frozen=True, array_like=False):
-    """Proof that a majority of servers stores a subtotal with the ballot of `voter_index`."""
+    """Proof that a quorum of servers has committed a subtotal with the ballot of `voter_index`."""
 
     version: int
     manifest_digest: Bytes32
@@ -62,9 +62,9 @@ def verify_election_key(manifest: Manifest, proven: ProvenEntry) -> Point:
 
 def verify_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptDetails:
     """Return what `receipt` proves about the election of `manifest`, or raise VerificationError."""
-    if receipt.version != RECEIPT_VERSION:
+    if not 1 <= receipt.version <= RECEIPT_VERSION:
         raise VerificationError(
-            f"unsupported receipt version {receipt.version}; expected {RECEIPT_VERSION}"
+            f"unsupported receipt version {receipt.version}; expected 1 to {RECEIPT_VERSION}"
         )
     if receipt.manifest_digest != manifest.digest:
         raise VerificationError("the receipt belongs to another election")

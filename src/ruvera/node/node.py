@@ -44,7 +44,7 @@ class TallyNode:
             manifest,
             identity.signing_key,
             machine,
-            is_admissible=machine.is_admissible,
+            required_checkpoint=closing_store.read_record().certificate,
         )
         liveness = LivenessMonitor(runtime, replica)
         connectivity = ConnectivityMonitor(runtime, manifest, replica, machine)

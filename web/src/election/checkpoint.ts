@@ -1,4 +1,4 @@
-/** Ledger entries with their proof of inclusion under a majority-signed checkpoint. */
+/** Ledger entries with their proof of inclusion under the certificate of a quorum. */
 
 import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
 import * as z from "zod/mini";
@@ -14,9 +14,18 @@ import type { Manifest } from "./manifest.ts";
 
 const SERVER_INDEX_SIZE = 2;
 const PACKED_SIGNATURE_SIZE = SERVER_INDEX_SIZE + 64;
+const FIRST_TWO_PHASE_MANIFEST_VERSION = 3;
 
 export function defineProvenEntry(bytes: BytesSchema) {
-  const checkpoint = z.strictObject({ term: Index, size: Index, root: bytes, signatures: bytes });
+  const checkpoint = z.strictObject({
+    term: Index,
+    size: Index,
+    root: bytes,
+    signatures: bytes,
+    kind: z.optional(Index),
+    next_size: z.optional(Index),
+    next_root: z.optional(bytes),
+  });
   return z.strictObject({ index: Index, payload: bytes, verdict: bytes, proof: bytes, checkpoint });
 }
 
@@ -24,14 +33,36 @@ export const ProvenEntry = defineProvenEntry(Bytes);
 export const JsonProvenEntry = defineProvenEntry(Base64Bytes);
 export type ProvenEntry = z.output<typeof ProvenEntry>;
 
-async function verifyCheckpoint(
-  manifest: Manifest,
-  { term, size, root, signatures }: ProvenEntry["checkpoint"],
-): Promise<void> {
+type Checkpoint = ProvenEntry["checkpoint"];
+
+/** Returns the digest that the signers of `checkpoint` sign, and how many of them it needs. */
+function describeQuorum(manifest: Manifest, checkpoint: Checkpoint): [Uint8Array, number] {
+  const { term, size, root, kind, next_size: nextSize, next_root: nextRoot } = checkpoint;
+  const fields = [manifest.digest, term, size, root];
+  if (kind === undefined) {
+    if (manifest.version >= FIRST_TWO_PHASE_MANIFEST_VERSION || nextSize || nextRoot?.length) {
+      throw new VerificationError("the checkpoint has no kind");
+    }
+    return [hashFields("checkpoint", ...fields), manifest.majority];
+  }
+  const { quorum, servers } = manifest;
+  const coldStartCount = Math.max(quorum, Math.ceil((3 * servers.length) / 4));
+  // In the order of `QuorumKind`: members, cold start, full start, recovery.
+  const requiredCount = [quorum, coldStartCount, servers.length, quorum][kind];
+  if (requiredCount === undefined) {
+    throw new VerificationError(`the checkpoint has the unknown kind ${kind}`);
+  }
+  const nextFields = [kind, nextSize ?? 0, nextRoot ?? new Uint8Array()];
+  return [hashFields("certificate", ...fields, ...nextFields), requiredCount];
+}
+
+async function verifyCheckpoint(manifest: Manifest, checkpoint: Checkpoint): Promise<void> {
+  const [digest, requiredCount] = describeQuorum(manifest, checkpoint);
+  const { signatures } = checkpoint;
   const count = Math.floor(signatures.length / PACKED_SIGNATURE_SIZE);
-  if (count < manifest.majority) {
+  if (count < requiredCount) {
     throw new VerificationError(
-      `${count} server signatures are fewer than the required ${manifest.majority}`,
+      `${count} server signatures are fewer than the required ${requiredCount}`,
     );
   }
   const items = splitBytes(signatures, count, PACKED_SIGNATURE_SIZE, "signatures").map((item) => ({
@@ -41,7 +72,6 @@ async function verifyCheckpoint(
   if (!isStrictlyAscending([...items.map((item) => item.serverIndex), manifest.servers.length])) {
     throw new VerificationError("server indexes are not strictly ascending within the manifest");
   }
-  const digest = hashFields("checkpoint", manifest.digest, term, size, root);
   await Promise.all(
     items.map(({ serverIndex, signature }) =>
       verifySignature(getItem(manifest.servers, serverIndex).signingKey, digest, signature),

@@ -9,7 +9,7 @@ import { defineProvenEntry, type ProvenEntry, verifyProvenEntry } from "./checkp
 import { getCommitmentDigestSize } from "./limits.ts";
 import type { Manifest } from "./manifest.ts";
 
-const RECEIPT_VERSION = 1;
+const RECEIPT_VERSION = 2;
 
 function defineReceipt(bytes: BytesSchema) {
   return z.strictObject({
@@ -42,9 +42,9 @@ export async function verifyElectionKey(manifest: Manifest, proven: ProvenEntry)
 
 /** Returns what `receipt` proves about the election of `manifest`, or throws VerificationError. */
 export async function verifyReceipt(manifest: Manifest, receipt: Receipt): Promise<ReceiptDetails> {
-  if (receipt.version !== RECEIPT_VERSION) {
+  if (receipt.version < 1 || receipt.version > RECEIPT_VERSION) {
     throw new VerificationError(
-      `unsupported receipt version ${receipt.version}; expected ${RECEIPT_VERSION}`,
+      `unsupported receipt version ${receipt.version}; expected 1 to ${RECEIPT_VERSION}`,
     );
   }
   if (!equalBytes(receipt.manifest_digest, manifest.digest)) {

@@ -1,20 +1,13 @@
-"""The voter's role in a leader election."""
+"""When a server grants a vote that its safety rules allow."""
 
 from math import inf
 
-from ruvera.consensus.authentication import compute_vote_digest
+from ruvera.consensus.campaign import compute_consent_digest
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import (
-    ElectionKind,
-    PreVoteRequest,
-    Vote,
-    VoteReply,
-    VoteRequest,
-    VoterStatus,
-)
+from ruvera.consensus.messages import Vote, VoteReply, VoteRequest, VoterStatus
 from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.terms import ReportedTerms
-from ruvera.election.entries import compute_recovery_digest
+from ruvera.election.checkpoint import QuorumKind
 
 ELECTION_TIMEOUT_S = 1.2
 # A server supports no other candidate while it has heard from a leader within its lease. Large
@@ -28,12 +21,7 @@ VOTE_INTERVAL_S = 2 * ELECTION_TIMEOUT_S
 VOTE_BURST_COUNT = 3
 
 
-def compute_consent_digest(manifest_digest: bytes, candidate: VoterStatus) -> bytes:
-    """Return the digest of the Recovered entry that follows the TermStarted of `candidate`."""
-    return compute_recovery_digest(manifest_digest, candidate.term, candidate.size + 1)
-
-
-class Voter:
+class VotePolicy:
     """Reports this server's status, and signs its votes."""
 
     def __init__(self, context: ReplicaContext, terms: ReportedTerms) -> None:
@@ -54,25 +42,18 @@ class Voter:
         """Return this server's current status."""
         context = self._context
         now_s = context.clock.get_time_s()
-        last_term, size = context.log.position
+        safety, base = context.safety, context.base
         return VoterStatus(
             term=context.term,
-            last_term=last_term,
-            size=size,
+            lock_term=base.term,
+            lock_size=base.size,
             nonce=context.nonce,
-            is_member=context.is_member,
-            has_data=context.has_data,
+            is_member=safety.is_member,
+            has_data=safety.has_data,
             has_leader=self.has_recent_leader(),
             has_cold_start_delay_elapsed=now_s - self.last_progress_s >= COLD_START_DELAY_S,
-            has_recovery_consent=context.has_recovery_consent,
+            has_recovery_consent=safety.has_recovery_consent,
         )
-
-    def answer_pre_vote(self, request: PreVoteRequest) -> VoteReply:
-        """Return this server's status, with its checkpoint if the candidate's log ends before."""
-        checkpoint = self._context.log.verified_checkpoint
-        if checkpoint and (checkpoint.term, checkpoint.size) <= request.status.log_position:
-            checkpoint = None
-        return VoteReply(request.request_id, self.build_status(), checkpoint=checkpoint)
 
     def has_vote_budget(self, candidate: int) -> bool:
         """Return whether the rate limit allows another vote for `candidate`."""
@@ -91,41 +72,34 @@ class Voter:
             return False
         self.use_vote_budget(sender)
         # A term that is too far ahead is approached in steps, since its candidate may be honest.
-        context.observe_term(min(term, self._terms.compute_vote_limit()))
-        if context.term != term:
+        if term > (limit := self._terms.compute_vote_limit()):
+            context.enter_term(limit)
             return False
-        reply = self.sign_vote(request)
+        if (vote := context.cast_vote(term, request.kind)) is None:
+            return False
+        reply = self.build_reply(request, vote)
         context.call_when_durable(lambda: context.runtime.send(sender, reply))
         return True
 
-    def sign_vote(self, request: VoteRequest) -> VoteReply:
-        """Return the vote for `request`, whose term this server has entered."""
-        context, kind = self._context, request.kind
-        context.vote_kind = kind
-        signature = context.signing_key.sign(
-            compute_vote_digest(context.manifest, context.term, kind)
-        )
+    def build_reply(self, request: VoteRequest, vote: Vote) -> VoteReply:
+        """Return `vote` with this server's signatures for the first entries of the term."""
+        context, candidate = self._context, request.status
         rejoin_signature = recovery_signature = None
-        if kind is not ElectionKind.MEMBERS:
+        if request.kind is not QuorumKind.MEMBERS:
             rejoin_signature = context.sign_rejoin(request.voter_nonce)
-        if kind is ElectionKind.RECOVERY:
-            digest = compute_consent_digest(context.manifest.digest, request.status)
+        if request.kind is QuorumKind.RECOVERY:
+            digest = compute_consent_digest(context.manifest, candidate.term, candidate.lock_size)
             recovery_signature = context.signing_key.sign(digest)
-        vote = Vote(signature, rejoin_signature, recovery_signature)
-        return VoteReply(request.request_id, self.build_status(), vote)
+        status = self.build_status()
+        return VoteReply(request.request_id, status, vote, rejoin_signature, recovery_signature)
 
     def _may_vote(self, sender: int, request: VoteRequest) -> bool:
         context, own, candidate = self._context, self.build_status(), request.status
-        is_entitled = {
-            ElectionKind.MEMBERS: own.is_member,
-            ElectionKind.COLD_START: True,
-            ElectionKind.RECOVERY: own.has_recovery_consent,
-        }[request.kind]
         return (
-            is_entitled
+            context.safety.may_vote(request.kind)
             and candidate.term > own.term
             and candidate.term % context.manifest.server_count == sender
-            and candidate.log_position >= own.log_position
+            and candidate.rank >= own.rank
             and (not own.has_leader or sender == context.term_owner)
             and not context.log.is_backlogged
             and not context.suspicions.is_banned(sender)

@@ -1,4 +1,4 @@
-"""The candidate's role in a leader election: a pre-vote that changes no term, then a vote."""
+"""The candidate's role in a view change: a pre-vote that changes no term, then a vote."""
 
 from collections import Counter
 from collections.abc import Callable
@@ -9,16 +9,16 @@ from msgspec.structs import replace
 from ruvera.consensus.campaign import Campaign, Mandate
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import (
-    ElectionKind,
     PreVoteRequest,
     VoteReply,
     VoteRequest,
     VoterStatus,
 )
-from ruvera.consensus.quorum import has_quorum
+from ruvera.consensus.quorum import can_win
+from ruvera.consensus.safety import is_valid_view
 from ruvera.consensus.terms import ReportedTerms
-from ruvera.consensus.vetoes import Vetoes
-from ruvera.consensus.voter import ELECTION_TIMEOUT_S, Voter
+from ruvera.consensus.vote_policy import ELECTION_TIMEOUT_S, VotePolicy
+from ruvera.election.checkpoint import QuorumKind
 
 # A candidate waits for longer than a lease, so that the leases of its voters have expired too.
 CANDIDACY_LEASE_COUNT = 1.5
@@ -33,9 +33,14 @@ RANK_STEP_S = 0.3
 MAX_DEFERRAL_S = 3.0
 # The interval between two elections that one peer's unproved term causes doubles up to this.
 MAX_REELECTION_INTERVAL_S = 256.0
+# Only the voters that a cold start shows may sign it, so it waits for more than its quorum.
+SPARE_VOTE_WAIT_S = 0.3
+# In a cold start one server may be the last with a commit. It gets this long to win by itself,
+# since a malicious server could claim a higher lock for ever.
+HIGHER_LOCK_WAIT_S = 60.0
 
 
-class LeaderElection:
+class ViewChange:
     """Decides when this server campaigns. `on_elected` is called when it wins the current term."""
 
     def __init__(self, context: ReplicaContext, on_elected: Callable[[Mandate], None]) -> None:
@@ -44,8 +49,7 @@ class LeaderElection:
         self._context = context
         self._on_elected = on_elected
         self._terms = ReportedTerms(context)
-        self._voter = Voter(context, self._terms)
-        self._vetoes = Vetoes(context)
+        self._policy = VotePolicy(context, self._terms)
         self._campaign: Campaign | None = None
         self._next_campaign_s: float | None = None
         self._deferred_until_s = 0.0
@@ -53,18 +57,19 @@ class LeaderElection:
         self._reelection_limits_s: dict[int, tuple[float, float]] = {}
         # What has been tried since the last leader that obtained a checkpoint.
         self._supported_candidates: set[int] = set()
-        self._failed_kind: ElectionKind | None = None
+        self._failed_kind: QuorumKind | None = None
         self._has_abandoned_campaign = False
+        self._higher_lock_times_s: dict[int, float] = {}
 
     def start(self) -> None:
         """Record that this server is reachable from now on."""
-        self._voter.last_progress_s = self._context.clock.get_time_s()
+        self._policy.last_progress_s = self._context.clock.get_time_s()
 
     def handle_tick(self) -> None:
         """Detect the leader's failure, and start or expire a campaign."""
         context = self._context
         now_s = context.clock.get_time_s()
-        if self._voter.has_recent_leader(CANDIDACY_LEASE_COUNT):
+        if self._policy.has_recent_leader(CANDIDACY_LEASE_COUNT):
             self.record_leader()
             return
         # A pre-vote is harmless, whereas a server without a leader refuses voters.
@@ -81,12 +86,12 @@ class LeaderElection:
 
     def record_leader(self) -> None:
         """Record that the current term has a leader, which may be this server."""
-        context, checkpoint = self._context, self._context.log.verified_checkpoint
+        context, checkpoint = self._context, self._context.log.checkpoint
         self._campaign = self._next_campaign_s = None
         self.last_voters = []
         if checkpoint is not None and checkpoint.term == context.term:
-            self._voter.last_progress_s = context.last_append_s
-            self._vetoes.reset_timeouts()
+            self._policy.last_progress_s = context.last_append_s
+            self._higher_lock_times_s.clear()
             self._supported_candidates.clear()
             self._failed_kind, self._has_abandoned_campaign = None, False
 
@@ -100,7 +105,7 @@ class LeaderElection:
         now_s = self._context.clock.get_time_s()
         earliest_s, interval_s = self._reelection_limits_s.get(sender, (-inf, REPLY_TIMEOUT_S))
         # The voters apply the same rate limit to this server as it does.
-        if now_s < earliest_s or not self._voter.has_vote_budget(self._context.server_index):
+        if now_s < earliest_s or not self._policy.has_vote_budget(self._context.server_index):
             return False
         next_interval_s = min(2 * interval_s, MAX_REELECTION_INTERVAL_S)
         self._reelection_limits_s[sender] = (now_s + interval_s, next_interval_s)
@@ -123,7 +128,7 @@ class LeaderElection:
         self._terms.record_term(sender, request.status.term)
         if sender == context.term_owner and request.status.term >= context.term:
             context.has_leader = False  # The leader stepped down or restarted.
-        reply = self._voter.answer_pre_vote(request)
+        reply = VoteReply(request.request_id, self._policy.build_status())
         context.runtime.send(sender, reply)
         if not reply.status.has_leader and self._should_defer(sender, request.status, reply.status):
             self._has_abandoned_campaign |= self._campaign is not None
@@ -132,95 +137,119 @@ class LeaderElection:
 
     def handle_vote_request(self, sender: int, request: VoteRequest) -> None:
         """Vote if possible. Only a candidate's first attempt postpones this server's own."""
-        if self._voter.grant_vote(sender, request) and sender not in self._supported_candidates:
+        if self._policy.grant_vote(sender, request) and sender not in self._supported_candidates:
             self._supported_candidates.add(sender)
             self._next_campaign_s = self._compute_next_turn_s()
 
     def handle_vote_reply(self, sender: int, reply: VoteReply) -> None:
         """Count a reply, and advance the campaign if it completes a quorum."""
         context, campaign = self._context, self._campaign
-        has_leader = self._voter.has_recent_leader()
+        has_leader = self._policy.has_recent_leader()
         if campaign is None or reply.request_id != campaign.request_id or has_leader:
             return
         self._terms.record_term(sender, reply.status.term)
         status = self._demote_superseded(sender, reply.status, campaign.status)
         campaign.add_reply(context.manifest, sender, replace(reply, status=status))
-        if len(campaign.replies) < context.manifest.majority:
+        if len(campaign.replies) < context.manifest.quorum:
             return
+        is_complete = len(campaign.replies) == context.manifest.server_count
         if campaign.kind is None:
-            self._try_vote(campaign, len(campaign.replies) == context.manifest.server_count)
-        elif self._can_win(campaign, campaign.kind):
-            self._campaign = None
-            self._on_elected(campaign.build_mandate(context, campaign.kind))
+            self._try_vote(campaign, is_complete)
+        else:
+            self._try_view(campaign, campaign.kind, is_complete)
 
     def _demote_superseded(
         self, server: int, status: VoterStatus, candidate: VoterStatus
     ) -> VoterStatus:
         """Return `status`, as that of a non-member if a later incarnation is in the log."""
-        if status.log_position > candidate.log_position:
+        if status.rank > candidate.rank:
             return status  # Never counted, and this server's log may lack its Rejoined entry.
-        if self._context.log.incarnations.is_current(server, status.nonce):
+        if self._context.log.get_nonce(server, candidate.lock_size) == status.nonce:
             return status
         return replace(status, is_member=False)
 
     def _should_defer(self, sender: int, other: VoterStatus, own: VoterStatus) -> bool:
-        if other.log_position < own.log_position or own.is_member > other.is_member:
+        if other.rank < own.rank or own.is_member > other.is_member:
             return False
         if self._campaign is None:
             return True
         if self._campaign.kind is not None or self._campaign.is_overdue:
             return False
-        # Of two concurrent candidates with equal logs, exactly one must continue.
-        return other.log_position > own.log_position or sender < self._context.server_index
+        # Of two concurrent candidates with equal locks, exactly one must continue.
+        return other.rank > own.rank or sender < self._context.server_index
 
-    def _can_win(self, campaign: Campaign, kind: ElectionKind) -> bool:
-        if not has_quorum(self._context.manifest, kind, campaign.status, campaign.list_voters()):
-            return False
-        return kind is ElectionKind.MEMBERS or not self._vetoes.is_vetoed(
-            campaign.status, campaign.replies
-        )
+    def _should_wait_for_higher_lock(self, pre_vote: Campaign) -> bool:
+        now_s = self._context.clock.get_time_s()
+        first_times_s = [
+            self._higher_lock_times_s.setdefault(server, now_s)
+            for server, reply in pre_vote.replies.items()
+            if reply.status.rank > pre_vote.status.rank
+        ]
+        return any(now_s - time_s < HIGHER_LOCK_WAIT_S for time_s in first_times_s)
 
     def _expire_campaign(self, campaign: Campaign) -> None:
         self._campaign = None
         if campaign.kind is None:
             self.last_voters = campaign.list_voters()
             self._try_vote(campaign, is_complete=True)
+        else:
+            self._try_view(campaign, campaign.kind, is_complete=True)
 
     def _try_vote(self, pre_vote: Campaign, is_complete: bool) -> None:
-        """Start a vote that can win. `is_complete` if every reachable server could have vetoed."""
+        """Start a vote that can win. `is_complete` if every reachable server has replied."""
+        manifest = self._context.manifest
         # A voter may promise a quorum of one kind and then withhold its vote or its signatures.
-        for kind in sorted(ElectionKind, key=lambda kind: kind is self._failed_kind):
-            if kind is not ElectionKind.MEMBERS and not is_complete:
+        for kind in sorted(QuorumKind, key=lambda kind: kind is self._failed_kind):
+            if kind is not QuorumKind.MEMBERS and not is_complete:
                 return
-            if self._can_win(pre_vote, kind):
+            if can_win(manifest, kind, pre_vote.status, pre_vote.list_voters()) and (
+                kind is QuorumKind.MEMBERS or not self._should_wait_for_higher_lock(pre_vote)
+            ):
                 self._start_vote(kind)
                 return
 
-    def _start_vote(self, kind: ElectionKind) -> None:
+    def _start_vote(self, kind: QuorumKind) -> None:
         context = self._context
-        context.observe_term(self._terms.choose_next_term())
+        own_vote = context.cast_vote(self._terms.choose_next_term(), kind)
+        if own_vote is None:
+            return
+        if not context.safety.is_upgrading:
+            context.log.restore_locked_entries()
         self._failed_kind = kind
-        if self._voter.has_vote_budget(context.server_index):
-            self._voter.use_vote_budget(context.server_index)
+        if self._policy.has_vote_budget(context.server_index):
+            self._policy.use_vote_budget(context.server_index)
         campaign = self._create_campaign(kind, VOTE_TIMEOUT_S)
 
         def build_request(server: int) -> VoteRequest:
-            nonce = context.log.incarnations.get_nonce(server)
+            nonce = context.log.get_nonce(server, campaign.base.size)
             return VoteRequest(campaign.request_id, campaign.status, kind, nonce)
 
         def send_requests() -> None:
             for peer in context.peers:
                 context.runtime.send(peer, build_request(peer))
-            own_vote = self._voter.sign_vote(build_request(context.server_index))
-            self.handle_vote_reply(context.server_index, own_vote)
+            own_reply = self._policy.build_reply(build_request(context.server_index), own_vote)
+            self.handle_vote_reply(context.server_index, own_reply)
 
         context.call_when_durable(send_requests)
 
-    def _create_campaign(self, kind: ElectionKind | None, timeout_s: float) -> Campaign:
-        request_id = self._context.runtime.rng.getrandbits(63)
-        deadline_s = self._context.clock.get_time_s() + timeout_s
+    def _try_view(self, campaign: Campaign, kind: QuorumKind, is_complete: bool) -> None:
+        context = self._context
+        mandate = campaign.build_mandate(context, kind)
+        if not is_valid_view(context.manifest, mandate.view):
+            return
+        if kind is not QuorumKind.MEMBERS and not is_complete:
+            deadline_s = context.clock.get_time_s() + SPARE_VOTE_WAIT_S
+            campaign.deadline_s = min(campaign.deadline_s, deadline_s)
+        elif context.accept_view(mandate.view):
+            self._campaign = None
+            self._on_elected(mandate)
+
+    def _create_campaign(self, kind: QuorumKind | None, timeout_s: float) -> Campaign:
+        context, status = self._context, self._policy.build_status()
+        request_id = context.runtime.rng.getrandbits(63)
+        deadline_s = context.clock.get_time_s() + timeout_s
         self._next_campaign_s = None
-        self._campaign = Campaign(kind, request_id, deadline_s, self._voter.build_status())
+        self._campaign = Campaign(kind, request_id, deadline_s, status, context.base)
         return self._campaign
 
     def _compute_next_turn_s(self) -> float:

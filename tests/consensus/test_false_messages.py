@@ -6,19 +6,19 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.consensus import messages
-from ruvera.consensus.authentication import compute_vote_digest, sign_leader_message
+from ruvera.consensus.authentication import sign_append
+from ruvera.consensus.campaign import compute_consent_digest
 from ruvera.consensus.messages import (
     AcknowledgementBatch,
     Append,
-    ElectionKind,
     VoteReply,
     VoteRequest,
 )
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
-from ruvera.consensus.vetoes import UNPROVED_VETO_TIMEOUT_S
-from ruvera.election.checkpoint import ServerSignature, pack_signatures
-from ruvera.election.entries import TermStarted, encode_entry
-from tests.support.malicious_replica import Attack, sign_checkpoint
+from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
+from ruvera.election.checkpoint import QuorumKind, ServerSignature
+from ruvera.election.entries import Recovered, Rejoined, TermStarted, encode_entry
+from tests.support.malicious_replica import Attack, forge_view
 from tests.support.replicas import ReplicaCluster, start_cluster
 
 
@@ -26,20 +26,28 @@ def build_round(context, **fields):
     """Return a heartbeat with `fields` changed, signed with the key of `context`."""
     log = context.log
     append = Append(
-        context.term, 1e6, log.size, log.get_root(log.size), (), log.size, context.live_servers, ()
+        context.term,
+        1e6,
+        log.size,
+        log.get_root(log.size),
+        (),
+        0,
+        log.size,
+        context.live_servers,
+        (),
     )
-    return sign_leader_message(context.manifest, context.signing_key, replace(append, **fields))
+    return sign_append(context.manifest, context.signing_key, replace(append, **fields))
 
 
-def build_authority(cluster, term, kind, voters):
-    digest = compute_vote_digest(cluster.manifest, term, kind)
-    signatures = [ServerSignature(i, cluster.signing_keys[i].sign(digest)) for i in voters]
-    return messages.Authority(kind, pack_signatures(signatures))
+def build_view(cluster, leader, term, kind, voters):
+    cluster.voters_by_term[term].update(voters)
+    signing_keys = {index: cluster.signing_keys[index] for index in voters}
+    return forge_view(cluster.manifest, signing_keys, term, kind, cluster.get_context(leader))
 
 
-def request_vote(cluster, candidate, voter, kind=ElectionKind.MEMBERS, **fields):
+def request_vote(cluster, candidate, voter, kind=QuorumKind.MEMBERS, **fields):
     """Return whether `voter` grants a request in which the candidate's status has `fields`."""
-    status = cluster.get_replica(voter)._election._voter.build_status()
+    status = cluster.get_replica(voter)._view_change._policy.build_status()
     term = status.term + 1 + (candidate - status.term - 1) % len(cluster.indexes)
     replies = cluster.record_messages(VoteReply)
     request = VoteRequest(7, replace(status, **{"term": term, **fields}), kind, b"")
@@ -60,11 +68,11 @@ def isolate_follower(cluster):
     ("signed_term_offset", "kind", "voter_count", "is_followed"),
     [
         (0, None, 0, False),
-        (0, ElectionKind.MEMBERS, 4, False),
-        (8, ElectionKind.MEMBERS, 5, False),
-        (0, ElectionKind.COLD_START, 5, False),
-        (0, ElectionKind.MEMBERS, 5, True),
-        (0, ElectionKind.COLD_START, 6, True),
+        (0, QuorumKind.MEMBERS, 4, False),
+        (8, QuorumKind.MEMBERS, 5, False),
+        (0, QuorumKind.COLD_START, 5, False),
+        (0, QuorumKind.MEMBERS, 5, True),
+        (0, QuorumKind.COLD_START, 6, True),
     ],
 )
 def test_leader_is_followed_only_with_a_quorum_of_votes_for_its_term(
@@ -73,10 +81,11 @@ def test_leader_is_followed_only_with_a_quorum_of_votes_for_its_term(
     cluster = start_cluster(8)
     liar, victim, *_ = cluster.list_followers()
     term = 80 + liar
-    authority = None
+    view = None
     if kind is not None:
-        authority = build_authority(cluster, term + signed_term_offset, kind, range(voter_count))
-    append = build_round(cluster.get_context(liar), term=term, authority=authority)
+        view = build_view(cluster, liar, term + signed_term_offset, kind, range(voter_count))
+        view = replace(view, term=term)
+    append = build_round(cluster.get_context(liar), term=term, view=view)
     cluster.deliver_message(liar, victim, append)
     assert (cluster.get_replica(victim).term == term) == is_followed
     assert (cluster.get_replica(victim).leader_index == liar) == is_followed
@@ -92,14 +101,6 @@ def test_follower_cannot_send_a_round_in_the_name_of_the_leader(is_relayed):
     cluster.deliver_message(liar, victim, message)
     cluster.world.run_for(0.01)
     assert b"forged" not in cluster.hosts[victim].program.accepted
-
-
-def test_follower_cannot_announce_a_checkpoint_in_the_name_of_the_leader():
-    cluster = start_cluster(5)
-    liar, victim, *_ = cluster.list_followers()
-    commit = sign_checkpoint(cluster.get_context(liar), 1, bytes(32), {})
-    cluster.deliver_message(liar, victim, commit)
-    assert cluster.get_replica(victim).is_live
 
 
 def test_replayed_heartbeat_does_not_keep_a_failed_leader_alive():
@@ -123,7 +124,7 @@ def test_restarted_server_does_not_follow_a_replayed_term():
     cluster.world.isolate_servers([victim])
     cluster.restart_servers([victim])
     cluster.world.run_for(0.1)
-    assert rounds[0][2].authority is not None
+    assert rounds[0][2].view is not None
     cluster.deliver_message(liar, victim, rounds[0][2])
     assert cluster.get_replica(victim).leader_index is None
 
@@ -148,17 +149,40 @@ def test_malformed_round_of_the_leader_is_dropped(fields):
     assert b"entry" not in cluster.hosts[victim].program.accepted
 
 
-def test_log_without_an_entry_of_the_current_term_is_not_signed():
+@pytest.mark.parametrize(
+    ("entries", "kind", "is_signed"),
+    [
+        (["start", "other"], QuorumKind.MEMBERS, True),
+        ([], QuorumKind.MEMBERS, False),
+        (["other"], QuorumKind.MEMBERS, False),
+        (["other", "start"], QuorumKind.MEMBERS, False),
+        (["start", "recovered"], QuorumKind.RECOVERY, True),
+        (["start"], QuorumKind.RECOVERY, False),
+        (["start", "other"], QuorumKind.RECOVERY, False),
+        (["start", "unsigned"], QuorumKind.RECOVERY, False),
+    ],
+)
+def test_log_is_signed_only_if_the_first_entries_of_its_term_follow_the_base(
+    entries, kind, is_signed
+):
     cluster = start_cluster(5)
     liar, victim, *_ = cluster.list_followers()
     term, batches = 50 + liar, cluster.record_messages(AcknowledgementBatch)
-    authority = build_authority(cluster, term, ElectionKind.MEMBERS, range(3))
-    append = build_round(
-        cluster.get_context(liar), term=term, authority=authority, committed_size=0
-    )
+    view = build_view(cluster, liar, term, kind, cluster.indexes)
+    digest = compute_consent_digest(cluster.manifest, term, view.base.size)
+    consents = tuple(ServerSignature(i, cluster.signing_keys[i].sign(digest)) for i in range(4))
+    payloads = {
+        "start": encode_entry(TermStarted(term, liar)),
+        "recovered": encode_entry(Recovered(term, view.base.size + 1, consents)),
+        "unsigned": encode_entry(Recovered(term, view.base.size + 1, consents[:3])),
+        "other": b"entry",
+    }
+    fields = {"payloads": tuple(map(payloads.get, entries)), "round_number": 1}
+    append = build_round(cluster.get_context(liar), term=term, view=view, **fields)
     cluster.deliver_message(liar, victim, append)
     cluster.world.run_for(0.01)
-    assert [b.items[0].signature for _, receiver, b in batches if receiver == liar] == [None]
+    signatures = [batch.items[0].signature for _, receiver, batch in batches if receiver == liar]
+    assert list(map(bool, signatures)) == [is_signed]
 
 
 @pytest.mark.parametrize("servers", [(0, 5), (0, 2, 2), (2, 3)])
@@ -183,7 +207,8 @@ def test_forged_acknowledgement_does_not_evict_its_alleged_signer():
     batch = record_acknowledgement(cluster, victim)
     cluster.get_replica(leader).submit(b"entry")
     cluster.world.run_for(0.0001)
-    item = replace(batch.items[0], size=batch.items[0].size + 1, signature=bytes(64))
+    round_number = cluster.get_replica(leader)._leader._round_number
+    item = replace(batch.items[0], round_number=round_number, signature=bytes(64))
     cluster.deliver_message(liar, leader, replace(batch, items=(item,)))
     cluster.world.run_for(3)
     assert cluster.get_replica(victim).is_live
@@ -233,34 +258,54 @@ def test_vote_is_refused_unless_every_condition_holds():
     cluster = start_cluster(5)
     voter, candidate = isolate_follower(cluster)
     assert not request_vote(cluster, voter, candidate)  # This one has a leader.
-    assert not request_vote(cluster, candidate, voter, size=1)
+    assert not request_vote(cluster, candidate, voter, lock_size=1)
     assert not request_vote(cluster, candidate, voter, term=50 + candidate + 1)
-    assert not request_vote(cluster, candidate, voter, ElectionKind.RECOVERY)
+    assert not request_vote(cluster, candidate, voter, QuorumKind.RECOVERY)
     assert request_vote(cluster, candidate, voter)
     assert not request_vote(cluster, candidate, voter, term=cluster.get_replica(voter).term)
     cluster.restart_servers([voter])
     cluster.world.run_for(0.1)
     assert not request_vote(cluster, candidate, voter)
-    assert request_vote(cluster, candidate, voter, ElectionKind.COLD_START)
+    assert request_vote(cluster, candidate, voter, QuorumKind.COLD_START)
 
 
-def test_voter_in_a_cold_start_does_not_acknowledge_a_leader_elected_by_fewer_votes():
+@pytest.mark.parametrize(
+    ("kind", "is_shown", "is_signed"),
+    [
+        (QuorumKind.COLD_START, True, True),
+        (QuorumKind.COLD_START, False, False),
+        (QuorumKind.MEMBERS, False, False),
+    ],
+)
+def test_restarted_voter_signs_only_a_cold_start_that_shows_its_vote(kind, is_shown, is_signed):
     cluster = start_cluster(5)
     voter, liar = isolate_follower(cluster)
+    previous_nonce = cluster.get_context(voter).nonce
     cluster.restart_servers([voter])
     cluster.world.run_for(0.1)
-    assert request_vote(cluster, liar, voter, ElectionKind.COLD_START)
-    term = cluster.get_replica(voter).term
-    authority = build_authority(cluster, term, ElectionKind.MEMBERS, range(3))
-    append = build_round(cluster.get_context(liar), term=term, authority=authority)
-    cluster.deliver_message(liar, voter, append)
-    assert not cluster.get_context(voter).may_acknowledge
+    replies, context = cluster.record_messages(VoteReply), cluster.get_context(voter)
+    assert request_vote(cluster, liar, voter, QuorumKind.COLD_START)
+    view = build_view(cluster, liar, context.term, kind, set(cluster.indexes) - {voter})
+    if is_shown:
+        view = replace(view, votes=(*view.votes, replies[-1][2].vote))
+    rejoined = Rejoined(voter, context.nonce, previous_nonce, context.sign_rejoin(previous_nonce))
+    payloads = (encode_entry(TermStarted(view.term, liar)), encode_entry(rejoined))
+    fields = {"term": view.term, "view": view, "payloads": payloads, "round_number": 1}
+    batches = cluster.record_messages(AcknowledgementBatch)
+    cluster.deliver_message(liar, voter, build_round(cluster.get_context(liar), **fields))
+    cluster.world.run_for(0.01)
+    signatures = [batch.items[0].signature for sender, _, batch in batches if sender == voter]
+    assert list(map(bool, signatures)) == [is_signed]
 
 
-@pytest.mark.parametrize("vote", [None, messages.Vote(bytes(64), None, None)])
-def test_vote_without_a_valid_signature_is_not_counted(vote):
+@pytest.mark.parametrize("change", [None, {"signature": bytes(64)}, {"lock_size": 0}])
+def test_vote_without_a_valid_signature_is_not_counted(change):
     cluster = start_cluster(3)
-    cluster.rewrite_messages(VoteReply, lambda _, reply: replace(reply, vote=reply.vote and vote))
+
+    def change_vote(_, reply):
+        return replace(reply, vote=reply.vote and change and replace(reply.vote, **change))
+
+    cluster.rewrite_messages(VoteReply, change_vote)
     cluster.crash_servers([cluster.find_leader()])
     rounds = cluster.record_messages(Append)
     cluster.world.run_for(10)
@@ -278,7 +323,7 @@ def test_one_candidate_cannot_inflate_the_term_or_collect_votes_without_limit():
 def test_server_in_a_much_later_term_can_follow_the_leader_again():
     cluster = start_cluster(5)
     leader, follower = cluster.find_leader(), cluster.list_followers()[0]
-    cluster.get_context(follower).observe_term(200 + follower)
+    cluster.get_context(follower).enter_term(200 + follower)
     cluster.world.run_for(5)
     cluster.wait_until_converged(timeout_s=0)
     assert cluster.find_leader() == leader
@@ -304,12 +349,12 @@ def test_claims_of_several_servers_do_not_exhaust_the_votes_for_the_leader():
 
 
 def build_superior_pre_vote(cluster, server):
-    status = cluster.get_replica(server)._election._voter.build_status()
-    return messages.PreVoteRequest(1, replace(status, last_term=2**30))
+    status = cluster.get_replica(server)._view_change._policy.build_status()
+    return messages.PreVoteRequest(1, replace(status, lock_term=2**30))
 
 
 def test_incessant_candidate_that_never_leads_does_not_prevent_an_election():
-    cluster = start_cluster(5)
+    cluster = start_cluster(6)
     liar, *honest_servers = cluster.list_followers()
     cluster.crash_servers([cluster.find_leader(), liar])
     size = len(cluster.committed)
@@ -317,14 +362,14 @@ def test_incessant_candidate_that_never_leads_does_not_prevent_an_election():
     def request_votes():
         for voter in honest_servers:
             cluster.deliver_message(liar, voter, build_superior_pre_vote(cluster, voter))
-            request_vote(cluster, liar, voter, last_term=2**30)
+            request_vote(cluster, liar, voter, lock_term=2**30)
         return len(cluster.committed) > size
 
     cluster.world.run_until(request_votes, timeout_s=20)
 
 
 def test_candidate_gives_up_its_campaign_for_another_only_once():
-    cluster = start_cluster(5)
+    cluster = start_cluster(6)
     liar, candidate, *_ = cluster.list_followers()
     cluster.crash_servers([cluster.find_leader(), liar])
 
@@ -339,55 +384,34 @@ def test_candidate_gives_up_its_campaign_for_another_only_once():
     cluster.world.run_until(lambda: cluster.find_leader() == candidate, timeout_s=20)
 
 
-@pytest.mark.parametrize(("liar_count", "is_resumed"), [(1, True), (2, False)])
-def test_unproved_vetoes_of_at_most_f_servers_expire(liar_count, is_resumed):
+def test_cold_start_waits_a_bounded_time_for_a_server_that_claims_a_higher_lock():
     cluster = ReplicaCluster(8)
-    cluster.attacks = {index: {Attack.USURP} for index in range(liar_count)}
-    cluster.world.message_filters.append(
-        lambda sender, _, message: sender >= liar_count or isinstance(message, VoteReply)
-    )
-    cluster.start_servers(cluster.indexes)
-    forged = replace(sign_checkpoint(cluster.get_context(0), 9, bytes(32), {}).checkpoint, term=9)
-    cluster.rewrite_messages(VoteReply, lambda _, reply: replace(reply, checkpoint=forged))
-    cluster.world.run_for(UNPROVED_VETO_TIMEOUT_S)
-    assert not cluster.committed
-    cluster.world.run_for(30)
-    assert bool(cluster.committed) == is_resumed
-
-
-def test_checkpoint_that_the_candidate_holds_proves_no_veto():
-    cluster = start_cluster(8)
-    checkpoint = cluster.get_replica(0).checkpoint
     cluster.attacks = {0: {Attack.USURP}}
     cluster.world.message_filters.append(
         lambda sender, _, message: sender != 0 or isinstance(message, VoteReply)
     )
-    cluster.rewrite_messages(VoteReply, lambda _, reply: replace(reply, checkpoint=checkpoint))
-    cluster.restart_servers(cluster.indexes)
-    cluster.wait_until_honest_servers_agree(UNPROVED_VETO_TIMEOUT_S + 30)
+    cluster.start_servers(cluster.indexes)
+    cluster.world.run_for(HIGHER_LOCK_WAIT_S)
+    assert not cluster.committed
+    cluster.world.run_for(30)
+    assert cluster.committed
 
 
-def test_veto_with_a_checkpoint_never_expires():
-    cluster = start_cluster(8)
-    holder, followers = cluster.find_leader(), cluster.list_followers()
-    snapshots = {index: cluster.hosts[index].disk.create_snapshot() for index in followers}
-    cluster.commit_payloads()
-    cluster.world.run_for(5)
-    for index, snapshot in snapshots.items():
-        cluster.hosts[index].restore_disk(snapshot)
+def test_cold_start_shows_more_votes_than_its_quorum():
+    """Otherwise a malicious server that votes first, and then never signs, would block it."""
+    cluster = ReplicaCluster(5)
     cluster.world.message_filters.append(
-        lambda sender, _, message: sender != holder or isinstance(message, VoteReply)
+        lambda sender, _, message: sender != 0 or isinstance(message, VoteReply)
     )
-    rounds = cluster.record_messages(Append)
-    cluster.restart_servers(cluster.indexes)
-    cluster.world.run_for(3 * UNPROVED_VETO_TIMEOUT_S)
-    assert rounds == []
+    cluster.hosts[4].extra_fsync_s = 0.15
+    cluster.start_servers(cluster.indexes)
+    cluster.world.run_until(lambda: cluster.committed, timeout_s=5)
 
 
 @pytest.mark.parametrize("withheld", ["vote", "signature"])
-def test_cold_start_replaces_a_majority_of_members_that_needs_a_malicious_one(withheld):
-    cluster = start_cluster(5)
-    liar, _, *restarted = cluster.list_followers()
+def test_cold_start_replaces_a_quorum_of_members_that_needs_a_malicious_one(withheld):
+    cluster = start_cluster(8)
+    liar, _, _, _, *restarted = cluster.list_followers()
 
     def withhold_message(sender, _, message):
         if sender != liar:
@@ -397,7 +421,7 @@ def test_cold_start_replaces_a_majority_of_members_that_needs_a_malicious_one(wi
     context = cluster.get_context(liar)
     acknowledge_append = context.acknowledge_append
     context.acknowledge_append = lambda receiver, append: acknowledge_append(
-        receiver, replace(append, previous_size=1, payloads=())
+        receiver, replace(append, round_number=0)
     )
     cluster.world.message_filters.append(withhold_message)
     cluster.restart_servers(restarted)

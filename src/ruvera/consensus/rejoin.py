@@ -1,0 +1,66 @@
+"""The processes of each server, according to the Rejoined entries of a log."""
+
+from bisect import bisect_left
+
+from ruvera.consensus.payloads import decode_consensus_entry
+from ruvera.consensus.safety import is_valid_rejoin
+from ruvera.crypto.hashing import hash_fields
+from ruvera.election.checkpoint import verify_server_signature
+from ruvera.election.entries import Rejoined
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+
+
+def compute_rejoin_digest(
+    manifest: Manifest, server: int, nonce: bytes, previous_nonce: bytes
+) -> bytes:
+    """Return the message that the process with `nonce` signs to replace its predecessor."""
+    return hash_fields("rejoin", manifest.digest, server, nonce, previous_nonce)
+
+
+class Incarnations:
+    """An invalid Rejoined entry has no effect. That includes the unsigned ones of release 0.2.0."""
+
+    def __init__(self, manifest: Manifest) -> None:
+        self._manifest = manifest
+        # By server: the ledger index and the nonce of each valid entry.
+        self._indexes: dict[int, list[int]] = {}
+        self._nonces: dict[int, list[bytes]] = {}
+
+    def is_valid_entry(self, entry: Rejoined) -> bool:
+        """Return whether `entry` may be its server's next, and is signed by it."""
+        server, nonce, previous_nonce = entry.server, entry.nonce, entry.previous_nonce
+        if not is_valid_rejoin(self._nonces.get(server, []), nonce, previous_nonce):
+            return False
+        digest = compute_rejoin_digest(self._manifest, server, nonce, previous_nonce)
+        try:
+            verify_server_signature(self._manifest, server, digest, entry.signature)
+        except VerificationError:
+            return False
+        return True
+
+    def record_entry(self, index: int, payload: bytes) -> None:
+        """Track the entry at `index` if it is a valid Rejoined."""
+        entry = decode_consensus_entry(payload)
+        if isinstance(entry, Rejoined) and self.is_valid_entry(entry):
+            self._indexes.setdefault(entry.server, []).append(index)
+            self._nonces.setdefault(entry.server, []).append(entry.nonce)
+
+    def truncate(self, size: int) -> None:
+        """Drop the entries from index `size` on."""
+        for server, indexes in self._indexes.items():
+            count = bisect_left(indexes, size)
+            del indexes[count:], self._nonces[server][count:]
+
+    def get_nonce(self, server: int, size: int) -> bytes:
+        """Return the latest nonce of `server` in the first `size` entries, or an empty one."""
+        count = bisect_left(self._indexes.get(server, ()), size)
+        return self._nonces[server][count - 1] if count else b""
+
+    def is_current(self, server: int, nonce: bytes) -> bool:
+        """Return whether the last Rejoined entry of `server` has `nonce`."""
+        return self._nonces.get(server, [])[-1:] == [nonce]
+
+    def is_superseded(self, server: int, nonce: bytes) -> bool:
+        """Return whether a Rejoined entry of `server` has replaced `nonce`."""
+        return nonce in self._nonces.get(server, [])[:-1]

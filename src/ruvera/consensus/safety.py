@@ -1,0 +1,234 @@
+"""Every decision to vote, sign or commit. It has no clock, no I/O and no cryptography.
+
+The caller verifies the signatures of each view and certificate that it passes in. It releases a
+vote or a signature only once the log, `term` and `lock` are durable. docs/ledger.md has the
+argument, and tests/consensus/model has a counterexample for the removal of each condition.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
+
+from ruvera.consensus.messages import Lock, View, Vote
+from ruvera.crypto.merkle import EMPTY_ROOT
+from ruvera.election.checkpoint import Checkpoint, QuorumKind, count_required_signers
+from ruvera.election.manifest import Manifest
+
+FIRST_LOCK = Lock(term=0, size=0, root=EMPTY_ROOT, certificate=None)
+
+
+class LogView(Protocol):
+    """What the rules read of this server's log."""
+
+    def has_prefix(self, size: int, root: bytes) -> bool:
+        """Return whether the first `size` entries exist and have the Merkle root `root`."""
+
+    def get_nonce(self, server: int, size: int) -> bytes:
+        """Return the latest nonce of `server` in the first `size` entries, or an empty one."""
+
+    def begins_view(self, view: View, size: int) -> bool:
+        """Return whether the first entries of `view` follow its base, within `size` entries."""
+
+
+class Prefix(NamedTuple):
+    """The first `size` entries of a log."""
+
+    size: int
+    root: bytes
+
+
+def is_valid_rejoin(nonces: Sequence[bytes], nonce: bytes, previous_nonce: bytes) -> bool:
+    """Return whether `nonce` may follow `nonces`, which are its server's earlier ones in a log."""
+    replaces_latest_nonce = previous_nonce == (nonces[-1] if nonces else b"")
+    is_new_nonce = nonce not in (b"", *nonces)
+    return replaces_latest_nonce and is_new_nonce
+
+
+def is_valid_view(manifest: Manifest, view: View) -> bool:
+    """Return whether the votes of `view` support its base. `may_sign` checks their nonces."""
+    base, votes = view.base, view.votes
+    has_quorum = len({vote.server for vote in votes}) >= count_required_signers(manifest, view.kind)
+    is_base_highest = all(vote.rank <= base.rank for vote in votes)
+    has_enough_data = view.kind is not QuorumKind.FULL_START or (
+        sum(not vote.has_data for vote in votes) < manifest.majority
+    )
+    is_base_proved = _is_proved(manifest, base, view.kind) and base.term < view.term
+    return has_quorum and is_base_highest and has_enough_data and is_base_proved
+
+
+def _is_proved(manifest: Manifest, base: Lock, kind: QuorumKind) -> bool:
+    if base.certificate is not None:
+        return base in _list_locks(base.certificate)
+    # A log from before the two-phase commit may hold receipts, and yet have no certificate.
+    return base == FIRST_LOCK or (manifest.allows_single_phase and kind is not QuorumKind.MEMBERS)
+
+
+def _list_locks(certificate: Checkpoint) -> list[Lock]:
+    """Return the prefixes that `certificate` proves to be prepared in its term."""
+    prefixes = [
+        (certificate.size, certificate.root),
+        (certificate.next_size, certificate.next_root),
+    ]
+    return [
+        Lock(certificate.term, size, root, certificate)
+        for size, root in prefixes
+        if size > 0 and certificate.kind is not None
+    ]
+
+
+class Safety:
+    """The state of one process. The constructor takes what an earlier process has stored.
+
+    `required_prefix` is in every log that this process signs.
+    """
+
+    def __init__(
+        self,
+        manifest: Manifest,
+        server: int,
+        nonce: bytes,
+        *,
+        term: int,
+        lock: Lock,
+        has_data: bool,
+        has_recovery_consent: bool,
+        required_prefix: Prefix | None = None,
+    ) -> None:
+        self.manifest, self.server, self.nonce = manifest, server, nonce
+        self.term = term
+        # The highest certificate whose entries this server holds.
+        self.lock = lock
+        self.has_data = has_data
+        self.has_recovery_consent = has_recovery_consent
+        self.required_prefix = required_prefix
+        # The certificate of the longest committed prefix.
+        self.checkpoint: Checkpoint | None = None
+        self.is_member = False
+        self.view: View | None = None
+        # The longest log that this process has signed or committed in `term`.
+        self.signed_prefix: Prefix | None = None
+
+    def enter_term(self, term: int) -> None:
+        """Stop signing in the terms before `term`."""
+        if term > self.term:
+            self.term, self.view, self.signed_prefix = term, None, None
+
+    def may_vote(self, kind: QuorumKind) -> bool:
+        """Return whether this process is entitled to a vote of `kind`."""
+        return {
+            QuorumKind.MEMBERS: self.is_member,
+            QuorumKind.COLD_START: self.has_data,
+            QuorumKind.FULL_START: True,
+            QuorumKind.RECOVERY: self.has_recovery_consent,
+        }[kind]
+
+    def get_base(self, log_end: Lock) -> Lock:
+        """Return the log that any later leader with this server's vote must extend.
+
+        Until an upgraded ledger's first two-phase commit, that is the whole log, `log_end`.
+        """
+        return log_end if self.is_upgrading else self.lock
+
+    @property
+    def is_upgrading(self) -> bool:
+        """Whether the ledger may have single-phase commits, and has no other yet."""
+        checkpoint = self.checkpoint
+        return self.manifest.allows_single_phase and (checkpoint is None or checkpoint.kind is None)
+
+    def cast_vote(self, term: int, kind: QuorumKind, log_end: Lock) -> Vote | None:
+        """Enter `term` and return the vote to sign, or None if this process may not vote."""
+        if term <= self.term or not self.may_vote(kind):
+            return None
+        self.enter_term(term)
+        return Vote(self.server, self.nonce, *self.get_base(log_end).rank, self.has_data)
+
+    def may_rejoin(self, previous_nonce: bytes) -> bool:
+        """Return whether this process may sign that it replaces `previous_nonce`."""
+        return not self.is_member and previous_nonce != self.nonce
+
+    def accept_view(self, view: View) -> bool:
+        """Enter the term of `view`, and return whether to follow its leader."""
+        if view.term < self.term or not is_valid_view(self.manifest, view):
+            return False
+        self.enter_term(view.term)
+        self.view = self.view or view
+        return True
+
+    def adopt_certificate(self, certificate: Checkpoint, log: LogView) -> None:
+        """Lock and commit as much of `certificate` as `log` holds."""
+        for lock in _list_locks(certificate):
+            if lock.rank > self.lock.rank and log.has_prefix(lock.size, lock.root):
+                self.lock = lock
+        committed = Prefix(certificate.size, certificate.root)
+        committed_size = self.checkpoint.size if self.checkpoint else 0
+        if committed.size <= committed_size or not log.has_prefix(*committed):
+            return
+        self.checkpoint = certificate
+        # An earlier process of this server may have signed anything up to this commit.
+        self.enter_term(certificate.term)
+        if certificate.term == self.term and not self._has_signed(committed.size):
+            self.signed_prefix = committed
+        if log.get_nonce(self.server, committed.size) == self.nonce:
+            self.is_member = self.has_data = True
+            self.has_recovery_consent = False
+
+    def sign_round(
+        self, term: int, prefix: Prefix, prepared: Checkpoint | None, log: LogView
+    ) -> Checkpoint | None:
+        """Return the certificate to sign, without signatures, or None if that is unsafe.
+
+        It prepares `prefix`, and commits what the adopted certificate `prepared` has prepared.
+        """
+        view = self.view
+        if view is None or term != self.term or not log.has_prefix(*prefix):
+            return None
+        statement = build_statement(view, prefix, prepared)
+        is_locked = prepared is None or (
+            prepared.term == term
+            and self.lock.rank >= (term, statement.size)
+            and _extends(log, prefix, Prefix(statement.size, statement.root))
+        )
+        is_growing = (
+            _extends(log, prefix, self.signed_prefix)
+            if self.signed_prefix
+            else self._extends_base(view, prefix, log)
+        )
+        is_latest_process = log.get_nonce(self.server, prefix.size) == self.nonce
+        keeps_required_prefix = not self.required_prefix or _extends(
+            log, prefix, self.required_prefix
+        )
+        is_entitled = self._is_entitled(view, statement.kind)
+        if is_locked and is_growing and is_latest_process and keeps_required_prefix and is_entitled:
+            self.signed_prefix = prefix
+            return statement
+        return None
+
+    def _has_signed(self, size: int) -> bool:
+        return self.signed_prefix is not None and self.signed_prefix.size >= size
+
+    def _extends_base(self, view: View, prefix: Prefix, log: LogView) -> bool:
+        base = view.base
+        has_base = log.has_prefix(base.size, base.root)
+        is_beyond_base = log.begins_view(view, prefix.size)
+        are_voters_latest = view.kind is not QuorumKind.MEMBERS or all(
+            log.get_nonce(vote.server, base.size) == vote.nonce for vote in view.votes
+        )
+        return has_base and is_beyond_base and are_voters_latest
+
+    def _is_entitled(self, view: View, kind: QuorumKind | None) -> bool:
+        if kind is not QuorumKind.MEMBERS:
+            return any(
+                (vote.server, vote.nonce) == (self.server, self.nonce) for vote in view.votes
+            )
+        has_term_commit = self.checkpoint is not None and self.checkpoint.term == self.term
+        return self.is_member and (view.kind is QuorumKind.MEMBERS or has_term_commit)
+
+
+def build_statement(view: View, prefix: Prefix, prepared: Checkpoint | None) -> Checkpoint:
+    """Return the unsigned certificate of a round. It has the view's kind until the first commit."""
+    kind = QuorumKind.MEMBERS if prepared and prepared.size else view.kind
+    size, root = (prepared.next_size, prepared.next_root) if prepared else (0, EMPTY_ROOT)
+    return Checkpoint(view.term, size, root, b"", kind, prefix.size, prefix.root)
+
+
+def _extends(log: LogView, prefix: Prefix, earlier: Prefix) -> bool:
+    return earlier.size <= prefix.size and log.has_prefix(*earlier)

@@ -1,0 +1,67 @@
+"""The leader's queue of submitted payloads."""
+
+from collections import Counter, deque
+from collections.abc import Iterable
+
+from ruvera.consensus.payloads import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES
+
+MAX_UNCOMMITTED_ENTRIES = MAX_BATCH_ENTRIES
+MAX_UNCOMMITTED_BYTES = 32 * 1024 * 1024
+
+
+class SubmissionQueue:
+    """Admits payloads within limits that last until they commit. f senders cannot use them all."""
+
+    def __init__(self, fault_limit: int) -> None:
+        self._share_count = fault_limit + 1
+        self._queue: deque[bytes] = deque()
+        self._rejoin_payloads: dict[int, bytes] = {}
+        self._senders: dict[bytes, int] = {}
+        self._total_bytes = 0
+        self._entry_counts: Counter[int] = Counter()
+        self._byte_counts: Counter[int] = Counter()
+
+    @property
+    def has_batch(self) -> bool:
+        """Whether `take_batch` would return a payload."""
+        return bool(self._queue or self._rejoin_payloads)
+
+    def has_room(self, sender: int, payload: bytes) -> bool:
+        """Return whether `payload` is within the limits, and no retry of an uncommitted one."""
+        entry_count = max(len(self._senders), self._share_count * self._entry_counts[sender])
+        byte_count = max(self._total_bytes, self._share_count * self._byte_counts[sender])
+        return (
+            payload not in self._senders
+            and entry_count < MAX_UNCOMMITTED_ENTRIES
+            and byte_count < MAX_UNCOMMITTED_BYTES
+        )
+
+    def add_payload(self, sender: int, payload: bytes) -> None:
+        """Queue `payload`, for which there is room."""
+        self._senders[payload] = sender
+        self._update_counts(sender, 1, len(payload))
+        self._queue.append(payload)
+
+    def add_rejoin(self, server: int, payload: bytes) -> None:
+        """Queue the Rejoined entry of `server` ahead of all submissions."""
+        self._rejoin_payloads[server] = payload
+
+    def take_batch(self) -> tuple[bytes, ...]:
+        """Remove the next round's payloads from the queue."""
+        payloads, byte_count = list(self._rejoin_payloads.values()), 0
+        self._rejoin_payloads.clear()
+        while self._queue and byte_count < MAX_BATCH_BYTES:
+            payloads.append(self._queue.popleft())
+            byte_count += len(payloads[-1])
+        return tuple(payloads)
+
+    def release_payloads(self, payloads: Iterable[bytes]) -> None:
+        """Stop counting the committed `payloads` against the limits."""
+        for payload in payloads:
+            if payload in self._senders:
+                self._update_counts(self._senders.pop(payload), -1, -len(payload))
+
+    def _update_counts(self, sender: int, entry_count: int, byte_count: int) -> None:
+        self._entry_counts[sender] += entry_count
+        self._byte_counts[sender] += byte_count
+        self._total_bytes += byte_count

@@ -1,0 +1,77 @@
+"""Endorsers spare the followers a round's signatures, but only if one of them is honest."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.consensus import follower
+from ruvera.consensus.authentication import compute_content_digest
+from ruvera.consensus.endorsement import ENDORSEMENT_TIMEOUT_S
+from ruvera.consensus.messages import Endorsement, EndorsementRequest
+from ruvera.election.checkpoint import ServerSignature, pack_signatures
+from tests.consensus.test_false_messages import build_round
+from tests.support.replicas import INADMISSIBLE_PREFIX, start_cluster
+
+
+@pytest.fixture
+def cluster():
+    return start_cluster(25)
+
+
+@pytest.fixture
+def verifications(cluster, monkeypatch):
+    """The certificates that followers verify for themselves."""
+    certificates, verify_checkpoint = [], follower.verify_checkpoint
+
+    def record_verification(manifest, certificate):
+        certificates.append(certificate)
+        verify_checkpoint(manifest, certificate)
+
+    monkeypatch.setattr(follower, "verify_checkpoint", record_verification)
+    return certificates
+
+
+def test_followers_verify_no_endorsed_certificate(cluster, verifications):
+    requests = cluster.record_messages(EndorsementRequest)
+    cluster.commit_payloads()
+    cluster.wait_until_converged(timeout_s=0.1)
+    assert verifications == []
+    assert len(requests) == 3 * 2 * cluster.manifest.fault_limit
+
+
+def test_followers_verify_for_themselves_after_a_timeout(cluster, verifications):
+    cluster.world.message_filters.append(lambda _, __, item: not isinstance(item, Endorsement))
+    cluster.commit_payloads(timeout_s=2 * ENDORSEMENT_TIMEOUT_S + 0.3)
+    cluster.wait_until_converged()
+    assert len(verifications) == 2 * len(cluster.list_followers())
+
+
+@pytest.mark.parametrize("fault", [None, "too_few", "leader", "other_content"])
+def test_round_needs_f_endorsements_beside_the_leader(cluster, fault):
+    leader, (victim, *others) = cluster.find_leader(), cluster.list_followers()
+    signers = {"too_few": others[:3], "leader": [leader, *others[:3]]}.get(fault, others[:4])
+    payloads = (b"other",) if fault == "other_content" else (b"entry",)
+    digest = compute_content_digest(cluster.manifest, None, payloads)
+    signatures = [ServerSignature(i, cluster.signing_keys[i].sign(digest)) for i in signers]
+    fields = {"payloads": (b"entry",), "endorsements": pack_signatures(signatures)}
+    cluster.deliver_message(leader, victim, build_round(cluster.get_context(leader), **fields))
+    assert (b"entry" in cluster.hosts[victim].program.accepted) == (fault is None)
+
+
+@pytest.mark.parametrize("fault", [None, "certificate", "payload", "sender"])
+def test_endorser_signs_only_valid_content_for_its_leader(cluster, fault):
+    leader, (endorser, other, *_) = cluster.find_leader(), cluster.list_followers()
+    certificate = cluster.get_replica(leader).checkpoint
+    request = EndorsementRequest(
+        replace(certificate, next_size=1000) if fault == "certificate" else certificate,
+        (b"entry", INADMISSIBLE_PREFIX if fault == "payload" else b"other"),
+    )
+    replies = cluster.record_messages(Endorsement)
+    cluster.deliver_message(other if fault == "sender" else leader, endorser, request)
+    assert len(replies) == (fault is None)
+
+
+def test_leader_appends_no_inadmissible_entry(cluster):
+    for replica in cluster.list_replicas():
+        replica.submit(INADMISSIBLE_PREFIX)
+    cluster.world.run_for(1)
+    assert INADMISSIBLE_PREFIX not in cluster.committed_indexes
