@@ -133,6 +133,33 @@ def test_permitted_cause_or_late_cast_does_not_fail_the_run(tmp_path, arguments,
     exit_on_failure(summary)
 
 
+@pytest.mark.parametrize(
+    ("counts", "leader_end_s", "expected_cause"),
+    [
+        (None, 1, "lost_majority"),
+        (None, 20, "lost_majority"),
+        (None, 99, "no_receipt"),
+        ([1, 1], 20, "no_receipt"),
+    ],
+)
+def test_outage_that_never_ends_is_a_lost_majority(tmp_path, counts, leader_end_s, expected_cause):
+    record = create_record(
+        0, outcome="vote_again", reason="no_receipt", cluster_id=None, finish_s=30
+    )
+    samples = [ResourceSample(time_s, 0, 0, True) for time_s in range(leader_end_s)]
+    servers = replace(SERVERS, samples=[samples], results=[ServerResult(0, counts)])
+    summary = write_summary(tmp_path, build_device_report([record], [USAGE]), servers, [])
+    assert summary["uncounted_by_cause"] == {expected_cause: 1}
+
+
+def test_device_that_the_driver_started_after_the_grace_does_not_fail_the_run(tmp_path):
+    record = create_record(0, outcome="closed", reason="closed", cluster_id=None)
+    devices = build_device_report([replace(record, is_started_after_grace=True)], [USAGE])
+    summary = write_summary(tmp_path, devices, SERVERS, [])
+    assert summary["uncounted_by_cause"] == {"driver_late": 1}
+    exit_on_failure(summary)
+
+
 def test_merge_detects_one_replaced_ballot(tmp_path):
     reports = create_fleet_reports([create_record(0, commitments=["other"]), *RECORDS[1:]])
     assert merge_fleet_reports(reports, tmp_path)["broken_promises"] == ["P1", "P7"]

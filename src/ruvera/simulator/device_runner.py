@@ -12,6 +12,7 @@ from ruvera.election.entries import SubtotalCommitted, decode_entry
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InvariantError
+from ruvera.protocol.device import Device
 from ruvera.protocol.outcome import CastResult
 from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.checker import StoredBallot
@@ -51,6 +52,7 @@ async def run_device(
         )
 
     client = create_client()
+    _open_ballot_at(client.device, start_s + row.start_s)
     result: CastResult | None = None
     if row.reading_s is not None:
         await client.open()
@@ -86,11 +88,21 @@ async def run_device(
         is_slow=row.rtt_ms >= MIN_SLOW_RTT_MS,
         is_cast_in_time=start_s + row.arrival_s < manifest.closes_at_s,
         lateness_s=lateness_s,
+        is_started_after_grace=start_s + row.arrival_s + lateness_s
+        >= manifest.closes_at_s + manifest.grace_s,
         step_durations_s=_compute_step_durations(history, link, start_s),
         connection_count=link.connection_count,
         frame_count=link.frame_count,
         byte_count=link.byte_count,
     )
+
+
+def _open_ballot_at(device: Device, time_s: float) -> None:
+    """Record that the voter began at the trace's `time_s`, however late the driver is."""
+    wall_clock = device.wall_clock
+    device.wall_clock = lambda: min(time_s, wall_clock())
+    device.open()
+    device.wall_clock = wall_clock
 
 
 def extract_ballot(verified_receipt: Receipt) -> StoredBallot:

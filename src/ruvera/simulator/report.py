@@ -11,6 +11,8 @@ from ruvera.simulator.history import DeviceHistory, ServerResult
 
 KeyT = TypeVar("KeyT")
 
+DRIVER_LATE = "driver_late"
+
 
 class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     """One device's history and measurements.
@@ -28,6 +30,7 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     connection_count: int
     frame_count: int
     byte_count: int
+    is_started_after_grace: bool = False
 
 
 class UncountedCast(msgspec.Struct, array_like=True):
@@ -136,7 +139,10 @@ def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsag
             Counter(_compute_latency_ms(item) for item in connected_records if item.is_slow)
         ),
         uncounted_casts=[
-            UncountedCast(item.history.finish_s, item.history.reason)
+            UncountedCast(
+                item.history.finish_s,
+                DRIVER_LATE if item.is_started_after_grace else item.history.reason,
+            )
             for item in filter(_is_uncounted, connected_records)
         ],
     )

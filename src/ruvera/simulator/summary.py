@@ -73,9 +73,7 @@ def write_summary(
         "server_cpu_ms_per_ballot": None,
         "server_max_rss_mb": None,
         **(_summarize_servers(servers, devices, receipt_count) if servers else {}),
-        "uncounted_by_cause": count_causes(
-            devices.uncounted_casts, servers.samples if servers else ()
-        ),
+        "uncounted_by_cause": count_causes(devices.uncounted_casts, servers),
         "faults": faults,
         "broken_promises": sorted({violation.promise for violation in violations}),
         "violations": limit_violations(violations),
