@@ -5,6 +5,7 @@ import time
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from aiohttp import WSCloseCode, WSMsgType, WSServerHandshakeError
 
@@ -333,3 +334,20 @@ async def test_first_and_last_frames_take_no_extra_packet(deployment, sessions, 
     await reader.readuntil(b"receipt")
     assert count_received_packets(writer) == handshake_count + 2
     writer.transport.abort()
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        ["hello", 1, bytes(32), ["a join"], None, 70],
+        ["hello", 2, bytes(32), ["a join"], None, 70, None, 0],
+        ["open", 3, bytes(32), 0],
+        ["open", 99, "another layout"],
+    ],
+)
+async def test_client_of_another_version_gets_the_refusal_of_version_1(deployment, frame):
+    await deployment.start_server(0)
+    async with deployment.session.ws_connect(deployment.build_url("/v1/vote")) as websocket:
+        await websocket.send_bytes(msgspec.msgpack.encode(frame))
+        reply = await websocket.receive_bytes()
+    assert msgspec.msgpack.decode(reply) == ["refused", "unsupported_version"]

@@ -20,6 +20,7 @@ from ruvera.errors import VerificationError
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
+from ruvera.protocol.versions import VERSION_REFUSAL_FRAME, is_other_version
 from ruvera.server.fatal import call_or_abort
 from ruvera.websocket import WebSocketProtocol
 
@@ -67,6 +68,7 @@ class DeviceConnection(WSListener):
         self._first_frame = first_frame
         self._fragments: bytes | None = None
         self._frame_count = 0
+        self._is_version_checked = False
         self._close_timer: asyncio.TimerHandle | None = None
 
     def send(self, frame: bytes) -> None:
@@ -87,7 +89,7 @@ class DeviceConnection(WSListener):
         self._websocket = transport
         self._session = call_or_abort(self._gateway.open_session, self)
         if self._first_frame is not None:
-            call_or_abort(self._session.handle_frame, self._first_frame)
+            self._handle_message(self._first_frame)
 
     def on_ws_disconnected(self, transport: WSTransport) -> None:
         if self._close_timer is not None:
@@ -115,9 +117,18 @@ class DeviceConnection(WSListener):
             self._refuse_message(WSCloseCode.MESSAGE_TOO_BIG)
         elif frame.fin:
             self._fragments, self._frame_count = None, 0
-            call_or_abort(self._session.handle_frame, message)
+            self._handle_message(message)
         else:
             self._fragments = message
+
+    def _handle_message(self, message: bytes) -> None:
+        if self._is_version_checked or not is_other_version(message):
+            self._is_version_checked = True
+            call_or_abort(self._session.handle_frame, message)
+        else:
+            self.send(VERSION_REFUSAL_FRAME)
+            self.close()
+            call_or_abort(self._session.handle_disconnect)
 
     def _refuse_message(self, code: WSCloseCode) -> None:
         self._send_close(code)
