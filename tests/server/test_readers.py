@@ -1,11 +1,15 @@
 """The limits that keep readers of the API from taking voters' memory and CPU time."""
 
 import asyncio
+import gc
 import heapq
 import socket
+import weakref
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
+from aiohttp import web
 
 from ruvera.server import cpu_scheduler, reader_budget, views
 from ruvera.server.api_types import MIN_REFRESH_INTERVAL_S
@@ -89,6 +93,37 @@ async def test_cpu_time_after_a_suspension_is_charged_and_cancellation_passes(mo
     with pytest.raises(asyncio.CancelledError):
         await task
     assert charges_s == [1, 2]
+
+
+async def test_open_connection_does_not_keep_its_last_body(deployment, monkeypatch):
+    await deployment.open_election()
+    responses = [web.Response(body=b"the end")]
+    monkeypatch.setattr("ruvera.server.http_api.build_json_response", lambda _: responses[0])
+    reader, writer = await deployment.open_stream()
+    writer.write(LEDGER_REQUEST)
+    await reader.readuntil(b"the end")
+    assert responses[0].body is None
+    writer.transport.abort()
+
+
+async def test_failed_coroutine_is_released_without_a_garbage_collection():
+    async def send_body(_body):
+        loop = asyncio.get_running_loop()
+        futures = [loop.create_future()]
+        loop.call_soon(futures[0].set_exception, ConnectionResetError)
+        await futures.pop()
+
+    body = {"a response"}
+    reference = weakref.ref(body)
+    gc.disable()
+    try:
+        with suppress(ConnectionError):
+            await CpuScheduler(lambda: False).run_metered("route", send_body(body))
+        del body
+        await asyncio.sleep(0)
+        assert reference() is None
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize("page_count", [10, 16_000])

@@ -69,6 +69,8 @@ class CpuScheduler:
                 yield suspension
             except BaseException as error:
                 thrown = error
+            # A failed future refers to this frame. The cycle would keep a whole response alive.
+            del suspension
 
     def _dispatch_turn(self) -> None:
         loop = asyncio.get_running_loop()
