@@ -19,13 +19,13 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: One more failure stops voting, or too few servers are live to close.
+          summary: Only a quorum of servers is live, so one more failure stops voting.
       - alert: RuveraNoMajority
         expr: absent(ruvera_has_quorum == 1)
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: No server reports a majority, so no ballot can be saved.
+          summary: No server reports a quorum, so no ballot can be saved.
       - alert: RuveraBlocked
         expr: count by (code) (ruvera_condition{code=~"key_generation|awaiting_officer|closing|decryption"})
         for: 5m
@@ -37,6 +37,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Browsers reject {{ $labels.instance }}; renew its certificate and send SIGHUP."
+      - alert: RuveraCertificateNotYetValid
+        expr: max(ruvera_condition{code="certificate_not_yet_valid"})
+        labels: { severity: critical }
+        annotations:
+          summary: Browsers reject a server's certificate; run `ruvera status`.
       - alert: RuveraWarning
         expr: >
           count by (code)

@@ -168,20 +168,27 @@ async def run_status(deployment, *options):
 
 
 @pytest.mark.parametrize("server_count", [3])
-async def test_expired_certificate_blocks_until_sighup_loads_a_valid_one(
-    deployment, start_process, tmp_path
+@pytest.mark.parametrize(
+    ("initial_days", "code", "text"),
+    [
+        (-1, "certificate_expired", "certificate has expired"),
+        (91, "certificate_not_yet_valid", "certificate is not yet valid"),
+    ],
+)
+async def test_invalid_certificate_blocks_until_sighup_loads_a_valid_one(
+    deployment, start_process, tmp_path, initial_days, code, text
 ):
     path = tmp_path / "browser.pem"
-    write_browser_certificate(path, remaining_days=-1)
+    write_browser_certificate(path, initial_days)
     await deployment.open_election()
     await deployment.stop_server(0)
     process = await start_process(f"--browser-certificate={path}", f"--browser-key={path}")
-    await wait_for_conditions(deployment, 0, ["certificate_expired"], [])
-    await wait_for_conditions(deployment, 1, [], ["certificate_expired"])
-    assert (await deployment.send_request("/readyz")).error == (503, "certificate_expired")
+    await wait_for_conditions(deployment, 0, [code], [])
+    await wait_for_conditions(deployment, 1, [], [code])
+    assert (await deployment.send_request("/readyz")).error == (503, code)
     for options in (["--server=0"], ["--server=1"], ["--json"]):
         result = await run_status(deployment, *options)
-        assert result.exit_code == 3 and "certificate has expired" in result.stdout
+        assert result.exit_code == 3 and text in result.stdout
 
     for remaining_days, expected_warnings in ((5, ["certificate_expiring"]), (60, [])):
         certificate = write_browser_certificate(path, remaining_days)

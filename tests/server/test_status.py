@@ -2,6 +2,7 @@
 
 import pytest
 
+from ruvera.ledger.state import ElectionState
 from ruvera.server.status import StatusBuilder
 from tests.simulation.election import SimulatedElection
 
@@ -38,8 +39,9 @@ def test_follower_with_a_slow_disk_is_named(election, monkeypatch):
     election.world.run_for(10)
     for status in build_statuses(election):
         if status.server_index != slow_index:
-            [warning] = status.warnings
-            assert warning.code == "lagging_servers"
+            # The other four servers are exactly a quorum.
+            margin_warning, warning = status.warnings
+            assert (margin_warning.code, warning.code) == ("no_margin", "lagging_servers")
             assert warning.message.startswith(f"{election.manifest.servers[slow_index].name}:")
 
 
@@ -55,20 +57,28 @@ def test_cold_start_states_how_many_servers_it_needs(election):
         assert status.live_server_count == 0
 
 
-def test_margin_warning_ends_with_the_result(election):
+def list_warning_codes(node):
+    return [item.code for item in StatusBuilder(node, {}).build_status().warnings]
+
+
+def test_margin_warning_begins_at_the_quorum_and_ends_with_the_result(election):
     leader = election.world.hosts[election.find_leader()]
-
-    def list_warning_codes():
-        return [item.code for item in StatusBuilder(leader.program, {}).build_status().warnings]
-
+    assert "no_margin" not in list_warning_codes(leader.program)
     election.schedule_close(delay_s=20)
-    for offset in (1, 2):
-        election.world.hosts[leader.index - offset].pause()
-    election.world.run_for(5)
-    assert "no_margin" in list_warning_codes()
-    election.world.hosts[leader.index - 1].resume()
-    election.wait_until(lambda: leader.program.context.state.counts, 400, "result")
     election.world.hosts[leader.index - 1].pause()
     election.world.run_for(5)
-    assert len(leader.program.context.replica.live_servers) == 3
-    assert "no_margin" not in list_warning_codes()
+    status = StatusBuilder(leader.program, {}).build_status()
+    assert (status.majority, status.quorum, status.live_server_count) == (3, 4, 4)
+    assert "no_margin" in list_warning_codes(leader.program)
+    election.wait_until(lambda: leader.program.context.state.counts, 400, "result")
+    assert len(leader.program.context.replica.live_servers) == 4
+    assert "no_margin" not in list_warning_codes(leader.program)
+
+
+def test_suspended_server_is_named(election, monkeypatch):
+    monkeypatch.setattr(ElectionState, "suspended_servers", frozenset([2]))
+    for status in build_statuses(election):
+        assert [server.index for server in status.list_servers() if server.is_suspended] == [2]
+        [warning] = status.warnings
+        assert warning.code == "suspended_servers"
+        assert warning.message.startswith(f"{election.manifest.servers[2].name}:")

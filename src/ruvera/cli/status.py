@@ -18,7 +18,7 @@ from ruvera.cli.client_support import (
 from ruvera.client.api import ApiClient
 from ruvera.client.failover import UnreachableError, run_hedged
 from ruvera.election.manifest import Manifest, ServerInfo
-from ruvera.server.api_types import StatusResponse
+from ruvera.server.api_types import CERTIFICATE_BLOCKER_CODES, StatusResponse
 
 BLOCKED_EXIT_STATUS = 3
 _QUORUM_SEARCH_TIMEOUT_S = 5.0
@@ -90,9 +90,9 @@ def _print_conditions(status: StatusResponse) -> None:
 
 
 def _list_blockers(status: StatusResponse) -> list[str]:
-    """Include other servers' expired certificates, so that it does not matter which one answers."""
-    expired = [item.message for item in status.warnings if item.code == "certificate_expired"]
-    return [*status.blockers, *expired]
+    """Include other servers' invalid certificates, so that it does not matter which one answers."""
+    invalid = [item.message for item in status.warnings if item.code in CERTIFICATE_BLOCKER_CODES]
+    return [*status.blockers, *invalid]
 
 
 async def _find_quorum_status(manifest: Manifest) -> StatusResponse | None:
@@ -141,15 +141,15 @@ def _print_servers(manifest: Manifest, status: StatusResponse) -> None:
         f"Versions: {', '.join(f'{name} on {count}' for name, count in version_counts.items())}"
     )
     if not status.has_quorum:
-        # Only a leader with a majority tracks liveness, so no server's state is known.
+        # Only a leader with a quorum tracks liveness, so no server's state is known.
         print_line(
-            f"Quorum:   no; {status.majority} of {status.server_count} servers are required; "
+            f"Quorum:   no; {manifest.quorum} of {status.server_count} servers are required; "
             "check each with --server NAME"
         )
         return
     print_line(
         f"Quorum:   yes; {status.live_server_count} of "
-        f"{status.server_count} servers are live and {status.majority} are required"
+        f"{status.server_count} servers are live and {manifest.quorum} are required"
     )
     for region in status.regions:
         names = [server.name for server in region.servers if not server.is_live]

@@ -8,13 +8,15 @@ from msgspec import Meta
 from ruvera.runtime import Runtime
 from ruvera.serialization import Record, encode
 from ruvera.server.peer_transport import PeerTransport
+from ruvera.server.tls import BrowserCertificate
 
 
 class Announcement(Record, frozen=True, tag="announcement"):
-    """A server's release, and the Unix time at which its browser certificate expires, if any."""
+    """A server's release, and the Unix times between which its browser certificate is valid."""
 
     version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{1,40}\Z")]
-    certificate_expires_at_s: int | None
+    certificate_expires_at_s: int | None = None
+    certificate_starts_at_s: int | None = None
 
 
 class Announcements:
@@ -26,8 +28,9 @@ class Announcements:
         self._version = version("ruvera-tally")
         runtime.subscribe(Announcement, self.by_server.__setitem__)
 
-    def publish_announcement(self, certificate_expires_at_s: int | None) -> None:
+    def publish_announcement(self, certificate: BrowserCertificate | None) -> None:
         """Send this server's announcement to each peer, now and whenever it reconnects."""
-        announcement = Announcement(self._version, certificate_expires_at_s)
+        validity = (certificate.expires_at_s, certificate.starts_at_s) if certificate else ()
+        announcement = Announcement(self._version, *validity)
         self.by_server[self._transport.server_index] = announcement
         self._transport.set_initial_frame(encode(announcement))

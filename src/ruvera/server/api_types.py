@@ -10,6 +10,8 @@ from ruvera.election.result import ElectionResult
 DEFAULT_PAGE_LIMIT = 100
 MAX_PAGE_LIMIT = 1000
 MIN_REFRESH_INTERVAL_S = 5.0
+# The conditions under which browsers reject a server.
+CERTIFICATE_BLOCKER_CODES = ("certificate_expired", "certificate_not_yet_valid")
 
 PhaseName = Literal["key_generation", "open", "closed", "decrypted"]
 PeriodName = Literal["before_opening", "open", "grace", "closed"]
@@ -23,7 +25,7 @@ class ErrorResponse(Struct, frozen=True):
 
 
 class ServerStatus(Struct, frozen=True):
-    """One server as the leader reports it. The last three fields are its own statement."""
+    """One server as the leader reports it. The version and certificate are its own statement."""
 
     index: int
     name: str
@@ -32,6 +34,8 @@ class ServerStatus(Struct, frozen=True):
     version: str | None = None
     certificate_expires_at_s: int | None = None
     is_certificate_expired: bool = False
+    is_certificate_not_yet_valid: bool = False
+    is_suspended: bool = False
 
 
 class RegionStatus(Struct, frozen=True):
@@ -87,6 +91,7 @@ class StatusResponse(Struct, frozen=True):
     queued_device_count: int = 0
     wait_reasons: list[str] = []
     refresh_after_s: float = MIN_REFRESH_INTERVAL_S
+    quorum: int | None = None
 
     def list_servers(self) -> list[ServerStatus]:
         """Return the servers of all regions, in order of index."""

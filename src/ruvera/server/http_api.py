@@ -21,6 +21,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.node import TallyNode
 from ruvera.server import views
 from ruvera.server.api_types import (
+    CERTIFICATE_BLOCKER_CODES,
     DEFAULT_PAGE_LIMIT,
     MAX_PAGE_LIMIT,
     ResultResponse,
@@ -98,9 +99,9 @@ class _Handlers:
 
     async def get_readiness(self, _: web.Request) -> web.Response:
         if not self._get_ready_context().replica.is_live:
-            raise self._build_error(503, "no_quorum", "this server has no contact with a majority")
+            raise self._build_error(503, "no_quorum", "this server has no contact with a quorum")
         for blocker in self._status_builder.build_status().blocker_details:
-            if blocker.code == "certificate_expired":
+            if blocker.code in CERTIFICATE_BLOCKER_CODES:
                 raise ApiError(503, blocker.code, blocker.message)
         # Operators wait for this endpoint before they replace the next disk.
         if not self._node.evidence_repair.is_restored:

@@ -54,7 +54,7 @@ class ServerCollector(Collector):
         context, gateway = self.node.context, self.node.gateway
         missing_count = len(self.node.evidence_repair.missing_clusters)
         yield "leader", "1 on the leader.", context.replica.is_leader
-        yield "closing_quorum", "Servers needed to close.", context.manifest.quorum
+        yield "closing_quorum", "Equal to ruvera_quorum.", context.manifest.quorum
         yield "connected_peers", "Servers with a connection.", self.transport.connected_peer_count
         yield "device_sessions", "Connected devices.", gateway.session_count
         yield "queue_wait_seconds", "Wait of the oldest queued cast.", gateway.get_queue_wait_s()
@@ -77,11 +77,12 @@ def _read_status_gauges(status: StatusResponse) -> Iterator[tuple[str, str, floa
     live_count = status.live_server_count if status.has_quorum else None
     expires_at_s = status.list_servers()[status.server_index].certificate_expires_at_s
     yield "ready", "1 once the server has rejoined and caught up.", status.is_ready
-    yield "has_quorum", "1 while in contact with a leader that has a majority.", status.has_quorum
+    yield "has_quorum", "1 while in contact with a leader that has a quorum.", status.has_quorum
     yield "term", "The current consensus term.", status.term
     yield "blockers", "Conditions that block progress.", len(status.blockers)
     yield "servers", "Servers in the manifest.", status.server_count
-    yield "majority", "Servers needed to store a ballot.", status.majority
+    yield "quorum", "Servers needed to store a ballot, and to close.", status.quorum
+    yield "majority", "Key shares needed to decrypt the total.", status.majority
     yield "live_servers", "Live servers in the current leader's view.", live_count
     yield "ledger_entries", "Committed ledger entries.", status.ledger_size
     yield "stored_ballots", "The public turnout.", status.ballot_count
@@ -96,6 +97,7 @@ def _read_labeled_gauges(
     status: StatusResponse,
 ) -> Iterator[tuple[str, str, str, Mapping[str, float]]]:
     lagging_names = [server.name for server in status.list_servers() if server.is_lagging]
+    suspended_names = [server.name for server in status.list_servers() if server.is_suspended]
     codes = [condition.code for condition in (*status.blocker_details, *status.warnings)]
     yield "amendments", "Accepted amendments.", "kind", status.amendment_counts
     for name, description, label, label_values in (
@@ -104,6 +106,7 @@ def _read_labeled_gauges(
         ("condition", "Each blocker and warning.", "code", codes),
         ("wait_reason", "Why voters wait on this server.", "reason", status.wait_reasons),
         ("lagging_server", "Each server that acknowledges late.", "server", lagging_names),
+        ("suspended_server", "Each server without roles.", "server", suspended_names),
     ):
         yield name, description, label, {value: 1 for value in label_values if value}
 

@@ -125,7 +125,7 @@ async def start_components(
     )
     call_or_abort(node.start)
     announcements = Announcements(runtime, transport)
-    announcements.publish_announcement(certificate.expires_at_s if certificate else None)
+    announcements.publish_announcement(certificate)
     status_builder = StatusBuilder(node, announcements.by_server)
 
     peer_socket, public_socket = (
@@ -155,7 +155,7 @@ def _reload_certificate(
     except InputError as error:
         logger.error("keeping the previous browser certificate: %s", error)
         return
-    announcements.publish_announcement(certificate.expires_at_s)
+    announcements.publish_announcement(certificate)
     logger.info("reloaded the browser certificate")
 
 

@@ -67,6 +67,7 @@ class StatusBuilder:
             server_count=manifest.server_count,
             live_server_count=sum(server.is_live for server in servers),
             majority=manifest.majority,
+            quorum=manifest.quorum,
             has_quorum=replica.is_live,
             regions=list(self._group_by_region(servers)),
             blockers=[blocker.message for blocker in blockers],
@@ -109,18 +110,25 @@ class StatusBuilder:
         live_indexes = set(replica.live_servers if replica.is_live else ())
         slow_indexes = {*replica.lagging_servers, *self._context.liveness.slow_servers}
         lagging_indexes = slow_indexes if replica.is_live else set()
+        suspended_indexes = self._context.state.suspended_servers if replica.is_ready else ()
         servers = []
         for index, server in enumerate(self._context.manifest.servers):
             status = ServerStatus(
-                index, server.name, index in live_indexes, index in lagging_indexes
+                index,
+                server.name,
+                index in live_indexes,
+                index in lagging_indexes,
+                is_suspended=index in suspended_indexes,
             )
             if announcement := self._announcements.get(index):
                 expires_at_s = announcement.certificate_expires_at_s
+                starts_at_s = announcement.certificate_starts_at_s
                 status = replace(
                     status,
                     version=announcement.version,
                     certificate_expires_at_s=expires_at_s,
                     is_certificate_expired=expires_at_s is not None and expires_at_s <= now_s,
+                    is_certificate_not_yet_valid=starts_at_s is not None and now_s < starts_at_s,
                 )
             servers.append(status)
         return servers
@@ -135,48 +143,44 @@ class StatusBuilder:
         for message in self._node.describe_blockers():
             code, required_server_count = self._classify_blocker()
             yield Condition(code, message, required_server_count)
-        if own_status.is_certificate_expired:
-            yield Condition("certificate_expired", _describe_expiry([own_status], "has expired"))
+        yield from _find_invalid_certificates([own_status])
 
     def _classify_blocker(self) -> tuple[str, int | None]:
         manifest, replica = self._context.manifest, self._context.replica
         if not replica.is_live:
-            has_majority = len(replica.live_servers) >= manifest.majority
-            if replica.is_replaying or (replica.leader_index is not None and has_majority):
+            has_quorum = len(replica.live_servers) >= manifest.quorum
+            if replica.is_replaying or (replica.leader_index is not None and has_quorum):
                 return "catching_up", None
             return "no_majority", replica.required_server_count
-        state = self._context.state
-        if state.unconfirmed_recovery is not None:
+        if self._context.state.unconfirmed_recovery is not None:
             return "awaiting_officer", None
-        match state.phase:
+        match self._context.state.phase:
             case Phase.KEY_GENERATION:
-                return "key_generation", compute_opening_quorum(manifest)
+                return "key_generation", max(compute_opening_quorum(manifest), manifest.quorum)
             case Phase.OPEN:
-                return (
-                    "closing",
-                    manifest.quorum if state.is_total_final else manifest.majority,
-                )
+                return "closing", manifest.quorum
             case _:
-                return "decryption", manifest.majority
+                return "decryption", manifest.quorum
 
     def _find_warnings(self, servers: list[ServerStatus]) -> Iterator[Condition]:
-        manifest = self._context.manifest
+        quorum = self._context.manifest.quorum
         live_count = sum(server.is_live for server in servers)
-        closing_quorum = manifest.quorum
-        lacks_margin = live_count == manifest.majority or 0 < live_count < closing_quorum
-        if lacks_margin and self._context.state.phase is not Phase.DECRYPTED:
+        if 0 < live_count <= quorum and self._context.state.phase is not Phase.DECRYPTED:
+            message = f"{live_count} servers are live and {quorum} are required, so restart none"
+            yield Condition("no_margin", message, quorum)
+        if suspended := [server for server in servers if server.is_suspended]:
             message = (
-                f"{live_count} servers are live; voting needs {manifest.majority} and closing "
-                f"needs {closing_quorum}, so restart none of them"
+                f"{_join_names(suspended)}: suspended as lobby and coordinator after failed "
+                "clusters; this ends as other clusters commit, so check the logs only if it lasts"
             )
-            yield Condition("no_margin", message)
+            yield Condition("suspended_servers", message)
         if lagging := [server for server in servers if server.is_lagging]:
             message = f"{_join_names(lagging)}: acknowledgements are late; check disk and network"
             yield Condition("lagging_servers", message)
         if missing_count := len(self._node.evidence_repair.missing_clusters):
             message = (
                 f"no live server has the evidence of {missing_count} subtotals; start the servers "
-                "that are down with their disks, or the record cannot be exported"
+                "that are down with their disks, or the record will lack it"
             )
             yield Condition("evidence_missing", message)
         yield from self._find_certificate_warnings(servers)
@@ -184,24 +188,30 @@ class StatusBuilder:
     def _find_certificate_warnings(self, servers: list[ServerStatus]) -> Iterator[Condition]:
         runtime = self._context.runtime
         threshold_s = runtime.get_wall_time_s() + CERTIFICATE_WARNING_DAYS * 86_400
-        expired, expiring = [], []
-        for server in servers:
-            expires_at_s = server.certificate_expires_at_s
-            if expires_at_s is None or expires_at_s > threshold_s:
-                continue
-            if not server.is_certificate_expired:
-                expiring.append(server)
-            elif server.index != runtime.server_index:
-                expired.append(server)
-        if expired:
-            yield Condition("certificate_expired", _describe_expiry(expired, "has expired"))
-        if expiring:
-            message = _describe_expiry(expiring, f"expires within {CERTIFICATE_WARNING_DAYS} days")
-            yield Condition("certificate_expiring", message)
+        yield from _find_invalid_certificates(
+            [server for server in servers if server.index != runtime.server_index]
+        )
+        if expiring := [
+            server
+            for server in servers
+            if (server.certificate_expires_at_s or inf) <= threshold_s
+            and not server.is_certificate_expired
+        ]:
+            problem = f"expires within {CERTIFICATE_WARNING_DAYS} days; renew it"
+            yield _build_certificate_condition("certificate_expiring", expiring, problem)
 
 
-def _describe_expiry(servers: Iterable[ServerStatus], predicate: str) -> str:
-    return f"{_join_names(servers)}: the browser certificate {predicate}; renew it and send SIGHUP"
+def _find_invalid_certificates(servers: list[ServerStatus]) -> Iterator[Condition]:
+    if expired := [server for server in servers if server.is_certificate_expired]:
+        yield _build_certificate_condition("certificate_expired", expired, "has expired; renew it")
+    if premature := [server for server in servers if server.is_certificate_not_yet_valid]:
+        problem = "is not yet valid; check the clock, or install a valid one"
+        yield _build_certificate_condition("certificate_not_yet_valid", premature, problem)
+
+
+def _build_certificate_condition(code: str, servers: list[ServerStatus], problem: str) -> Condition:
+    message = f"{_join_names(servers)}: the browser certificate {problem} and send SIGHUP"
+    return Condition(code, message)
 
 
 def _join_names(servers: Iterable[ServerStatus]) -> str:

@@ -65,6 +65,7 @@ class BrowserCertificate:
                 f"{self._pinned_name}, for which the manifest pins this server's own certificate"
             )
         self._context, self._names = context, names
+        self.starts_at_s = int(certificate.not_valid_before_utc.timestamp())
         self.expires_at_s = int(certificate.not_valid_after_utc.timestamp())
 
     def select_context(
