@@ -11,13 +11,7 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_confirmation_quorum
 from ruvera.errors import InvariantError
 from ruvera.node.coordinator.dealing import trim_set
 from ruvera.node.lobby.messages import Ticket
-from ruvera.node.lobby.seating import (
-    SeatingPolicy,
-    WaitingVoter,
-    compute_min_size,
-    estimate_longest_wait_s,
-    select_rosters,
-)
+from ruvera.node.lobby.seating import SeatingPolicy, WaitingVoter, select_rosters
 from ruvera.node.timing import verify_ascending
 from tests.support.elections import create_test_election
 
@@ -68,19 +62,6 @@ def test_group_is_split_evenly(voter_count, expected):
     assert list_sizes(create_voters(voter_count), seats_everyone=True) == expected
 
 
-@pytest.mark.parametrize(("wait_s", "expected"), [(59, 20), (60, 12), (149, 12), (150, 10)])
-def test_required_size_falls_with_the_wait(wait_s, expected):
-    options = {"min_size": compute_min_size(wait_s), "seats_everyone": True}
-    assert list_sizes(create_voters(expected), **options) == [expected]
-    assert list_sizes(create_voters(expected - 1), **options) == []
-
-
-@pytest.mark.parametrize(("claim_count", "expected_s"), [(3, 1), (4, 151)])
-def test_three_voters_cannot_overstate_the_wait(claim_count, expected_s):
-    voters = create_voters(claim_count, earlier_wait_ms=150_000) + create_voters(7)
-    assert estimate_longest_wait_s(voters, now_s=1) == expected_s
-
-
 @pytest.mark.parametrize(("arrived_s", "is_selected"), [(0.3, True), (1.1, False)])
 def test_slow_device_overtakes_by_at_most_one_second(arrived_s, is_selected):
     [slow_voter] = create_voters(1, response_time_ms=60_000, arrived_s=arrived_s)
@@ -97,7 +78,7 @@ def test_voter_who_returns_after_a_long_wait_is_not_put_in_the_reserve():
 def test_exposed_voters_are_seated_first_and_with_two_spares():
     exposed = create_voters(30, exposure_count=1)
     [roster] = list_rosters(create_voters(20) + exposed)
-    assert (len(roster), roster[:4]) == (24, exposed[:4])
+    assert (len(roster), roster[:4]) == (22, exposed[:4])
 
 
 def test_no_roster_uses_up_the_companions_of_a_voter_in_a_third_sum():

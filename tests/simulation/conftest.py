@@ -6,6 +6,8 @@ from collections.abc import Iterator
 import pytest
 
 from ruvera.election.manifest import DEFAULT_GRACE_S
+from ruvera.node.lobby.rule import SeatingRule
+from ruvera.node.timing import QUIET_PERIOD_S
 from tests.simulation.election import SimulatedElection
 
 
@@ -19,6 +21,14 @@ def server_count() -> int:
 def grace_s() -> float:
     """The default, which a test overrides by parametrizing `grace_s`."""
     return DEFAULT_GRACE_S
+
+
+@pytest.fixture(params=[0.0, QUIET_PERIOD_S], ids=["no_hold", "hold"])
+def fault_hold_s(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> float:
+    """The lobby's hold after a fault. Without it, a test's timeout bounds the failover alone."""
+    if not request.param:
+        monkeypatch.setattr(SeatingRule, "record_fault", lambda *_: None)
+    return request.param
 
 
 @pytest.fixture

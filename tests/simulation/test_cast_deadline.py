@@ -5,6 +5,7 @@ import pytest
 from ruvera.election.entries import ClusterAborted
 from ruvera.ledger.state import ElectionState
 from ruvera.node.coordinator.confirming import Confirming
+from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE
 from ruvera.protocol.device import Device
 from ruvera.protocol.outcome import Outcome
 from ruvera.simulator.behaviors import DEVICE_CLASSES
@@ -57,7 +58,7 @@ def test_falsely_reported_voter_does_not_repeat_an_invalid_dealers_penalty(
         election.wait_until(lambda: list_reports(election), 30, "dissolve")
     # Both penalties end together, so the two voters share the next roster.
     election.world.run_for(160)
-    election.add_devices(20)
+    election.add_devices(ROSTER_SIZE + RESERVE_COUNT)
     wait_for_receipts(election, [honest_device], timeout_s=30)
     # No earlier root lobby shortens the new penalty of the dealer.
     assert list_reports(election) == [(0, 1), (1,)]

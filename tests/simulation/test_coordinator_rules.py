@@ -157,11 +157,15 @@ def test_server_that_claims_every_member_cannot_disturb_the_cluster(election, fr
     assert all(device.has_receipt for device in devices)
 
 
-def test_voter_whose_invalid_ballot_a_gateway_passed_on_is_reported(election, monkeypatch):
+def test_voter_whose_invalid_ballot_a_gateway_passed_on_is_reported(
+    election, monkeypatch, fault_hold_s
+):
     monkeypatch.setattr("ruvera.node.gateway.admission.verify_new_join", lambda *_: None)
     election.add_devices(1, behavior="invalid_ballot")
-    wait_for_receipts(election, election.add_devices(20), timeout_s=20)
-    assert [entry.reported_voters for entry in list_entries(election, ClusterAborted)] == [(0,)]
+    wait_for_receipts(election, election.add_devices(20), timeout_s=20 + 2 * fault_hold_s)
+    # A report may be false, so the voter gets a second attempt if its backoff ends within the hold.
+    expected = [(0,), (0,)] if fault_hold_s else [(0,)]
+    assert [entry.reported_voters for entry in list_entries(election, ClusterAborted)] == expected
 
 
 def test_forged_roster_copy_does_not_stop_a_successor(election):
@@ -171,13 +175,13 @@ def test_forged_roster_copy_does_not_stop_a_successor(election):
     election.wait_until(lambda: list_entries(election, ClusterAborted), 25, "abort")
 
 
-def test_live_coordinator_that_withholds_its_round_is_replaced(election, monkeypatch):
+def test_live_coordinator_that_withholds_its_round_is_replaced(election, monkeypatch, fault_hold_s):
     devices = election.add_devices(20, rtt_ms=300)
     cluster_id, coordinator = wait_for_cluster(election)
     cluster_round = election.world.hosts[coordinator].program.coordinator.rounds[cluster_id]
     cluster_round.stage = RoundStage(cluster_round)
     monkeypatch.setattr(cluster_round, "check_timers", lambda: None)
-    wait_for_receipts(election, devices, timeout_s=90)
+    wait_for_receipts(election, devices, timeout_s=90 + fault_hold_s)
     assert len(list_entries(election, ClusterReassigned)) == 1
     assert election.list_exposed_voters() == []
 

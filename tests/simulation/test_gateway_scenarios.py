@@ -11,6 +11,7 @@ from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.routing import Envelope
+from ruvera.node.timing import ROOT_TURN_S
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.protocol.digests import compute_join_id
@@ -53,7 +54,7 @@ def test_page_stays_open_for_twelve_minutes_on_one_connection_with_few_frames(el
 
 
 @pytest.mark.parametrize("action", ["kill", "power_loss", "partition"])
-def test_open_pages_cast_after_the_loss_of_their_gateway(election, action):
+def test_open_pages_cast_after_the_loss_of_their_gateway(election, action, fault_hold_s):
     host = select_follower(election)
     devices = election.add_devices(25, reading_s=20, region=host.region, rtt_ms=70)
     election.world.run_for(10)
@@ -64,7 +65,7 @@ def test_open_pages_cast_after_the_loss_of_their_gateway(election, action):
         assert host.program.gateway.session_count == 0
     else:
         election.crash_server(host.index, is_power_loss=action == "power_loss")
-    wait_for_receipts(election, devices, timeout_s=20)
+    wait_for_receipts(election, devices, timeout_s=20 + fault_hold_s)
 
 
 @pytest.mark.parametrize("grace_s", [10])
@@ -411,7 +412,7 @@ def test_gateway_without_any_route_to_the_lobby_sends_its_voters_elsewhere(elect
 
 
 def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewhere(
-    election, monkeypatch
+    election, monkeypatch, fault_hold_s
 ):
     world, host = election.world, select_follower(election)
     coordinator = 4 if election.find_leader() == 0 else 0
@@ -421,7 +422,9 @@ def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewher
     world.run_until(lambda: deals, 30, poll_interval_s=0.001)
     world.block_links([coordinator], [host.index])
     world.message_filters.append(lambda *arguments: not isinstance(arguments[2], Envelope))
-    wait_for_receipts(election, devices, timeout_s=30)
+    # During the hold, the root lobby may move to the server that the gateway cannot reach.
+    timeout_s = 30 + fault_hold_s + (ROOT_TURN_S if fault_hold_s else 0)
+    wait_for_receipts(election, devices, timeout_s)
     assert election.list_exposed_voters() == []
 
 

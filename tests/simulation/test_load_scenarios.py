@@ -14,7 +14,8 @@ from tests.simulation.final_checks import finish_election, wait_for_receipts
 
 @pytest.fixture
 def local_clusters(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Let the small regions of a test election use local clusters."""
+    """Let the small regions of a test election use local clusters, at a far lower total rate."""
+    monkeypatch.setattr(placement, "ROOT_TICKET_RATE", 0)
     monkeypatch.setattr(placement, "MIN_LOCAL_REGION_SIZE", 1)
 
 
@@ -90,8 +91,12 @@ def test_busy_gateway_is_local_only_in_a_region_of_three_or_more_servers(
 @pytest.mark.parametrize("server_count", [16])
 @pytest.mark.parametrize(("is_surging", "expected"), [(False, [0, 1, 2, 3]), (True, [2, 2, 3, 3])])
 def test_busiest_region_attests_for_no_other_region_in_a_surge(
-    election: SimulatedElection, is_surging: bool, expected: list[int]
+    election: SimulatedElection,
+    monkeypatch: pytest.MonkeyPatch,
+    is_surging: bool,
+    expected: list[int],
 ) -> None:
+    monkeypatch.setattr(placement, "ROOT_TICKET_RATE", 0)  # Region 0 coordinates its own voters.
     roles = election.world.hosts[1].program.placement
     wait_for_receipts(election, election.add_devices(60, spread_s=1, region=0))
     roles.is_surging = lambda: is_surging

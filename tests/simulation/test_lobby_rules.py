@@ -1,4 +1,4 @@
-"""The lobby's four rules, with the production servers and client. Times are virtual."""
+"""The lobby's rule, with the production servers and client. Times are virtual."""
 
 import pytest
 from msgspec.structs import replace
@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from ruvera.election.entries import ClusterAborted, ClusterOpened
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
-from ruvera.node.lobby.reserve import WaitReason
-from ruvera.node.timing import QUIET_PERIOD_S
+from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE, LobbyWaitReason
+from ruvera.node.timing import MAX_HOLD_AGE_S, QUIET_PERIOD_S
 from ruvera.protocol.frames import Present, Waiting
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
@@ -56,23 +56,23 @@ def compute_max_latency_s(devices):
 
 
 @pytest.mark.parametrize("voter_count", [20, 35, 40, 44, 59, 65, 90])
-def test_burst_has_receipts_within_ten_seconds(election, voter_count):
+def test_burst_has_receipts_within_eleven_seconds(election, voter_count):
     devices = election.add_devices(voter_count, spread_s=1)
     election.add_devices(1, spread_s=1, vanish_at=2 / 8)
-    wait_for_receipts(election, devices, timeout_s=10)
-    assert min(list_roster_sizes(election)) >= 20
+    wait_for_receipts(election, devices, timeout_s=11)
+    assert min(list_roster_sizes(election)) >= RESERVE_COUNT
 
 
-def test_repeated_bursts_are_not_taken_for_steady_traffic(election):
+def test_repeated_bursts_have_receipts_within_eleven_seconds(election):
     for voter_count in 2 * [40, 44, 65, 90]:
-        wait_for_receipts(election, election.add_devices(voter_count, spread_s=1), timeout_s=10)
+        wait_for_receipts(election, election.add_devices(voter_count, spread_s=1), timeout_s=11)
         election.world.run_for(3)
 
 
-def test_two_hundred_voters_a_minute_have_receipts_within_ten_seconds(election):
+def test_two_hundred_voters_a_minute_have_receipts_within_one_roster_and_the_reserve(election):
     devices = add_steady_traffic(election, 260, interval_s=0.3)[160:220]
     wait_for_receipts(election, devices)
-    assert compute_max_latency_s(devices) < 10
+    assert compute_max_latency_s(devices) < 0.3 * (ROSTER_SIZE + RESERVE_COUNT) + 1
 
 
 def test_slow_devices_of_all_regions_share_one_roster(election):
@@ -103,37 +103,40 @@ def test_end_of_heavy_traffic_strands_nobody(election, voter_count):
 
 def test_slow_lobbies_hand_their_voters_to_one_root(election):
     for region in range(4):
-        election.add_devices(4, region=region, rtt_ms=70)
+        election.add_devices(2, region=region, rtt_ms=70)
     election.world.run_for(1)
-    assert max(node.lobby.voter_count for node in election.world.list_programs()) == 16
-    assert list_wait_reasons(election) == [WaitReason.TOO_FEW_VOTERS]
+    assert max(node.lobby.voter_count for node in election.world.list_programs()) == 8
+    assert list_wait_reasons(election) == [LobbyWaitReason.TOO_FEW_VOTERS]
     election.add_devices(4, rtt_ms=70)
     election.world.run_for(1)
-    assert list_wait_reasons(election) == [WaitReason.RECENT_ARRIVAL]
+    assert list_wait_reasons(election) == [LobbyWaitReason.RECENT_ARRIVAL]
     wait_for_receipts(election, election.devices, timeout_s=6)
     assert list_wait_reasons(election) == []
 
 
-@pytest.mark.parametrize(("voter_count", "expected_s"), [(19, 60), (12, 60), (10, 150)])
-def test_small_group_is_seated_after_its_wait(election, voter_count, expected_s):
+@pytest.mark.parametrize("voter_count", [10, 12, 19])
+def test_small_group_is_seated_after_the_shortest_hold(election, voter_count):
     devices = election.add_devices(voter_count, rtt_ms=70)
     wait_for_receipts(election, devices)
-    assert expected_s < compute_max_latency_s(devices) < expected_s + 3
+    assert 5 < compute_max_latency_s(devices) < 7
 
 
-def test_three_liars_cannot_force_a_small_roster(election):
-    election.add_devices(9, rtt_ms=70)
+def test_overstated_waits_form_no_roster_of_fewer_than_ten(election):
+    election.add_devices(6, rtt_ms=70)
     for voter_index in (100, 101, 102):
-        send_hello(election, voter_index, earlier_wait_ms=200_000)
-    election.world.run_for(10)
-    assert max(node.lobby.voter_count for node in election.world.list_programs()) == 12
+        send_hello(election, voter_index, earlier_wait_ms=262_000)
+    election.world.run_for(4)
+    assert max(node.lobby.voter_count for node in election.world.list_programs()) == 9
     assert list_roster_sizes(election) == []
 
 
 def test_reload_does_not_restart_the_wait_of_a_single_voter(election):
-    reload_page(election, 100, duration_s=60)
-    devices = election.add_devices(1, voter_index=100) + election.add_devices(11)
-    wait_for_receipts(election, devices, timeout_s=10)
+    reload_page(election, 100, duration_s=200)
+    devices = election.add_devices(1, voter_index=100, rtt_ms=70)
+    for _ in range(15):  # Each ticket raises the hold.
+        election.add_devices(1, rtt_ms=70)
+        election.world.run_for(4)
+    wait_for_receipts(election, devices, timeout_s=3)
 
 
 def test_reloading_voter_does_not_hold_the_reserve(election):
@@ -143,10 +146,14 @@ def test_reloading_voter_does_not_hold_the_reserve(election):
 
 
 def test_dissolve_does_not_restart_the_wait(election):
-    devices = election.add_devices(12, rtt_ms=70)
-    election.world.run_for(55)
-    election.add_devices(4, vanish_at=2 / 8)
-    wait_for_receipts(election, devices, timeout_s=30)
+    devices = election.add_devices(9, rtt_ms=70)
+    election.world.run_for(125)
+    devices += election.add_devices(3, rtt_ms=70)
+    election.world.run_for(134)
+    election.add_devices(4, vanish_at=2 / 8, rtt_ms=70)
+    wait_for_receipts(election, devices)
+    # Line 5 forms both rosters, and the second one without the hold after the dissolve.
+    assert MAX_HOLD_AGE_S < compute_max_latency_s(devices) < MAX_HOLD_AGE_S + QUIET_PERIOD_S
     [abort] = list_entries(election, ClusterAborted)
     assert abort.dissolve_proof is not None
 
@@ -169,12 +176,10 @@ def test_reported_voter_joins_the_reserve_only_if_a_retry_fits(election, monkeyp
 @pytest.mark.parametrize("delay_s", [0.8, 1.9])
 def test_voters_of_a_lost_roster_are_seated_with_the_reserve(election, delay_s):
     starts = record_messages(election, StartCluster, should_drop=lambda _: len(starts) == 1)
-    election.add_devices(15, rtt_ms=70)
-    election.world.run_for(10)
-    election.add_devices(5, rtt_ms=70)
+    election.add_devices(ROSTER_SIZE + RESERVE_COUNT, rtt_ms=70)
     election.world.run_for(delay_s)
-    election.add_devices(20, rtt_ms=70)
-    wait_for_receipts(election, election.devices, timeout_s=10)
+    election.add_devices(5, rtt_ms=70)
+    wait_for_receipts(election, election.devices, timeout_s=5 + QUIET_PERIOD_S)
 
 
 def test_reserve_waits_for_the_close_and_the_quiet_period(election):
@@ -182,19 +187,19 @@ def test_reserve_waits_for_the_close_and_the_quiet_period(election):
     election.add_devices(45, rtt_ms=70)
     election.world.run_for(50)
     assert list_roster_sizes(election) == [20]
-    assert list_wait_reasons(election) == [WaitReason.BEFORE_CLOSE]
+    assert list_wait_reasons(election) == [LobbyWaitReason.BEFORE_CLOSE]
     for delay_s in (QUIET_PERIOD_S - 1, 2 * QUIET_PERIOD_S - 2):
         election.add_devices(1, reading_s=5 + delay_s, rtt_ms=70)
-    wait_for_receipts(election, election.devices, timeout_s=5 + 3 * QUIET_PERIOD_S)
+    wait_for_receipts(election, election.devices, timeout_s=5 + 6 * QUIET_PERIOD_S)
     assert list_roster_sizes(election) == [20, 27]
     finish_election(election)
 
 
-def test_reserve_grows_with_the_traffic(election):
+def test_last_minute_is_no_slower_than_the_others(election):
     election.schedule_close(delay_s=20)
     devices = election.add_devices(400, spread_s=4, rtt_ms=70)
-    election.world.run_for(19)
-    assert 50 <= sum(not device.has_receipt for device in devices) < 70
+    election.world.run_for(6)
+    assert sum(not device.has_receipt for device in devices) < ROSTER_SIZE + RESERVE_COUNT
 
 
 def test_reserve_waits_for_the_members_of_an_open_cluster(election):
@@ -204,8 +209,9 @@ def test_reserve_waits_for_the_members_of_an_open_cluster(election):
     election.world.run_for(1)
     devices += election.add_devices(20, rtt_ms=70)
     election.world.run_for(2 + QUIET_PERIOD_S + 2)
-    assert list_wait_reasons(election) == [WaitReason.OPEN_CLUSTER]
-    wait_for_receipts(election, devices, timeout_s=10 + QUIET_PERIOD_S)
+    assert list_wait_reasons(election) == [LobbyWaitReason.OPEN_CLUSTER]
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 20, "abort")
+    wait_for_receipts(election, devices, timeout_s=2 + QUIET_PERIOD_S)
     finish_election(election)
 
 
@@ -235,13 +241,12 @@ def test_quiet_period_restarts_after_an_outage(election):
     wait_for_receipts(election, election.devices, timeout_s=15)
 
 
-def test_reserve_is_seated_before_a_wait_nears_five_minutes(election):
-    election.schedule_close(delay_s=55)
-    devices = election.add_devices(12, rtt_ms=70)
-    for index in range(16):
-        election.add_devices(1, reading_s=60 + 15 * index, rtt_ms=70)
+@pytest.mark.parametrize(("voter_count", "expected"), [(19, [19]), (25, [13, 12])])
+def test_oldest_voters_are_seated_before_a_cast_times_out(election, voter_count, expected):
+    devices = add_steady_traffic(election, voter_count, interval_s=250 / voter_count)
     wait_for_receipts(election, devices)
-    assert 240 < compute_max_latency_s(devices) < 250
+    assert MAX_HOLD_AGE_S < compute_max_latency_s(devices) < MAX_HOLD_AGE_S + 2
+    assert list_roster_sizes(election) == expected
 
 
 @pytest.mark.parametrize(("grace_s", "remaining_s"), [(5, 4), (60, 15), (60, 1)])

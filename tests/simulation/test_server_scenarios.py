@@ -8,6 +8,7 @@ from ruvera.consensus.messages import Submit
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lobby.messages import StartCluster
+from ruvera.node.timing import QUIET_PERIOD_S
 from ruvera.protocol.frames import decode_device_frame, decode_server_frame
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import Record
@@ -87,13 +88,17 @@ def test_thirty_voters_get_receipts_unexposed_when_their_coordinator_fails(
 
 @pytest.mark.parametrize("step", STEPS[:3], ids=str)
 @pytest.mark.parametrize("server_count", [8])
-def test_devices_that_fail_over_do_not_delay_receipts_beyond_ten_seconds(
+def test_devices_that_fail_over_are_back_within_nine_seconds_and_share_a_roster(
     election: SimulatedElection, step: tuple[str, int]
 ) -> None:
     hosts = election.world.hosts
     devices = election.add_devices(22, rtt_ms=70) + election.add_devices(8, region=0, rtt_ms=500)
     coordinator = hosts[inject_fault_at_step(election, step, lambda index: hosts[index].pause())]
-    wait_for_receipts(election, devices, timeout_s=10)
+    election.world.run_for(9)
+    waiting_count = max(node.lobby.voter_count for node in election.list_honest_nodes())
+    assert waiting_count + election.get_state().ballot_count == len(devices)
+    wait_for_receipts(election, devices, timeout_s=QUIET_PERIOD_S)
+    assert len(election.ledger.subtotals) == 1
     coordinator.resume()
     finish_election(election)
 
@@ -118,7 +123,7 @@ def test_thirty_voters_get_receipts_when_only_one_gateway_got_their_roster(
 
     world.message_filters.append(filter_message)
     devices = election.add_devices(6, region=gateway) + election.add_devices(24, region=3)
-    wait_for_receipts(election, devices, timeout_s=30)
+    wait_for_receipts(election, devices, timeout_s=25 + QUIET_PERIOD_S)
     assert election.list_exposed_voters() == []
     world.message_filters.remove(filter_message)
     world.hosts[coordinators[0]].start()
@@ -127,12 +132,13 @@ def test_thirty_voters_get_receipts_when_only_one_gateway_got_their_roster(
 
 def test_stalled_cluster_is_aborted_early_while_other_voters_arrive(
     election: SimulatedElection,
+    fault_hold_s: float,
 ) -> None:
     election.add_devices(12, vanish_at=5 / 8, rtt_ms=70)  # They confirm but never release.
     survivors = election.add_devices(12, rtt_ms=70)
     election.wait_until(lambda: election.get_state().open_clusters, 30, "open cluster")
     election.add_devices(200, spread_s=25, rtt_ms=70)
-    wait_for_receipts(election, survivors, timeout_s=35)
+    wait_for_receipts(election, survivors, timeout_s=35 + fault_hold_s)
     finish_election(election)
 
 

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterReassigned
+from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
@@ -78,8 +79,9 @@ def test_device_resumes_from_its_stored_state_after_any_frame(
         election.add_devices(1, vanish_at=vanish_at, return_after_s=return_after_s)
     election.add_devices(24)
     election.world.run_for(45)
-    election.add_devices(20)
-    wait_for_receipts(election, election.devices, timeout_s=20)
+    election.add_devices(ROSTER_SIZE + RESERVE_COUNT)
+    wait_for_receipts(election, election.devices[:32], timeout_s=20)
+    wait_for_receipts(election, election.devices)
     finish_election(election)
 
 

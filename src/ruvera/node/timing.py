@@ -35,13 +35,12 @@ QUIET_PERIOD_S = MAX_RECONNECT_DELAY_S + DEVICE_TIMEOUT_S
 # The root lobby moves after this time, so a server that ignores tickets only delays them.
 ROOT_TURN_S = QUIET_PERIOD_S + DEVICE_TIMEOUT_S
 ROUND_TIMEOUT_S = CAST_DEADLINE_S / 5
-# After these waits, a roster needs only 12 and 10 members.
-SMALL_ROSTER_WAIT_S = CAST_DEADLINE_S / 5
-MIN_ROSTER_WAIT_S = CAST_DEADLINE_S / 2
-# A voter whom the lobby seats after this wait still has time for a whole round.
-MAX_RESERVE_WAIT_S = CAST_DEADLINE_S - ROUND_TIMEOUT_S
+# A cluster that forms this long before the close may still send its members back in the grace.
+CLOSING_PERIOD_S = ROUND_TIMEOUT_S
 # After this wait, a gateway tells a voter without a seat to vote again.
 LOBBY_TIMEOUT_S = CAST_DEADLINE_S - ROUND_TIMEOUT_S / 2
+# The root lobby seats a cast of this age, so that its roster precedes the gateway's timeout.
+MAX_HOLD_AGE_S = LOBBY_TIMEOUT_S - DEVICE_TIMEOUT_S
 
 
 def verify_ascending(*durations_s: float) -> None:
@@ -65,9 +64,8 @@ verify_ascending(
     DEVICE_TIMEOUT_S,
     QUIET_PERIOD_S,
     ROOT_TURN_S,
-    SMALL_ROSTER_WAIT_S,
-    MIN_ROSTER_WAIT_S,
-    MAX_RESERVE_WAIT_S,
+    CLOSING_PERIOD_S,
+    MAX_HOLD_AGE_S,
     LOBBY_TIMEOUT_S,
     CAST_DEADLINE_S,
 )

@@ -10,7 +10,7 @@ from ruvera.election.limits import compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, RosterRequest
-from ruvera.node.lobby.seating import SPARE_COUNT
+from ruvera.node.lobby.rule import SPARE_COUNT
 from ruvera.node.timing import TICKET_REFRESH_INTERVAL_S
 from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.roster import verify_roster_frame

@@ -1,30 +1,32 @@
-"""The lobby: it groups waiting voters into rosters by the rules of docs/lobby-and-close.md."""
+"""The lobby: it applies the rule of docs/lobby-and-close.md to the tickets on this server."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
+from math import inf
 
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterAborted, ClusterOpened, Entry, Verdict
-from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
+from ruvera.election.exposure import compute_required_unexposed
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock, Period
+from ruvera.node.lobby.cluster_watch import ClusterWatch
+from ruvera.node.lobby.fault_watch import FaultWatch
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.reserve import Reserve, WaitReason
+from ruvera.node.lobby.rule import HOLD_FACTOR, RESERVE_COUNT, LobbyWaitReason, SeatingRule
 from ruvera.node.lobby.seating import (
-    MAX_ABSENCE_COUNT,
-    USUAL_ROSTER_SIZE,
     SeatingPolicy,
     WaitingVoter,
     batch_slow_voters,
-    compute_min_size,
-    estimate_longest_wait_s,
     select_rosters,
 )
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.runtime import call_periodically
 
+MAX_COMPANION_COUNT = 4 * MAX_CLUSTER_SIZE
+# No honest root's hold is longer.
+MAX_HOLD_S = HOLD_FACTOR * timing.LOBBY_TIMEOUT_S
 # A report may be false, so the reserve is seated in the grace with the voters who have a single
 # report. The limit bounds the dissolves that real dealers of invalid shares can cause.
 MAX_GRACE_DISSOLVE_COUNT = 2
@@ -38,20 +40,16 @@ class Lobby:
         self._runtime = context.runtime
         self._placement = placement
         self._clock = clock
+        self._rule = SeatingRule()
         self._pool = TicketPool(context, self._is_root)
-        self._reserve = Reserve(clock, placement.traffic)
-        # The time and coordinator of each roster whose ClusterOpened is not committed, by voter.
-        self._seated: dict[int, tuple[float, int]] = {}
-        self._wait_reason = WaitReason.TOO_FEW_VOTERS
+        self._clusters = ClusterWatch(context, self._record_fault)
+        self._faults = FaultWatch(context, placement, self._record_fault)
+        self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS
         # The number of tickets at which a roster may be possible before the next tick.
         self._trigger_count = 0
-        self._ballot_count = 0
-        self._next_watch_s = 0.0
-        self._root = context.runtime.server_index
-        self._live_server_count = 0
-        self._grace_dissolve_count = 0
+        self._was_root = False
+        self._last_non_root_s = -inf
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
-        context.machine.subscribe(self._handle_entry)
 
     @property
     def voter_count(self) -> int:
@@ -59,7 +57,7 @@ class Lobby:
         return len(self._pool.voters)
 
     @property
-    def wait_reason(self) -> WaitReason | None:
+    def wait_reason(self) -> LobbyWaitReason | None:
         """Why those voters wait, or None if there are none."""
         return self._wait_reason if self._pool.voters else None
 
@@ -75,160 +73,180 @@ class Lobby:
             return
         now_s = self._runtime.get_monotonic_s()
         for ticket in message.tickets:
-            if ticket.voter_index in self._seated:
-                continue
-            voter = self._pool.add_ticket(sender, ticket, now_s)
-            if voter is not None:
-                self._record_arrival(voter, now_s)
-        # A root can form any roster in its own turn, so it gains nothing by overstating a wait.
-        if sender in (self._placement.get_previous_root(), self._placement.get_root_lobby()):
+            if not self._clusters.has_seat(ticket.voter_index):
+                self._pool.add_ticket(sender, ticket, now_s)
+        # A root can form or delay any roster in its own turn, so its statements are accepted.
+        roots = self._placement.get_previous_root(), self._placement.get_root_lobby()
+        if message.lobby_waits_ms and sender in roots:
             for ticket, wait_ms in zip(message.tickets, message.lobby_waits_ms, strict=False):
                 self._pool.backdate_arrival(ticket.voter_index, now_s - wait_ms / 1000)
-        if self.voter_count >= self._trigger_count and self._context.is_voting_live:
+            self._update_close_times(now_s)
+            self._rule.raise_hold(now_s, now_s + min(message.hold_ms / 1000, MAX_HOLD_S))
+        if self.voter_count >= self._trigger_count and self._faults.check_ledger(now_s):
             self._pool.remove_stale_tickets(now_s)
-            self._form_rosters(now_s)
-
-    def _record_arrival(self, voter: WaitingVoter, now_s: float) -> None:
-        if self.voter_count <= MIN_SET_SIZE:
-            # A return restarts the quiet period only while no roster is possible anyway.
-            self._reserve.record_return(voter.joined_s)
-        if voter.first_arrived_s == now_s:
-            self._reserve.record_arrival(voter.joined_s, voter.claimed_cast_s)
-
-    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if isinstance(entry, ClusterAborted) and entry.dissolve_proof and verdict.is_dissolved:
-            self._reserve.record_dissolve(len(entry.dissolve_proof.keys.signing_keys))
-            if entry.reported_voters and self._context.state.grace_started_index is not None:
-                self._grace_dissolve_count += 1
-        if self._seated and isinstance(entry, ClusterOpened):
-            for voter_index in entry.voter_indexes:
-                self._seated.pop(voter_index, None)
+            self._seat_voters(now_s)
 
     def _handle_tick(self) -> None:
-        context, now_s = self._context, self._runtime.get_monotonic_s()
-        if has_backlog := context.liveness.detect_backlog():
+        now_s = self._runtime.get_monotonic_s()
+        if self._context.liveness.detect_backlog():
             self._pool.voters.clear()
         self._pool.remove_stale_tickets(now_s)
+        self._clusters.check_timers(now_s)
         if self._pool.expire_penalties(now_s):
-            self._reserve.record_arrival(now_s)
-        self._watch_clusters(now_s)
-        if has_backlog or not context.is_voting_live:
-            self._reserve.record_arrival(now_s)
-            self._wait_reason = WaitReason.LEDGER_DOWN
-        elif self._pool.voters:
-            self._form_rosters(now_s)
-            if not self._is_root():
-                self._hand_over_if_due(now_s)
+            self._record_fault()  # The other members of the failed cluster are about to follow.
+        if not self._faults.check_ledger(now_s):
+            self._wait_reason = LobbyWaitReason.LEDGER_DOWN
+            return
+        if self._pool.voters:
+            self._seat_voters(now_s)
+        self._was_root = self._is_root()
+        if not self._was_root:
+            self._last_non_root_s = now_s
+            self._hand_over_voters(self._list_due_voters(now_s), now_s)
 
-    def _watch_clusters(self, now_s: float) -> None:
-        state = self._context.state
-        if self._ballot_count != state.ballot_count:
-            self._ballot_count = state.ballot_count
-            self._pool.forget_departed_voters()
-        # An idle lobby watches too, because it may be the next root.
-        if self._pool.voters or now_s >= self._next_watch_s:
-            self._next_watch_s = now_s + timing.PEER_TIMEOUT_S
-            self._reserve.watch_clusters(state.open_clusters, now_s)
-        if self._seated or not self._is_root():
-            self._reserve.record_pending_voters(now_s)
-        live_servers = self._context.replica.live_servers
-        if self._root not in live_servers:
-            self._reserve.record_arrival(now_s)  # Its tickets and its devices are on their way.
-        elif len(live_servers) < self._live_server_count:
-            self._reserve.record_gateway_failure(now_s)
-        self._live_server_count = len(live_servers)
-        self._root = self._placement.get_root_lobby()
-        for voter_index, (seated_s, coordinator) in list(self._seated.items()):
-            if now_s - seated_s >= timing.ROSTER_TIMEOUT_S:
-                del self._seated[voter_index]
-                self._reserve.record_arrival(now_s)
-            elif now_s - seated_s >= timing.PROBE_DELAY_S:
-                self._context.liveness.probe_server(coordinator)
+    def _record_fault(self) -> None:
+        if self._clock.period is not Period.BEFORE_OPENING:
+            now_s = self._runtime.get_monotonic_s()
+            self._update_close_times(now_s)
+            self._rule.record_fault(now_s)
 
-    def _hand_over_if_due(self, now_s: float) -> None:
-        voters, root = list(self._pool.voters.values()), self._placement.get_root_lobby()
-        oldest_s = now_s - self._placement.get_handover_delay_s()
-        if all(voter.arrived_s > oldest_s for voter in voters):
-            voters = [voter for voter in voters if voter.is_slow]
-        if voters:
-            tickets = tuple(
-                replace(voter.ticket, waited_ms=_convert_wait_to_ms(now_s - voter.joined_s))
-                for voter in voters
-            )
-            waits_ms = tuple(_convert_wait_to_ms(now_s - voter.first_arrived_s) for voter in voters)
-            for ticket in tickets:
-                del self._pool.voters[ticket.voter_index]
-            self._runtime.send(root, SubmitTickets(tickets, waits_ms))
-            self._context.liveness.probe_server(root)
+    def _update_close_times(self, now_s: float) -> None:
+        rule = self._rule
+        rule.closes_at_s = now_s + self._clock.get_time_until_close_s()
+        rule.grace_ends_at_s = max(now_s, rule.closes_at_s) + self._clock.get_remaining_grace_s()
 
-    def _form_rosters(self, now_s: float) -> None:
-        reliable = [voter for voter in self._pool.voters.values() if voter.is_reliable]
-        # A smaller roster would not help an exposed voter, who needs more companions.
-        unexposed = [voter for voter in reliable if not voter.exposure_count]
-        wait_s = estimate_longest_wait_s(unexposed, now_s)
-        is_root, period = self._is_root(), self._clock.period
-        min_size = MIN_SET_SIZE if period is Period.GRACE else compute_min_size(wait_s)
-        size = self._placement.get_roster_size()
-        if len(reliable) >= size:
-            self._placement.traffic.detect_burst(now_s - reliable[len(reliable) // 2].arrived_s)
-        reserve_count = self._reserve.compute_count(reliable, is_root, wait_s)
-        if not is_root and self._placement.is_surging():
-            reserve_count = 0  # The many partly filled lobbies of a surge are a reserve together.
-        if len(reliable) < min_size or period is Period.CLOSED:
-            self._wait_reason = WaitReason.TOO_FEW_VOTERS
-        elif reason := (
-            self._reserve.find_wait_reason(reliable, now_s)
-            if is_root
-            else WaitReason.TOO_FEW_VOTERS
-        ):
-            self._wait_reason = reason
-            candidates = self._list_candidates(now_s, max_report_count=0)
-            if self._placement.traffic.is_heavy():
-                candidates = batch_slow_voters(candidates, now_s)
-            self._start_clusters(candidates, SeatingPolicy(size, reserve_count), is_last=False)
+    def _seat_voters(self, now_s: float) -> None:
+        self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS
+        if self._clock.period is Period.CLOSED:
+            return
+        size, reserve_count = self._placement.get_roster_size(), 0
+        if self._is_root():
+            reserve_count = self._apply_rule(now_s, size)
+        elif self._was_root:
+            self._hand_over_voters(list(self._pool.voters.values()), now_s)
         else:
-            self._wait_reason = WaitReason.TOO_FEW_UNEXPOSED
-            is_last = self._reserve.is_closing(wait_s) or not self._placement.traffic.is_steady()
-            self._seat_everyone(now_s, min_size, is_last or min_size < USUAL_ROSTER_SIZE)
+            # Unless the traffic is heavy, the root has no reserve for this lobby's remainder.
+            reserve_count = 0 if self._placement.traffic.is_heavy() else RESERVE_COUNT
+            self._seat_oldest(now_s, size, reserve_count)
         self._trigger_count = size + reserve_count
         if self.voter_count >= 2 * self._trigger_count:
             # Most of these voters cannot be seated, and each new ticket would scan them all.
             self._trigger_count += self.voter_count
 
-    def _seat_everyone(self, now_s: float, min_size: int, is_last: bool) -> None:
+    def _apply_rule(self, now_s: float, size: int) -> int:
+        """Seat the root's voters, and return the size of its reserve."""
+        rule, voters = self._rule, self._list_reliable_voters()
+        self._update_close_times(now_s)
+        # Until the previous root's handover has arrived, its tickets seem to be new or absent.
+        has_all_tickets = now_s - self._last_non_root_s >= timing.HANDOVER_DELAY_S
+        if voters and has_all_tickets:
+            # A voter who returns does not show that traffic is slow, so the longest wait is taken
+            # at the newest voter's cast. An exposed voter's wait is for companions.
+            newest = max(voters, key=lambda voter: voter.first_arrived_s)
+            arrivals_s = (voter.first_arrived_s for voter in voters if not voter.exposure_count)
+            rule.record_ticket(newest.first_arrived_s, newest.cast_s - min(arrivals_s, default=inf))
+
+        reserve_count = rule.compute_reserve_count(self._count_companions(voters, now_s))
+        self._seat_oldest(now_s, size, reserve_count)
+        if not has_all_tickets:
+            return reserve_count
+
+        voters = sorted(self._list_reliable_voters(), key=lambda voter: voter.cast_s)
+        # Casts grow old together in an outage, and must not be split while their devices return.
+        is_age_valid = voters and now_s >= self._faults.reconnection_end_s
+        oldest_cast_age_s = now_s - voters[0].cast_s if is_age_valid else 0.0
+        reason = rule.find_wait_reason(now_s, len(voters), self._clusters.is_cluster_open(now_s))
+        if reason is None and self._should_await_silent_devices(voters, now_s):
+            reason = LobbyWaitReason.SILENT_DEVICES
+        self._wait_reason = reason or LobbyWaitReason.TOO_FEW_UNEXPOSED
+        if reason is None:
+            self._seat_everyone(now_s)
+        elif overdue_count := rule.count_overdue_voters(len(voters), oldest_cast_age_s):
+            needs_companions = any(voter.exposure_count for voter in voters)
+            self._seat_everyone(now_s, excluded=() if needs_companions else voters[overdue_count:])
+        return reserve_count
+
+    def _list_reliable_voters(self) -> list[WaitingVoter]:
+        return [voter for voter in self._pool.voters.values() if voter.is_reliable]
+
+    def _count_companions(self, voters: list[WaitingVoter], now_s: float) -> int:
+        """Return how many unexposed voters `voters` and the stalled clusters' members may need."""
+        exposure_counts = [voter.exposure_count for voter in voters]
+        exposure_counts += [1] * self._clusters.count_stalled_voters(now_s)
+        return min(compute_required_unexposed(exposure_counts), MAX_COMPANION_COUNT)
+
+    def _should_await_silent_devices(self, voters: list[WaitingVoter], now_s: float) -> bool:
+        """Return whether the last roster would depend on devices that may have vanished.
+
+        It could not even dissolve without them. Within DEVICE_TIMEOUT_S, they answer or are
+        withdrawn.
+        """
+        quorum = compute_confirmation_quorum(self._context.manifest, len(voters))
+        return (
+            sum(not voter.ticket.is_silent for voter in voters) < quorum
+            and now_s < self._rule.hold_until_s + timing.DEVICE_TIMEOUT_S
+            and self._rule.can_wait(now_s)
+        )
+
+    def _seat_oldest(self, now_s: float, size: int, reserve_count: int) -> None:
+        candidates = self._list_candidates(now_s, max_report_count=0)
+        candidates = [voter for voter in candidates if not voter.ticket.is_silent]
+        if self._placement.traffic.is_heavy():
+            candidates = batch_slow_voters(candidates, now_s)
+        self._start_clusters(candidates, SeatingPolicy(size, reserve_count))
+
+    def _seat_everyone(self, now_s: float, excluded: Collection[WaitingVoter] = ()) -> None:
         is_grace = self._clock.period is Period.GRACE
         can_retry = not is_grace or self._clock.get_remaining_grace_s() >= timing.ROOT_TURN_S
-        max_report_count = int(can_retry and self._grace_dissolve_count < MAX_GRACE_DISSOLVE_COUNT)
+        can_retry &= self._clusters.reported_abort_count < MAX_GRACE_DISSOLVE_COUNT
+        candidates = self._list_candidates(now_s, max_report_count=int(can_retry))
         policy = SeatingPolicy(
-            min_size, seats_everyone=True, max_reported_count=MAX_CLUSTER_SIZE if is_grace else 1
+            MIN_SET_SIZE,
+            seats_everyone=True,
+            max_reported_count=MAX_CLUSTER_SIZE if is_grace else 1,
         )
-        self._start_clusters(self._list_candidates(now_s, max_report_count), policy, is_last)
+        self._start_clusters([voter for voter in candidates if voter not in excluded], policy)
 
     def _list_candidates(self, now_s: float, max_report_count: int) -> list[WaitingVoter]:
         """Return the voters whose backoff has passed, or in the grace those with few reports."""
         voters = self._pool.voters.values()
         if self._clock.period is Period.GRACE:
             return [voter for voter in voters if voter.report_count <= max_report_count]
-        return [voter for voter in voters if now_s - voter.arrived_s >= _compute_backoff_s(voter)]
+        return [voter for voter in voters if now_s - voter.arrived_s >= voter.backoff_s]
 
-    def _start_clusters(
-        self, candidates: Iterable[WaitingVoter], policy: SeatingPolicy, is_last: bool
-    ) -> None:
+    def _start_clusters(self, candidates: list[WaitingVoter], policy: SeatingPolicy) -> None:
         for roster in select_rosters(self._context.manifest, candidates, policy):
             tickets = tuple(voter.ticket for voter in roster)
             coordinator = self._placement.select_coordinator([item.gateway for item in tickets])
             for ticket in tickets:
                 self._pool.remove_seated_voter(ticket.voter_index)
-                self._seated[ticket.voter_index] = self._runtime.get_monotonic_s(), coordinator
+            self._clusters.record_roster((ticket.voter_index for ticket in tickets), coordinator)
             nonce = self._runtime.rng.randbytes(32)
-            self._runtime.send(coordinator, StartCluster(nonce, tickets, is_last))
+            self._runtime.send(coordinator, StartCluster(nonce, tickets, policy.seats_everyone))
+
+    def _list_due_voters(self, now_s: float) -> list[WaitingVoter]:
+        """Return all voters if this lobby is too slow to seat them, and otherwise the slow ones."""
+        voters = list(self._pool.voters.values())
+        oldest_s = min((voter.arrived_s for voter in voters), default=inf)
+        if voters and now_s - oldest_s >= self._placement.get_handover_delay_s():
+            return voters
+        return [voter for voter in voters if voter.is_slow]
+
+    def _hand_over_voters(self, voters: list[WaitingVoter], now_s: float) -> None:
+        if not voters:
+            return
+        tickets = tuple(
+            replace(voter.ticket, waited_ms=_convert_to_ms(now_s - voter.joined_s))
+            for voter in voters
+        )
+        waits_ms = tuple(_convert_to_ms(now_s - voter.first_arrived_s) for voter in voters)
+        hold_ms = _convert_to_ms(self._rule.hold_until_s - now_s)
+        for ticket in tickets:
+            del self._pool.voters[ticket.voter_index]
+        root = self._placement.get_root_lobby()
+        self._runtime.send(root, SubmitTickets(tickets, waits_ms, hold_ms))
+        self._context.liveness.probe_server(root)
 
 
-def _convert_wait_to_ms(wait_s: float) -> int:
-    return int(1000 * min(wait_s, timing.CAST_DEADLINE_S))
-
-
-def _compute_backoff_s(voter: WaitingVoter) -> float:
-    """Return a delay that also separates a reported voter from its accusers."""
-    failure_count = voter.report_count + max(0, voter.absence_count - MAX_ABSENCE_COUNT)
-    return timing.DEVICE_TIMEOUT_S * failure_count**2
+def _convert_to_ms(duration_s: float) -> int:
+    return int(1000 * min(max(duration_s, 0.0), MAX_HOLD_S))

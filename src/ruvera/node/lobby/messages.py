@@ -29,10 +29,14 @@ class Ticket(Record, frozen=True):
 
 
 class SubmitTickets(Record, frozen=True, tag="submit_tickets"):
-    """Adds tickets to the receiver's lobby. A lobby states how long each has waited in it."""
+    """Adds tickets to the receiver's lobby.
+
+    A lobby states how long each has waited in it, and the rest of its hold.
+    """
 
     tickets: tuple[Ticket, ...]
     lobby_waits_ms: tuple[Index, ...] = ()
+    hold_ms: Index = 0
 
 
 class WithdrawTicket(Record, frozen=True, tag="withdraw_ticket"):

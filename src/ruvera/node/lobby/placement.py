@@ -12,8 +12,8 @@ from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.election.limits import compute_attester_count
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
-from ruvera.node.lobby.seating import USUAL_ROSTER_SIZE
-from ruvera.node.lobby.traffic import RATE_WINDOW_S, RateMeter, TrafficMeter
+from ruvera.node.lobby.rule import ROSTER_SIZE
+from ruvera.node.lobby.traffic import RATE_WINDOW_S, ROOT_TICKET_RATE, RateMeter, TrafficMeter
 from ruvera.node.timing import HANDOVER_DELAY_S, ROOT_TURN_S, TICKET_REFRESH_INTERVAL_S
 
 # Rates are events a second. A region adds lobbies, so that none of them saturates its server.
@@ -74,6 +74,12 @@ class Placement:
         ticket_rate = self._tickets.get_rate()
         may_be_local = len(workers) >= MIN_LOCAL_REGION_SIZE and not self.is_exempt()
         self._was_local = may_be_local and ticket_rate >= min_rate
+        total_rate = self.traffic.get_voter_rate()
+        if not self.traffic.is_heavy():
+            # The ledger does not show a sudden surge yet, which must not flood the root.
+            total_rate = ticket_rate * len(self._context.replica.live_servers)
+        if runtime.rng.random() * total_rate < ROOT_TICKET_RATE:
+            return self._root
         if self.is_local:
             return runtime.server_index
         lobby_count = 1 + int(self.traffic.get_regional_cluster_rate() / CLUSTER_RATE_PER_LOBBY)
@@ -100,7 +106,7 @@ class Placement:
     def get_roster_size(self) -> int:
         """Return the size of a roster while voters keep arriving."""
         is_large = self.traffic.get_regional_cluster_rate() >= LARGE_ROSTER_CLUSTER_RATE
-        return LARGE_ROSTER_SIZE if is_large else USUAL_ROSTER_SIZE
+        return LARGE_ROSTER_SIZE if is_large else ROSTER_SIZE
 
     def select_coordinator(self, gateways: list[int]) -> int:
         """Return the coordinator for members on `gateways`: a random one unless they are local."""

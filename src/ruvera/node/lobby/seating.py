@@ -1,27 +1,16 @@
-"""Which of a lobby's waiting voters form rosters: rules 1 and 3 of docs/lobby-and-close.md."""
+"""Which of a lobby's waiting voters share a roster: its order, balance and unreliable members."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from heapq import nsmallest
 
 from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM, compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.node.lobby.messages import Ticket
-from ruvera.node.timing import (
-    ARRIVAL_SPREAD_S,
-    MIN_ROSTER_WAIT_S,
-    PEER_TIMEOUT_S,
-    SMALL_ROSTER_WAIT_S,
-)
+from ruvera.node.lobby.rule import ROSTER_SIZE, SPARE_COUNT
+from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 
-# Sizes that are divisible by 4 need the smallest share of confirmations.
-USUAL_ROSTER_SIZE = 20
-SPARE_COUNT = 2
-SMALL_ROSTER_SIZE = MIN_SET_SIZE + SPARE_COUNT
 MAX_ABSENCE_COUNT = 2
-# This many voters cannot force a small roster by overstating their waits.
-IGNORED_CLAIM_COUNT = 3
 # Well under 0.1% of ordinary devices are slower. See journal/rosters-by-speed.md.
 SLOW_RESPONSE_TIME_S = 1.5
 
@@ -40,9 +29,9 @@ class WaitingVoter:
     expires_s: float
 
     @property
-    def claimed_cast_s(self) -> float:
-        """The time of the cast, according to the device and its gateway."""
-        return self.joined_s - self.ticket.earlier_wait_ms / 1000
+    def cast_s(self) -> float:
+        """The time of the cast as the device states it, or its first arrival if that is earlier."""
+        return min(self.joined_s - self.ticket.earlier_wait_ms / 1000, self.first_arrived_s)
 
     @property
     def is_slow(self) -> bool:
@@ -53,6 +42,12 @@ class WaitingVoter:
     def is_reliable(self) -> bool:
         """Whether the voter counts toward a roster's size."""
         return not self.report_count and self.absence_count < MAX_ABSENCE_COUNT
+
+    @property
+    def backoff_s(self) -> float:
+        """A delay after failures, which also separates a reported voter from its accusers."""
+        failure_count = self.report_count + max(0, self.absence_count - MAX_ABSENCE_COUNT)
+        return DEVICE_TIMEOUT_S * failure_count**2
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,20 +61,6 @@ class SeatingPolicy:
     reserve_count: int = 0
     seats_everyone: bool = False
     max_reported_count: int = 1
-
-
-def estimate_longest_wait_s(voters: Collection[WaitingVoter], now_s: float) -> float:
-    """Return the longest wait that this lobby has measured, or that enough `voters` claim."""
-    claims_s = nsmallest(IGNORED_CLAIM_COUNT + 1, (voter.claimed_cast_s for voter in voters))
-    arrivals_s = [voter.first_arrived_s for voter in voters]
-    return now_s - min(arrivals_s + claims_s[IGNORED_CLAIM_COUNT:], default=now_s)
-
-
-def compute_min_size(wait_s: float) -> int:
-    """Return the size that a roster needs after the longest wait `wait_s`."""
-    if wait_s >= MIN_ROSTER_WAIT_S:
-        return MIN_SET_SIZE
-    return SMALL_ROSTER_SIZE if wait_s >= SMALL_ROSTER_WAIT_S else USUAL_ROSTER_SIZE
 
 
 def batch_slow_voters(voters: list[WaitingVoter], now_s: float) -> list[WaitingVoter]:
@@ -99,7 +80,7 @@ def select_rosters(
         group = exposed if voter.exposure_count else unexposed
         (group if voter.is_reliable else unreliable).append(voter)
     # The reserve then consists of recent casts on fast devices, which can best afford to wait.
-    unexposed.sort(key=lambda voter: voter.claimed_cast_s - _compute_priority_s(voter.ticket))
+    unexposed.sort(key=lambda voter: voter.cast_s - _compute_priority_s(voter.ticket))
     while roster := _select_reliable_members(unexposed, exposed, policy):
         _add_unreliable_members(manifest, roster, unreliable, policy)
         yield roster
@@ -122,7 +103,7 @@ def _select_reliable_members(
 ) -> list[WaitingVoter]:
     """Return the next roster's exposed voters and their unexposed companions, or an empty list."""
     available_count = len(unexposed) - policy.reserve_count
-    if available_count < min(policy.min_size, SMALL_ROSTER_SIZE):
+    if available_count < MIN_SET_SIZE:
         return []
     spare_count = SPARE_COUNT
     if policy.seats_everyone:
@@ -133,7 +114,7 @@ def _select_reliable_members(
         limit = min(available_count, MAX_CLUSTER_SIZE - len(members) - 1)
         if _count_required_unexposed([*members, voter]) + spare_count <= limit:
             members.append(voter)
-        elif not members and policy.min_size >= USUAL_ROSTER_SIZE:
+        elif not members and not policy.seats_everyone:
             return []  # Otherwise each roster would use up the companions that this voter needs.
     if policy.seats_everyone:
         count = min(available_count, MAX_CLUSTER_SIZE - len(members))
@@ -141,15 +122,13 @@ def _select_reliable_members(
         count = max(
             _count_required_unexposed(members) + spare_count, policy.min_size - len(members)
         )
-        if not policy.reserve_count and 0 < available_count - count < MIN_SET_SIZE:
-            count = min(available_count, MAX_CLUSTER_SIZE - len(members))
     is_complete = count <= available_count and count + len(members) >= policy.min_size
     return members + unexposed[:count] if is_complete else []
 
 
 def _compute_even_share(unexposed_count: int, exposed: list[WaitingVoter]) -> int:
     """Return how many of `unexposed_count` voters the next roster gets if all are seated."""
-    roster_count = unexposed_count // max(USUAL_ROSTER_SIZE, _count_required_unexposed(exposed[:1]))
+    roster_count = unexposed_count // max(ROSTER_SIZE, _count_required_unexposed(exposed[:1]))
     if roster_count <= 1:
         return unexposed_count
     # A share that is no multiple of an exposed voter's weight would waste companions.

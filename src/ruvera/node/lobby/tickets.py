@@ -3,13 +3,15 @@
 from collections.abc import Callable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from ruvera.election.entries import ClusterAborted, Entry, Verdict
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import MAX_REPORTS_PER_ABORT
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket, WithdrawTicket
 from ruvera.node.lobby.seating import WaitingVoter
-from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICKET_LIFETIME_S
+from ruvera.node.timing import LOBBY_TIMEOUT_S, PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICKET_LIFETIME_S
 from ruvera.protocol.join import verify_header
 
 MAX_TICKET_COUNT = 10_000
@@ -39,27 +41,32 @@ class TicketPool:
         # These outlive the tickets, so a reload or a dissolve does not restart a wait.
         self._first_arrivals_s: dict[int, float] = {}
         self._last_reports_s: dict[int, float] = {}
+        self._ballot_count = 0
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
         context.machine.subscribe(self._handle_entry)
 
-    def add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> WaitingVoter | None:
-        """Add or refresh `ticket`, and return its voter unless that voter was already waiting."""
+    def add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
+        """Add or refresh `ticket`."""
         context, state, voter_index = self._context, self._context.state, ticket.voter_index
         current = self.voters.get(voter_index)
         joined_s = now_s - ticket.waited_ms / 1000
         if current is None:
             if not self._is_seatable(voter_index) or len(self.voters) >= MAX_TICKET_COUNT:
-                return None
+                return
         elif (ticket.join_id, ticket.gateway) == (current.ticket.join_id, current.ticket.gateway):
             current.expires_s = now_s + TICKET_LIFETIME_S
-            return None
+            if sender == ticket.gateway:  # The copy in a handover may be older.
+                current.ticket = replace(current.ticket, is_silent=ticket.is_silent)
+            return
         elif joined_s <= current.joined_s:
-            return None  # The earlier join may be from a page that was closed.
+            return  # The earlier join may be from a page that was closed.
         if sender != context.runtime.server_index:
             verify_ticket(context, ticket)
         if len(self._first_arrivals_s) >= 2 * MAX_TICKET_COUNT:
-            self.forget_departed_voters()
-        self.voters[voter_index] = voter = WaitingVoter(
+            self._forget_departed_voters()
+        if now_s - self._first_arrivals_s.get(voter_index, now_s) >= LOBBY_TIMEOUT_S:
+            del self._first_arrivals_s[voter_index]  # That cast has ended.
+        self.voters[voter_index] = WaitingVoter(
             ticket,
             exposure_count=ticket.join.header.exposure_count,
             report_count=self._get_report_count(voter_index, now_s),
@@ -69,7 +76,6 @@ class TicketPool:
             first_arrived_s=self._first_arrivals_s.setdefault(voter_index, now_s),
             expires_s=now_s + TICKET_LIFETIME_S,
         )
-        return None if current else voter
 
     def backdate_arrival(self, voter_index: int, arrived_s: float) -> None:
         """Count the time that a waiting voter has spent in the previous root lobby."""
@@ -91,6 +97,9 @@ class TicketPool:
             for voter_index, voter in self.voters.items()
             if voter.expires_s > now_s and self._is_seatable(voter_index)
         }
+        if self._ballot_count != self._context.state.ballot_count:
+            self._ballot_count = self._context.state.ballot_count
+            self._forget_departed_voters()
 
     def expire_penalties(self, now_s: float) -> bool:
         """Make each voter reliable after MAX_PENALTY_S, and return whether any became so."""
@@ -104,7 +113,7 @@ class TicketPool:
                 has_expired |= overdue_s < PEER_TIMEOUT_S
         return has_expired
 
-    def forget_departed_voters(self) -> None:
+    def _forget_departed_voters(self) -> None:
         """Forget the first arrival of each voter who is not waiting."""
         self._first_arrivals_s = {key: voter.first_arrived_s for key, voter in self.voters.items()}
 

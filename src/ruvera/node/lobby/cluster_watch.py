@@ -1,0 +1,83 @@
+"""The clusters whose members may still return to the root lobby."""
+
+from collections.abc import Callable, Iterable
+from math import inf
+from typing import NamedTuple
+
+from ruvera.election.entries import ClusterAborted, ClusterOpened, Entry, Verdict
+from ruvera.node.context import NodeContext
+from ruvera.node.timing import ARRIVAL_SPREAD_S, PEER_TIMEOUT_S, PROBE_DELAY_S, ROSTER_TIMEOUT_S
+
+
+class _Cluster(NamedTuple):
+    time_s: float
+    voter_count: int
+
+
+class ClusterWatch:
+    """Follows this lobby's rosters and all open clusters, and calls `on_failure` if one fails.
+
+    Every server follows the clusters, because it may host the next root.
+    """
+
+    def __init__(self, context: NodeContext, on_failure: Callable[[], None]) -> None:
+        self._context = context
+        self._on_failure = on_failure
+        # The time and coordinator of each roster whose ClusterOpened is not committed, by voter.
+        self._seats: dict[int, tuple[float, int]] = {}
+        # A voter can invent a cluster, but not one with reservations. Only those are recorded.
+        self._open: dict[bytes, _Cluster] = {}
+        self._aborted: list[_Cluster] = []
+        self._last_open_s = -inf
+        # The clusters that were aborted in the grace with a report.
+        self.reported_abort_count = 0
+        context.machine.subscribe(self._handle_entry)
+
+    def has_seat(self, voter_index: int) -> bool:
+        """Return whether `voter_index` is in a roster of this lobby that has not opened yet."""
+        return voter_index in self._seats
+
+    def record_roster(self, voter_indexes: Iterable[int], coordinator: int) -> None:
+        """Record that this lobby has sent a roster to `coordinator`."""
+        self._last_open_s = now_s = self._context.runtime.get_monotonic_s()
+        self._seats |= dict.fromkeys(voter_indexes, (now_s, coordinator))
+
+    def is_cluster_open(self, now_s: float) -> bool:
+        """Return whether a cluster is open, or has ended too recently for a member to return."""
+        return now_s - self._last_open_s < PEER_TIMEOUT_S
+
+    def count_stalled_voters(self, now_s: float) -> int:
+        """Return how many voters may return exposed, from a slow or a just aborted cluster."""
+        stalled = [item for item in self._open.values() if now_s - item.time_s >= ARRIVAL_SPREAD_S]
+        return sum(cluster.voter_count for cluster in (*stalled, *self._aborted))
+
+    def check_timers(self, now_s: float) -> None:
+        """Probe the coordinator of a late roster, and give up a lost one. Call it on every tick."""
+        if self._seats or self._open:
+            self._last_open_s = now_s
+        for cluster_id in self._open.keys() - self._context.state.open_clusters.keys():
+            del self._open[cluster_id]
+        self._aborted = [item for item in self._aborted if now_s - item.time_s < ARRIVAL_SPREAD_S]
+        for voter_index, (seated_s, coordinator) in list(self._seats.items()):
+            if now_s - seated_s >= ROSTER_TIMEOUT_S:
+                del self._seats[voter_index]
+                self._on_failure()
+            elif now_s - seated_s >= PROBE_DELAY_S:
+                self._context.liveness.probe_server(coordinator)
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if isinstance(entry, ClusterOpened):
+            for voter_index in entry.voter_indexes if self._seats else ():
+                self._seats.pop(voter_index, None)
+            voter_count = len(entry.voter_indexes) - len(verdict.unreserved_voters)
+            if verdict.is_accepted and voter_count:
+                now_s = self._context.runtime.get_monotonic_s()
+                self._open[entry.cluster_id] = _Cluster(now_s, voter_count)
+        elif isinstance(entry, ClusterAborted) and verdict.is_accepted:
+            if cluster := self._open.pop(entry.cluster_id, None):
+                if not verdict.is_dissolved:
+                    now_s = self._context.runtime.get_monotonic_s()
+                    self._aborted.append(_Cluster(now_s, cluster.voter_count))
+                self._on_failure()
+            is_grace = self._context.state.grace_started_index is not None
+            self.reported_abort_count += bool(is_grace and entry.reported_voters)

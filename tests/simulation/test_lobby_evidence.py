@@ -1,0 +1,121 @@
+"""A voter leaves the lobby only on evidence, and a change of the root loses no state."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.entries import ClusterOpened
+from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.node.lobby.tickets import TicketPool
+from ruvera.node.lobby.traffic import TrafficMeter
+from ruvera.node.timing import DEVICE_TIMEOUT_S, ROOT_TURN_S
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.gateways import restrict_gateways
+from tests.simulation.observers import list_entries, list_roster_sizes, record_messages
+from tests.simulation.outages import end_outage, start_outage
+
+
+def mark_tickets_silent(monkeypatch, voter_count):
+    """Let the lobbies read the tickets of the first `voter_count` voters as silent."""
+    add_ticket = TicketPool.add_ticket
+
+    def add_marked_ticket(pool, sender, ticket, now_s):
+        add_ticket(pool, sender, replace(ticket, is_silent=ticket.voter_index < voter_count), now_s)
+
+    monkeypatch.setattr(TicketPool, "add_ticket", add_marked_ticket)
+
+
+def get_root(election):
+    return election.list_honest_nodes()[0].placement.get_root_lobby()
+
+
+def run_until_root_moves_in(election, delay_s):
+    turn_s = election.list_honest_nodes()[0].clock.get_time_s() % ROOT_TURN_S
+    election.world.run_for((ROOT_TURN_S - turn_s - delay_s) % ROOT_TURN_S)
+
+
+def test_silent_ticket_stays_out_of_an_ordinary_roster_but_joins_the_last(election, monkeypatch):
+    mark_tickets_silent(monkeypatch, 2)
+    election.add_devices(2, rtt_ms=70)
+    election.world.run_for(1)
+    election.add_devices(32, rtt_ms=70)
+    wait_for_receipts(election, election.devices, timeout_s=7)
+    first, last = (set(entry.voter_indexes) for entry in list_entries(election, ClusterOpened))
+    assert (first & {0, 1}, last & {0, 1}) == (set(), {0, 1})
+
+
+def test_last_roster_waits_for_evidence_if_it_depends_on_silent_devices(election, monkeypatch):
+    mark_tickets_silent(monkeypatch, 8)
+    election.add_devices(16, rtt_ms=70)
+    election.world.run_for(4 + DEVICE_TIMEOUT_S)
+    reason = election.world.hosts[get_root(election)].program.lobby.wait_reason
+    assert (reason.value, list_roster_sizes(election)) == ("silent_devices", [])
+    wait_for_receipts(election, election.devices, timeout_s=3)
+
+
+@pytest.mark.parametrize("outage_s", [160, 255])
+@pytest.mark.parametrize("voter_count", [15, 22])
+def test_voters_of_an_outage_are_not_split_while_they_return(election, voter_count, outage_s):
+    start_outage(election, "power_loss")
+    election.add_devices(voter_count, spread_s=1)
+    election.world.run_for(outage_s)
+    with restrict_gateways(election, []):
+        end_outage(election)
+        election.world.run_for(5)
+    wait_for_receipts(election, election.devices, timeout_s=25)
+
+
+def test_voters_who_vote_again_after_the_timeout_start_a_new_wait(election, monkeypatch):
+    monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
+    devices = election.add_devices(9, rtt_ms=70)
+    election.wait_for_devices(devices)
+    election.cast_again(devices)
+    election.add_devices(6, spread_s=2, rtt_ms=70)
+    wait_for_receipts(election, election.devices, timeout_s=10)
+
+
+def test_new_root_takes_over_the_hold(election):
+    run_until_root_moves_in(election, 14)
+    first_root = get_root(election)
+    election.add_devices(9, rtt_ms=70)
+    election.world.run_for(12)
+    election.add_devices(23, rtt_ms=70)  # The hold ends in 24 s, and the first 20 are seated.
+    election.world.run_for(20)
+    assert get_root(election) != first_root
+    election.add_devices(3, rtt_ms=70)
+    wait_for_receipts(election, election.devices)
+
+
+def test_previous_root_hands_over_its_whole_reserve_in_heavy_traffic(election, monkeypatch):
+    monkeypatch.setattr(TrafficMeter, "get_voter_rate", lambda _: 80)
+    run_until_root_moves_in(election, 2)
+    first_root = get_root(election)
+    wait_for_receipts(election, election.add_devices(25, rtt_ms=70), timeout_s=10)
+    assert get_root(election) != first_root
+
+
+@pytest.mark.parametrize(
+    ("ledger_rate", "ticket_count", "expected"),
+    [
+        (20, 20, (20, 20)),
+        (160, 1000, (450, 550)),
+        (10_000, 10_000, (50, 110)),
+        (0, 4000, (32, 250)),
+    ],
+    ids=["light", "heavy", "surge", "sudden_surge"],
+)
+def test_root_gets_only_the_share_of_the_tickets_that_it_needs(
+    election, monkeypatch, ledger_rate, ticket_count, expected
+):
+    monkeypatch.setattr(TrafficMeter, "get_voter_rate", lambda _: ledger_rate)
+    root, hosts = get_root(election), election.world.hosts
+    placement = next(host for host in hosts if host.region != hosts[root].region).program.placement
+    lobbies = [placement.select_lobby() for _ in range(ticket_count)]
+    assert expected[0] <= lobbies.count(root) <= expected[1]
+
+
+def test_other_lobby_leaves_the_root_a_reserve_unless_traffic_is_heavy(election, monkeypatch):
+    other_lobby = (get_root(election) + 1) % 5
+    monkeypatch.setattr("ruvera.node.lobby.placement.Placement.select_lobby", lambda _: other_lobby)
+    submissions = record_messages(election, SubmitTickets)
+    wait_for_receipts(election, election.add_devices(25, region=2, rtt_ms=70), timeout_s=10)
+    assert submissions[0][1] == other_lobby

@@ -1,0 +1,32 @@
+"""A short form of benchmarks/lobby_sweep.py. Times are virtual."""
+
+import pytest
+
+from tests.simulation.lobby_sweep import Pattern, run_pattern
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        *(Pattern("poisson", rate) for rate in (20, 60, 200)),
+        Pattern("poisson", 200, vanishing_share=0.03),
+        Pattern("bursty", 200),
+        Pattern("outage"),
+        Pattern("small_vote"),
+    ],
+    ids=str,
+)
+def test_no_voter_is_stranded_when_traffic_stops(pattern, seed):
+    run = run_pattern(pattern, seed)
+    assert run.stranded_count == 0 < len(run.waits_s)
+
+
+@pytest.mark.parametrize(
+    ("kind", "seed"),
+    [*(("burst", seed) for seed in range(6)), ("four_bursts", 0), ("four_bursts", 1)],
+)
+def test_every_burst_has_receipts_within_eleven_seconds(kind, seed):
+    run = run_pattern(Pattern(kind), seed)
+    assert run.stranded_count == 0
+    assert max(run.waits_s) < 11
