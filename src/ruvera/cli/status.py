@@ -18,7 +18,9 @@ from ruvera.cli.client_support import (
 from ruvera.client.api import ApiClient
 from ruvera.client.failover import UnreachableError, run_hedged
 from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.election.result import compute_turnout_percentage
 from ruvera.server.api_types import CERTIFICATE_BLOCKER_CODES, StatusResponse
+from ruvera.time_format import load_time_zone
 
 BLOCKED_EXIT_STATUS = 3
 _QUORUM_SEARCH_TIMEOUT_S = 5.0
@@ -55,18 +57,18 @@ def show_status(manifest: Manifest, server_index: int | None, use_json: bool) ->
 def _print_election(manifest: Manifest, status: StatusResponse) -> None:
     print_line(manifest.question)
     print_line(f"Phase:    {_describe_phase(status)}")
-    print_line(f"Period:   {format_time(manifest.opens_at_s)} to {format_time(status.closes_at_s)}")
+    zone = load_time_zone(manifest.time_zone)
+    opening, closing = format_time(manifest.opens_at_s, zone), format_time(status.closes_at_s, zone)
+    print_line(f"Period:   {opening} to {closing}")
     if status.grace_ended_at_s is not None:
-        end = format_time(status.grace_ended_at_s)
+        end = format_time(status.grace_ended_at_s, zone)
         print_line(f"Grace:    ended {end}, with {status.grace_ballot_count} ballots")
     if status.ballot_count is not None:
         member_count = status.electorate_size or manifest.roll_size
-        fraction = status.ballot_count / member_count
+        percent = compute_turnout_percentage(manifest.rules, status.ballot_count, member_count, 1)
         quorum = manifest.rules.compute_quorum(member_count)
         suffix = f"; a decision needs {quorum:,}" if quorum else ""
-        print_line(
-            f"Turnout:  {status.ballot_count:,} of {member_count:,} ({fraction:.1%}){suffix}"
-        )
+        print_line(f"Turnout:  {status.ballot_count:,} of {member_count:,} ({percent:f}%){suffix}")
     if counts := [f"{count} {kind}" for kind, count in status.amendment_counts.items() if count]:
         print_line(f"Amended:  {', '.join(counts)}")
     if status.recovery_count:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from cryptography import x509
 
 from ruvera.crypto.tls import prefer_x25519
+from ruvera.election.files import read_bounded_file
 from ruvera.election.identity import CERTIFICATE_FILE, TLS_KEY_FILE
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
@@ -53,9 +54,10 @@ class BrowserCertificate:
     def load_files(self) -> None:
         """Use the files' content for new connections, or raise InputError and change nothing."""
         path = self._files.certificate_path
-        context = _create_context(ssl.PROTOCOL_TLS_SERVER, self._files)
         try:
-            certificate = x509.load_pem_x509_certificate(path.read_bytes())
+            data = read_bounded_file(path, "certificate")
+            context = _create_context(ssl.PROTOCOL_TLS_SERVER, self._files)
+            certificate = x509.load_pem_x509_certificate(data)
             names = _get_dns_names(certificate) - {self._pinned_name}
         except (OSError, ValueError) as error:
             raise InputError(f"cannot read browser certificate {path}: {error}") from error
