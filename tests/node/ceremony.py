@@ -23,7 +23,16 @@ class CeremonyServer:
         manifest, identity = election.manifest, election.identities[runtime.server_index]
         machine = ElectionMachine(manifest)
         self.state = machine.committed
-        self.replica = Replica(runtime, storage, manifest, identity.signing_key, machine)
+        self.replica = Replica(
+            runtime,
+            storage,
+            manifest,
+            identity.signing_key,
+            machine,
+            required_checkpoint=ceremony.closing_stores[runtime.server_index]
+            .read_record()
+            .certificate,
+        )
         self.context = NodeContext(
             runtime,
             storage,

@@ -5,6 +5,7 @@ from itertools import combinations
 import pytest
 from msgspec.structs import replace
 
+from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.replica import Replica
 from ruvera.crypto.threshold import combine_decryption_shares, create_decryption_share
 from ruvera.election import entries
@@ -28,8 +29,13 @@ OTHER_ROOT = b"o" * 32
 
 
 @pytest.fixture
-def ceremony():
-    opened = Ceremony(5, close_s=CLOSE_S, grace_s=GRACE_END_S - CLOSE_S, voter_count=100)
+def server_count():
+    return 5
+
+
+@pytest.fixture
+def ceremony(server_count):
+    opened = Ceremony(server_count, close_s=CLOSE_S, grace_s=GRACE_END_S - CLOSE_S, voter_count=100)
     opened.wait_for_phase(Phase.OPEN)
     return opened
 
@@ -132,6 +138,7 @@ def test_next_leader_has_the_time_to_commit_a_withheld_subtotal(ceremony):
     assert ceremony.wait_for_leader().state.ballot_count == 10
 
 
+@pytest.mark.parametrize("server_count", [6])
 def test_repeated_leader_changes_do_not_prevent_an_abort(ceremony):
     ceremony.commit_entries(open_cluster(ceremony)[1])
     for _ in range(2):
@@ -158,7 +165,10 @@ def test_bare_majority_does_not_close(ceremony):
     ceremony.run_until_time(GRACE_END_S + 45)
     assert {server.state.phase for server in ceremony.world.list_programs()} == {Phase.OPEN}
     first.start()
-    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=15)
+    # The missed grace resumes after the cold start.
+    ceremony.wait_for_phase(
+        Phase.DECRYPTED, timeout_s=COLD_START_DELAY_S + GRACE_END_S - CLOSE_S + 15
+    )
 
 
 def test_server_stores_the_root_with_a_certificate_of_the_final_total(ceremony):
@@ -289,9 +299,9 @@ def test_no_data_directory_holds_a_key_share(ceremony):
 
 
 def test_close_succeeds_in_a_ring_of_one_way_cuts():
-    ceremony = Ceremony(5)
+    ceremony = Ceremony(6)
     ceremony.wait_for_phase(Phase.OPEN)
     ceremony.count_ballots(range(10), 4)
-    for index in range(5):
-        ceremony.world.block_links([index], [(index + 1) % 5])
+    for index in range(6):
+        ceremony.world.block_links([index], [(index + 1) % 6])
     ceremony.world.run_until(lambda: (6, 4) in ceremony.get_distinct_counts(), timeout_s=90)

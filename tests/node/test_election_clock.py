@@ -23,8 +23,13 @@ GRACE_END_S = CLOSE_S + GRACE_S
 
 
 @pytest.fixture
-def ceremony():
-    opened = Ceremony(5, open_s=OPEN_S, close_s=CLOSE_S, grace_s=GRACE_S)
+def server_count():
+    return 5
+
+
+@pytest.fixture
+def ceremony(server_count):
+    opened = Ceremony(server_count, open_s=OPEN_S, close_s=CLOSE_S, grace_s=GRACE_S)
     opened.wait_for_phase(Phase.OPEN)
     return opened
 
@@ -49,8 +54,9 @@ def test_wrong_clocks_of_a_minority_with_the_leader_move_no_period(ceremony, clo
     check_transition(ceremony, GRACE_END_S, Period.GRACE, Period.CLOSED)
 
 
-def test_slow_clock_in_a_bare_majority_does_not_prolong_the_grace(ceremony):
-    slow_host, _, _, *lost_hosts = ceremony.list_hosts_from_leader()
+@pytest.mark.parametrize("server_count", [6])
+def test_slow_clock_in_a_bare_quorum_does_not_prolong_the_grace(ceremony):
+    slow_host, _, _, _, *lost_hosts = ceremony.list_hosts_from_leader()
     slow_host.clock_offset_s = -86_400
     for host in lost_hosts:
         host.crash()
@@ -220,9 +226,10 @@ def test_outage_that_begins_at_the_opening_pauses_the_grace(
     check_transition(ceremony, 201 + GRACE_S, Period.GRACE, Period.CLOSED, tolerance_s=4)
 
 
+@pytest.mark.parametrize("server_count", [6])
 def test_grace_stays_paused_while_the_last_report_is_delayed(ceremony, monkeypatch):
     ceremony.run_until_time(CLOSE_S + 20)
-    leader_host, _, late_host, *lost_hosts = ceremony.list_hosts_from_leader()
+    leader_host, _, _, late_host, *lost_hosts = ceremony.list_hosts_from_leader()
     for host in lost_hosts:
         host.crash()
     late_host.pause()

@@ -46,15 +46,15 @@ def test_opening_waits_for_every_server_until_a_minute_before_the_opening_time(d
     ceremony.wait_for_phase(Phase.OPEN, timeout_s=5)
 
 
-def test_bare_majority_does_not_open_and_names_the_blocker():
+def test_bare_quorum_does_not_open_and_names_the_blocker():
     ceremony = Ceremony(9, close_s=1000)
     ceremony.wait_until_ready()
-    for host in ceremony.hosts[:4]:
+    for host in ceremony.hosts[:3]:
         host.crash()
     ceremony.world.run_for(20)
     blocker = ceremony.wait_for_leader().key_generation.describe_blocker()
-    assert "5 of the 7 required servers" in blocker
-    for host in ceremony.hosts[:2]:
+    assert "6 of the 7 required servers" in blocker
+    for host in ceremony.hosts[:1]:
         host.start()
     ceremony.wait_for_phase(Phase.OPEN)
     assert ceremony.wait_for_leader().key_generation.describe_blocker() is None

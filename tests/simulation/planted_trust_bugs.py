@@ -31,7 +31,7 @@ def accept_f_attesters() -> Patch:
     )
 
 
-def close_with_majority() -> Patch:
+def commit_with_majority() -> Patch:
     return patch("ruvera.election.manifest.Manifest.quorum", property(attrgetter("majority")))
 
 
@@ -63,7 +63,7 @@ PLANTED_TRUST_BUGS = {
         adopt_fetched_verdicts,
         follow_unelected_leader,
         accept_f_attesters,
-        close_with_majority,
+        commit_with_majority,
         keep_censoring_leader,
         abort_without_consent,
         open_with_majority,

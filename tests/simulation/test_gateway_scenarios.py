@@ -428,6 +428,7 @@ def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewher
     assert election.list_exposed_voters() == []
 
 
+@pytest.mark.parametrize("server_count", [6])
 def test_gateways_isolated_for_minutes_do_not_dissolve_a_healthy_cluster(election):
     election.world.isolate_servers([2, 3])
     election.world.run_for(125)

@@ -103,11 +103,12 @@ def test_member_who_opened_the_ballot_in_time_casts_during_the_grace(election):
 @pytest.mark.parametrize("is_isolated", [False, True])
 @pytest.mark.parametrize("includes_leader", [False, True])
 @pytest.mark.parametrize("grace_s", [40])
+@pytest.mark.parametrize("server_count", [6])
 def test_slow_clocks_of_a_minority_admit_nobody_after_the_grace(
     election, grace_s, includes_leader, is_isolated
 ):
     world, leader = election.world, election.find_leader()
-    minority = [(leader + offset - includes_leader) % 5 for offset in (1, 2)]
+    minority = [(leader + offset - includes_leader) % 6 for offset in (1, 2)]
     for index in minority:
         world.hosts[index].clock_offset_s = -200
     if is_isolated:

@@ -27,9 +27,9 @@ FOLLOWER = 0
 GRACE_S = 30
 
 
-def create_election(server, *attacks):
-    """Return an election of five servers. Only FIRST_LEADER may campaign for the first term."""
-    election = MaliciousElection(0, 5, [server], attacks, GRACE_S)
+def create_election(server, *attacks, server_count=5):
+    """Return an election with the malicious `server`. Only FIRST_LEADER campaigns at first."""
+    election = MaliciousElection(0, server_count, [server], attacks, GRACE_S)
     world = election.world
 
     def filter_message(sender, _receiver, message):
@@ -50,22 +50,24 @@ def run_attack(server, *attacks):
         finish_election(election, timeout_s=120)
 
 
-def run_fork_across_close():
+def run_split_across_close():
+    """The malicious server signs for both sides of a partition, each a majority with it."""
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
-        election.fork_ledger({2, 3})
+        heal_split = election.fork_ledger({2, 3})
         election.world.run_for(5)
         devices = election.add_devices(22, region=1) + election.add_devices(22, region=2)
-        wait_for_receipts(election, devices)
-        election.schedule_close()
+        election.schedule_close(delay_s=10)
         election.world.run_for(2 * GRACE_S)
-        assert election.ledger.has_forked and not election.ledger.is_closed
+        heal_split()
+        wait_for_receipts(election, devices)
+        finish_election(election, timeout_s=120)
 
 
-def run_opening_without_two_servers():
-    with create_election(FOLLOWER, ServerAttack.WITHHOLD_RESULT) as election:
+def run_opening_without_three_servers():
+    with create_election(FOLLOWER, ServerAttack.WITHHOLD_RESULT, server_count=8) as election:
         election.world.run_until(lambda: election.world.hosts[2].program.context.replica.is_live, 1)
-        election.world.isolate_servers([3, 4])
+        election.world.isolate_servers([5, 6, 7])
         election.world.run_for(10)
         election.world.heal_partitions()
         election.wait_until_open()
@@ -95,13 +97,13 @@ SCENARIOS = {
         partial(run_attack, FOLLOWER, ServerAttack.FORGE_SUBTOTALS),
         "attestation",
     ),
-    "close_with_majority": (run_fork_across_close, "closing"),
+    "commit_with_majority": (run_split_across_close, "P1"),
     "keep_censoring_leader": (partial(run_attack, FIRST_LEADER, Attack.CENSOR), "liveness"),
     "abort_without_consent": (
         partial(run_attack, FOLLOWER, ServerAttack.FORGE_TRANSITIONS),
         "censorship",
     ),
-    "open_with_majority": (run_opening_without_two_servers, "opening"),
+    "open_with_majority": (run_opening_without_three_servers, "opening"),
     "keep_superseded_process": (run_duplicate_process, "identity"),
 }
 
@@ -135,18 +137,18 @@ def test_every_message_and_entry_type_is_forged():
         assert rejected_types >= set(get_args(Version3Entry))
 
 
-def test_servers_that_a_fork_restarts_after_the_result_report_the_same_result():
+def test_split_after_the_result_stops_no_server_and_changes_no_result():
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
         wait_for_receipts(election, election.add_devices(24))
         finish_election(election)
         counts, hosts = election.get_state().counts, election.list_honest_hosts()
-        heal_fork = election.fork_ledger({2, 3})
-        election.world.run_for(5)
-        hosts[0].program.context.replica._leader.enqueue_payload(FOLLOWER, b"late entry")
-        election.world.run_for(5)
-        heal_fork()
-        election.wait_until(lambda: any(host.exit_errors for host in hosts), 60, "restart")
+        heal_split = election.fork_ledger({2, 3})
+        for host in hosts:
+            host.program.context.replica.submit(b"late entry %d" % host.index)
+        election.world.run_for(10)
+        heal_split()
+        election.world.run_for(60)
         finish_election(election)
         assert all(host.program.context.state.counts == counts for host in hosts)
 

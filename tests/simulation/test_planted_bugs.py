@@ -52,7 +52,7 @@ def test_scenario_passes_without_a_planted_bug() -> None:
 
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_planted_bug_is_caught(name: str) -> None:
-    # With equal disks, a third server often stores an entry before the second signature arrives.
-    extra_fsync_s = 0.3 if name == "commit_with_minority" else 0.0
+    # With equal disks, a majority usually stores an entry before its second phase ends.
+    extra_fsync_s = 0.3 if name in ("commit_with_minority", "acknowledge_before_fsync") else 0.0
     with PLANTED_BUGS[name](), pytest.raises(ViolationError, match=EXPECTED_VIOLATIONS[name]):
         run_provoking_election(extra_fsync_s)

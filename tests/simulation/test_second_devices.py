@@ -48,16 +48,19 @@ def test_monitor_requires_a_device_to_state_its_own_sums():
             election.world.run_for(15)
 
 
-def test_only_one_total_is_decrypted_if_a_fork_separates_the_devices_of_voters():
+def test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum():
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
         heal_fork = election.fork_ledger({2, 3})
         election.world.run_for(5)
         election.unreachable_servers = {0, 1, 4}
-        wait_for_receipts(election, election.add_devices(22))
+        election.add_devices(22)
+        election.world.run_for(20)
         election.unreachable_servers = {0, 2, 3}
-        wait_for_receipts(election, add_second_devices(election, range(21)))
-        assert sum(map(len, list_summed_sets(election))) == 22 + 21
+        add_second_devices(election, range(21))
+        election.world.run_for(20)
         heal_fork()
+        election.unreachable_servers = set()
+        election.wait_for_devices(election.devices)
         finish_election(election, timeout_s=120)
-        assert election.ledger.has_forked and sum(election.get_state().counts) in (21, 22)
+        assert sum(election.get_state().counts) == sum(map(len, list_summed_sets(election))) == 22

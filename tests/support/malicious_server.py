@@ -87,6 +87,9 @@ class MaliciousServer:
         self._context = context = self.node.context
         self._peers = context.replica._context.peers
         self._forger = Forger(self._rng, context.manifest.server_count)
+        # As a leader it appends inadmissible entries, and so cannot vouch for them to itself.
+        append_payload = self._context.machine.append
+        self._context.machine.append = lambda payload, verdict, _: append_payload(payload, verdict)
         self._submit_payload, context.replica.submit = context.replica.submit, self._filter_payload
         self._runtime.attach_replica(context.replica)
         context.machine.subscribe(self._handle_entry)

@@ -48,7 +48,7 @@ class VotePolicy:
             lock_term=base.term,
             lock_size=base.size,
             nonce=context.nonce,
-            is_member=safety.is_member,
+            is_member=context.is_ready,
             has_data=safety.has_data,
             has_leader=self.has_recent_leader(),
             has_cold_start_delay_elapsed=now_s - self.last_progress_s >= COLD_START_DELAY_S,
