@@ -87,7 +87,8 @@ test("an added member votes in the grace, and finds the receipt after the server
   expect(await verifyDownload()).toContain('"Yes" has 1 of 21 votes');
   await checkScreen(statusPage, "status-static");
   await statusPage.getByRole("link", { name: "View the certificate" }).click();
-  await statusPage.getByText("The motion was rejected").waitFor();
+  await statusPage.waitForURL("**/final/certificate.html");
+  await statusPage.getByText("The motion did not pass").waitFor();
 
   await latePage.goto(addedLink);
   await waitForHeading(latePage, "You have already voted");

@@ -181,7 +181,7 @@ describe("voter page", () => {
 
   test("a queued voter is told so", async () => {
     await election.callController("replace_frames", {
-      waiting: ["waiting", 2000, false, "queued"],
+      waiting: ["waiting", 2000, false, "queued", 2000],
     });
     onTestFinished(() => election.callController("replace_frames", {}));
     const page = await openDevice(browser);
