@@ -6,6 +6,7 @@ and a follower that misses one fetches it from a peer.
 """
 
 import logging
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from hmac import compare_digest
 from math import inf, nextafter
@@ -134,6 +135,12 @@ class Leader:
         if self._silent_servers and now_s - self._last_probe_s >= PROBE_INTERVAL_S:
             self._last_probe_s = now_s
             self._fan_out.send_probe(self._build_heartbeat(), self._silent_servers)
+
+    def evict_servers(self, servers: Iterable[int]) -> None:
+        """Remove `servers` from the live ones, and announce that at once."""
+        for server in servers:
+            self._detector.evict_server(server)
+        self.handle_tick()
 
     def enqueue_payload(self, sender: int, payload: bytes) -> None:
         """Queue `payload`, unless it is a retry or inadmissible, or the queue is full."""

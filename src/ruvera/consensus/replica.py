@@ -1,7 +1,7 @@
 """One server's replica of the ledger: the public interface, and the routing of messages."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from ruvera.consensus.campaign import Mandate
@@ -193,6 +193,11 @@ class Replica:
         If no quorum confirms that, it calls `callback(False)` instead, within about 3 s.
         """
         self._barrier.add_callback(callback)
+
+    def evict_servers(self, servers: Iterable[int]) -> None:
+        """On the leader, list `servers` as not live until each acknowledges another round."""
+        if self._leader is not None:
+            self._leader.evict_servers(servers)
 
     def suspect_leader(self, reason: str) -> None:
         """Stop following the leader for a while. It is deposed if a quorum does so."""

@@ -7,26 +7,15 @@ from math import inf
 from ruvera.consensus.replica import Replica
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
-from ruvera.node.timing import FAILURE_DETECTION_S, TICK_INTERVAL_S
+from ruvera.node.probes import ProbeWait, RegionProbe, RegionReply
+from ruvera.node.timing import DEVICE_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.runtime import ConditionalTimer, Runtime
-from ruvera.serialization import Record
 
 # Above the usual time between two commits at peak, so that a busy server sends no probes.
 CONTACT_LIFETIME_S = 2 * TICK_INTERVAL_S
-# Three sets of probes, since TCP may have to resend any one of them.
-MIN_PROBE_TIMEOUT_S = 3 * TICK_INTERVAL_S
-# On a slow network or under overload, the timeout is a multiple of the longest recent round trip.
-ROUND_TRIP_FACTOR = 3
-ROUND_TRIP_DECAY_FACTOR = 0.8
+# A busy server still probes at this interval, so that its timeout follows the network.
+CALIBRATION_INTERVAL_S = 3 * DEVICE_TIMEOUT_S
 MAX_CALLBACK_COUNT = 256
-
-
-class RegionProbe(Record, frozen=True, tag="region_probe"):
-    """Asks for a RegionReply. A server of the sender's region answers only if it is connected."""
-
-
-class RegionReply(Record, frozen=True, tag="region_reply"):
-    """Shows that its receiver reaches another region."""
 
 
 class ConnectivityMonitor:
@@ -42,13 +31,11 @@ class ConnectivityMonitor:
         self._replica = replica
         self._regions = [server.region for server in manifest.servers]
         self._own_region = self._regions[runtime.server_index]
-        self._contact_s = self._probe_start_s = -inf
-        # Summed over ticks, so that this server's own stalls do not count. None without probes.
-        self._wait_s: float | None = None
-        self._peak_round_trip_s = 0.0
+        self._contact_s = self._next_calibration_s = -inf
+        self._wait = ProbeWait(runtime)
         self._callbacks: deque[Callable[[], None]] = deque(maxlen=MAX_CALLBACK_COUNT)
         self._timer = ConditionalTimer(
-            runtime, TICK_INTERVAL_S, self._handle_tick, lambda: self._wait_s is not None
+            runtime, TICK_INTERVAL_S, self._handle_tick, lambda: self._wait.is_pending
         )
         runtime.subscribe(RegionProbe, self._handle_probe)
         runtime.subscribe(RegionReply, lambda *_: self._handle_reply())
@@ -56,7 +43,7 @@ class ConnectivityMonitor:
 
     def is_isolated(self) -> bool:
         """Return whether the probes have timed out. A call starts them if contact is not recent."""
-        return not self._confirm_contact() and (self._wait_s or 0.0) >= self._get_timeout_s()
+        return not self._confirm_contact() and self._wait.count_remaining_ticks() <= 0
 
     def call_when_connected(self, callback: Callable[[], None]) -> None:
         """Run `callback` now if contact is recent, and otherwise after a probe's reply.
@@ -66,31 +53,25 @@ class ConnectivityMonitor:
         """
         if self._confirm_contact():
             callback()
-        elif not self._is_timeout_near():
+        elif self._wait.count_remaining_ticks() > 1:
             self._callbacks.append(callback)
 
     def _confirm_contact(self) -> bool:
         if self._runtime.get_monotonic_s() - self._contact_s < CONTACT_LIFETIME_S:
             return True
         self._start_probes()
-        return self._wait_s is None
+        return not self._wait.is_pending
 
     def _start_probes(self) -> None:
-        if self._wait_s is None:
-            self._wait_s, self._probe_start_s = 0.0, self._runtime.get_monotonic_s()
+        if not self._wait.is_pending:
+            self._next_calibration_s = self._runtime.get_monotonic_s() + CALIBRATION_INTERVAL_S
+            self._wait.start()
             self._timer.start()
             self._send_probes()
 
-    def _get_timeout_s(self) -> float:
-        timeout_s = max(MIN_PROBE_TIMEOUT_S, ROUND_TRIP_FACTOR * self._peak_round_trip_s)
-        return min(timeout_s, FAILURE_DETECTION_S)
-
-    def _is_timeout_near(self) -> bool:
-        return (self._wait_s or 0.0) + TICK_INTERVAL_S >= self._get_timeout_s()
-
     def _handle_tick(self) -> None:
-        self._wait_s = (self._wait_s or 0.0) + TICK_INTERVAL_S
-        if self._is_timeout_near():
+        self._wait.record_tick()
+        if self._wait.count_remaining_ticks() <= 1:
             self._callbacks.clear()
         self._send_probes()
 
@@ -118,19 +99,13 @@ class ConnectivityMonitor:
 
     def _handle_commit(self) -> None:
         self._record_contact()
-        if self._wait_s is not None:
-            self._wait_s = 0.0
-        elif self._probe_start_s == -inf and self._replica.is_ready:
-            self._start_probes()  # Measures the round trip before a timeout depends on it.
+        self._wait.tick_count = 0
+        if self._contact_s >= self._next_calibration_s and self._replica.is_ready:
+            self._start_probes()
 
     def _handle_reply(self) -> None:
         self._record_contact()
-        round_trip_s = self._contact_s - self._probe_start_s
-        # A longer wait was an outage, not a delay.
-        if self._wait_s is not None and round_trip_s < FAILURE_DETECTION_S:
-            decayed_s = ROUND_TRIP_DECAY_FACTOR * self._peak_round_trip_s
-            self._peak_round_trip_s = max(round_trip_s, decayed_s)
-        self._wait_s = None
+        self._wait.record_reply()
 
     def _record_contact(self) -> None:
         self._contact_s = self._runtime.get_monotonic_s()

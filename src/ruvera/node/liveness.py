@@ -1,5 +1,6 @@
 """One server's view of which peers work, for all of its roles."""
 
+from collections.abc import Callable
 from math import ceil, inf
 
 from ruvera.consensus.replica import Replica
@@ -51,12 +52,17 @@ class LivenessMonitor:
         self.unreachable_servers: frozenset[int] = frozenset()
         # The servers that get no role because they lagged recently.
         self.slow_servers: frozenset[int] = frozenset()
+        self._pong_listeners: list[Callable[[int], None]] = []
         runtime.subscribe(Ping, lambda sender, _: runtime.send(sender, Pong()))
         runtime.subscribe(Pong, self._handle_pong)
 
     def start(self) -> None:
         """Start the timer."""
         call_periodically(self._runtime, PING_INTERVAL_S, self._handle_tick)
+
+    def subscribe_pongs(self, listener: Callable[[int], None]) -> None:
+        """Call `listener(sender)` for each Pong."""
+        self._pong_listeners.append(listener)
 
     def probe_server(self, server: int) -> None:
         """Test the link to `server`. Call it, however often, while a reply is overdue."""
@@ -88,6 +94,8 @@ class LivenessMonitor:
         self._unanswered_counts.pop(sender, None)
         self._pong_times_s[sender] = self._runtime.get_monotonic_s()
         self.unreachable_servers -= {sender}
+        for listener in self._pong_listeners:
+            listener(sender)
 
     def _handle_tick(self) -> None:
         self.detect_backlog()
