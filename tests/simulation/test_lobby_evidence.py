@@ -113,6 +113,20 @@ def test_root_gets_only_the_share_of_the_tickets_that_it_needs(
     assert expected[0] <= lobbies.count(root) <= expected[1]
 
 
+@pytest.mark.parametrize(("is_in_root_region", "expected"), [(True, (30, 70)), (False, (0, 0))])
+@pytest.mark.parametrize("server_count", [16])
+def test_busy_region_of_the_root_supplies_all_of_its_tickets(
+    election, monkeypatch, is_in_root_region, expected
+):
+    monkeypatch.setattr(TrafficMeter, "get_voter_rate", lambda _: 4000)
+    monkeypatch.setattr(TrafficMeter, "get_regional_cluster_rate", lambda *_: 80)
+    monkeypatch.setattr("ruvera.node.lobby.placement.Placement.is_local", True)
+    root = get_root(election)
+    gateway = election.world.hosts[(root + (4 if is_in_root_region else 1)) % 16]
+    lobbies = [gateway.program.placement.select_lobby() for _ in range(1000)]
+    assert expected[0] <= lobbies.count(root) <= expected[1]
+
+
 def test_other_lobby_leaves_the_root_a_reserve_unless_traffic_is_heavy(election, monkeypatch):
     other_lobby = (get_root(election) + 1) % 5
     monkeypatch.setattr("ruvera.node.lobby.placement.Placement.select_lobby", lambda _: other_lobby)

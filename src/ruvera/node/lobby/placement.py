@@ -74,11 +74,7 @@ class Placement:
         ticket_rate = self._tickets.get_rate()
         may_be_local = len(workers) >= MIN_LOCAL_REGION_SIZE and not self.is_exempt()
         self._was_local = may_be_local and ticket_rate >= min_rate
-        total_rate = self.traffic.get_voter_rate()
-        if not self.traffic.is_heavy():
-            # The ledger does not show a sudden surge yet, which must not flood the root.
-            total_rate = ticket_rate * len(self._context.replica.live_servers)
-        if runtime.rng.random() * total_rate < ROOT_TICKET_RATE:
+        if runtime.rng.random() < self._compute_root_share(ticket_rate):
             return self._root
         if self.is_local:
             return runtime.server_index
@@ -157,6 +153,24 @@ class Placement:
         """Return whether this is a large region with over twice its share of the planned peak."""
         is_large = len(self._get_workers(self._own_region)) >= MIN_SURGE_REGION_SIZE
         return is_large and self.traffic.get_regional_cluster_rate() >= SURGE_CLUSTER_RATE
+
+    def _compute_root_share(self, ticket_rate: float) -> float:
+        """Return the share of this gateway's tickets, `ticket_rate` a second, that the root needs.
+
+        The root's own region supplies as many as it can. A roster with many members in a region
+        that fails might not even dissolve.
+        """
+        if not self.traffic.is_heavy():
+            # The ledger does not show a sudden surge yet, which must not flood the root.
+            server_count = max(len(self._context.replica.live_servers), 1)
+            return ROOT_TICKET_RATE / (ticket_rate * server_count)
+        region = self._regions[self._root]
+        regional_rate = ROSTER_SIZE * self.traffic.get_regional_cluster_rate(region)
+        if region == self._own_region:
+            return ROOT_TICKET_RATE / max(regional_rate, 1.0)
+        # `regional_rate` includes what the other regions send, which halves the effect.
+        missing_rate = min(2 * ROOT_TICKET_RATE - regional_rate, ROOT_TICKET_RATE)
+        return missing_rate / self.traffic.get_voter_rate()
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterOpened) and verdict.is_accepted:

@@ -35,21 +35,25 @@ class RateMeter:
 
 
 class TrafficMeter:
-    """Follows the clusters that open, in all regions and in this server's."""
+    """Follows the clusters that open, in all regions and in each one."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._clusters = RateMeter(context.runtime)
-        self._regional_clusters = RateMeter(context.runtime)
+        self._regional_clusters = {
+            server.region: RateMeter(context.runtime) for server in context.manifest.servers
+        }
         context.machine.subscribe(self._handle_entry)
 
     def get_voter_rate(self) -> float:
         """Return about how many voters a second all lobbies seat."""
         return ROSTER_SIZE * self._clusters.get_rate()
 
-    def get_regional_cluster_rate(self) -> float:
-        """Return the clusters a second that this server's region opens."""
-        return self._regional_clusters.get_rate()
+    def get_regional_cluster_rate(self, region: int | None = None) -> float:
+        """Return the clusters a second that `region` opens, by default this server's."""
+        if region is None:
+            region = self._context.manifest.servers[self._context.runtime.server_index].region
+        return self._regional_clusters[region].get_rate()
 
     def is_heavy(self) -> bool:
         """Return whether more voters arrive than the root lobby needs."""
@@ -60,5 +64,4 @@ class TrafficMeter:
         if isinstance(entry, ClusterOpened) and verdict.is_accepted and context.replica.is_ready:
             servers = context.manifest.servers
             self._clusters.record_event()
-            if servers[entry.coordinator].region == servers[context.runtime.server_index].region:
-                self._regional_clusters.record_event()
+            self._regional_clusters[servers[entry.coordinator].region].record_event()
