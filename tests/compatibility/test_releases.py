@@ -73,6 +73,16 @@ def test_record_and_receipt_verify_offline(release, tmp_path):
     assert summary["commitment"] == voters[0]["commitment"]
 
 
+def test_record_answers_the_helpdesk_and_gives_a_certificate(release, tmp_path):
+    voters = extract_election(release, "closed", tmp_path)
+    summary = query_json(tmp_path, f"receipt --record record --code {voters[0]['code']}")
+    assert summary["commitment"] == voters[0]["commitment"]
+    options = "--election election --codes codes.csv --record record"
+    assert "voted: yes" in run_ruvera(tmp_path, f"helpdesk lookup A0 {options}")
+    run_ruvera(tmp_path, "certificate record --output new-certificate")
+    assert "En blanco" in (tmp_path / "new-certificate/certificate.html").read_text()
+
+
 def test_restarted_servers_serve_the_same_receipt_result_and_record(release, tmp_path):
     voters = extract_election(release, "closed", tmp_path)
     counts = Counter(voter["choice"] for voter in voters)

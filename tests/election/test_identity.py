@@ -34,3 +34,12 @@ def test_identity_of_another_election_is_refused():
 
 def test_identities_depend_only_on_the_seed():
     assert create_test_election(3, 10).manifest.digest == ELECTION.manifest.digest
+
+
+@pytest.mark.parametrize("file_name", ["secret-keys.json", "tls-key.pem", "tls-certificate.pem"])
+def test_key_file_over_the_size_limit_is_refused(tmp_path, file_name):
+    save_identity(ELECTION.identities[0], tmp_path)
+    with (tmp_path / file_name).open("r+b") as stream:
+        stream.truncate(2**20 + 1)
+    with pytest.raises(InputError, match="exceeds 1048576 bytes"):
+        load_identity(tmp_path)

@@ -11,6 +11,8 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
 AMENDMENT_HISTORY_VERSION = 1
+# An amendment takes about 300 bytes.
+_MAX_HISTORY_BYTES = 2**30
 
 
 class _HistoryFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -36,7 +38,8 @@ class AmendmentHistory:
         """Return the stored amendments without verifying them, or raise InputError."""
         if not self.path.exists():
             return []
-        data, version = self.path.read_bytes(), AMENDMENT_HISTORY_VERSION
+        data = files.read_bounded_file(self.path, "amendment history", _MAX_HISTORY_BYTES)
+        version = AMENDMENT_HISTORY_VERSION
         return files.decode_versioned_json(data, _HistoryFile, version, str(self.path)).amendments
 
     def write_amendments(self, amendments: list[Amended]) -> None:

@@ -88,6 +88,7 @@ def show_receipt(
         receipt = _load_voter_receipt(receipt_file, voter_index)
         if record_path is not None:
             _check_receipt_is_counted(manifest, source, receipt)
+            print_line(f"The record counts the ballot of {receipt_file}.", err=True)
     else:
         if voter_index is None:
             credential = parse_code(prompt_code() if code is None else code)

@@ -4,6 +4,7 @@ import ipaddress
 import re
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from io import BytesIO, TextIOWrapper
 from pathlib import Path
 from random import Random
 
@@ -18,6 +19,7 @@ from ruvera.crypto.signing import SEED_SIZE, SigningKey
 from ruvera.election.files import (
     decode_versioned_json,
     encode_json_document,
+    read_bounded_file,
     stage_directory,
     write_new_file,
 )
@@ -108,12 +110,13 @@ def save_identity(identity: ServerIdentity, key_directory: Path) -> None:
 def load_identity(key_directory: Path) -> ServerIdentity:
     """Read the identity that `save_identity` wrote to `key_directory`."""
     path = key_directory / SECRET_KEYS_FILE
-    secret_keys = decode_versioned_json(path.read_bytes(), _SecretKeys, IDENTITY_VERSION, str(path))
+    data = read_bounded_file(path, "key file")
+    secret_keys = decode_versioned_json(data, _SecretKeys, IDENTITY_VERSION, str(path))
     return ServerIdentity(
         signing_key=SigningKey(secret_keys.signing_seed),
         exchange_key=int.from_bytes(secret_keys.exchange_key),
-        tls_key=(key_directory / TLS_KEY_FILE).read_text(),
-        certificate=(key_directory / CERTIFICATE_FILE).read_text(),
+        tls_key=_read_pem_file(key_directory / TLS_KEY_FILE),
+        certificate=_read_pem_file(key_directory / CERTIFICATE_FILE),
     )
 
 
@@ -168,3 +171,7 @@ def _create_certificate(
         .sign(tls_key, hashes.SHA256(), ecdsa_deterministic=True)
     )
     return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def _read_pem_file(path: Path) -> str:
+    return TextIOWrapper(BytesIO(read_bounded_file(path, "PEM file")), "ascii", "replace").read()

@@ -10,7 +10,7 @@ from typing import Annotated, Literal, TextIO, TypeVar, get_args
 
 import msgspec
 
-from ruvera.csv_input import find_header, read_bounded_lines
+from ruvera.csv_input import check_csv_file, find_header, read_bounded_lines
 from ruvera.election.manifest import MAX_OPTION_COUNT, MAX_ROLL_SIZE
 from ruvera.errors import InputError
 
@@ -121,6 +121,7 @@ def read_rows(
     path: Path, row_type: type[RowT], shard: Shard = WHOLE_TRACE
 ) -> Iterator[tuple[int, RowT]]:
     """Yield (row index, row) from a CSV file with a column for each field of `row_type`."""
+    check_csv_file(path)
     try:
         with path.open(newline="", encoding="utf-8-sig") as file:
             yield from _parse_rows(read_bounded_lines(file), row_type, shard)
