@@ -106,6 +106,22 @@ async def test_open_connection_does_not_keep_its_last_body(deployment, monkeypat
     writer.transport.abort()
 
 
+async def test_queued_request_ends_with_its_connection(deployment, monkeypatch):
+    await deployment.open_election()
+    waiters = []
+
+    async def wait_forever(*_):
+        waiters.append(asyncio.Future())
+        await waiters[-1]
+
+    monkeypatch.setattr(CpuScheduler, "wait_for_turn", wait_forever)
+    _, writer = await deployment.open_stream()
+    writer.write(LEDGER_REQUEST)
+    await wait_until(lambda: waiters)
+    writer.transport.abort()
+    await wait_until(waiters[0].cancelled)
+
+
 async def test_failed_coroutine_is_released_without_a_garbage_collection():
     async def send_body(_body):
         loop = asyncio.get_running_loop()

@@ -31,9 +31,15 @@ class NodeRecordSource:
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
         """Return the evidence of `entry` from this server or a holder, or raise ApiError."""
         results: asyncio.Queue[bytes | None] = asyncio.Queue(1)
-        async with self._fetch_slots:
-            call_or_abort(self._node.evidence.fetch, entry, results.put_nowait)
-            evidence = await results.get()
+
+        def handle_result(evidence: bytes | None) -> None:
+            # A search outlives a request that is cancelled, and keeps its slot.
+            self._fetch_slots.release()
+            results.put_nowait(evidence)
+
+        await self._fetch_slots.acquire()
+        call_or_abort(self._node.evidence.fetch, entry, handle_result)
+        evidence = await results.get()
         if evidence is None:
             message = f"no holder of cluster {entry.subtotal.cluster_id.hex()} is reachable"
             logger.warning("%s", message)

@@ -130,6 +130,7 @@ async def serve_public_port(
         access_log=None,  # It would link a voter's address to the index in a receipt look-up.
         keepalive_timeout=IDLE_TIMEOUT_S,
         shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        handler_cancellation=True,  # The connection limit then also bounds the queued requests.
         auto_decompress=False,
         lingering_time=0,  # No endpoint takes a body, so none is read.
     )

@@ -53,8 +53,9 @@ class ReaderBudget:
             # The status is already sent, so only a broken connection can signal the failure.
             if request.transport is not None:
                 request.transport.abort()
-        if isinstance(response, web.Response):
-            response.body = None  # aiohttp keeps a response until the connection's next one.
+        finally:
+            if isinstance(response, web.Response):
+                response.body = None  # aiohttp keeps a response until the connection's next one.
         return response
 
     async def _wait_for_turn(self, request: web.Request, route: str) -> asyncio.Transport:
