@@ -210,3 +210,43 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     assert certificate["member_list_digest"] in run_command("roll check members.csv").stdout
     assert certificate["rules"]["quorum_ballot_count"] == 20
     assert certificate["grace_ended_at_s"] >= certificate["closes_at_s"] + manifest.grace_s
+
+
+def test_officer_restores_a_replaced_code_that_a_recovery_dropped(run_command, manifest, processes):
+    def stop_servers():
+        while processes:
+            process = processes.pop()
+            process.kill()
+            process.wait()
+
+    codes = read_column("codes.csv", "code")
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    shutil.copytree("data", "old-data")
+    for process in processes:
+        process.send_signal(signal.SIGCONT)
+    run_command(f"amend reissue M0 {OPTIONS}")
+    assert "No recovery awaits" in run_command("amend resume --election election").stdout
+    stop_servers()
+    shutil.rmtree("data")
+    Path("old-data").rename("data")
+    shutil.rmtree("data/s3")  # Four servers with data would resume without a recovery.
+    with ExitStack() as stack:
+        stack.callback(stop_servers)
+        for server in manifest.servers[:4]:
+            output = run_command(f"recover {format_server_options(server.name)} --yes").stdout
+            assert "restored from a backup" in output and "ruvera amend resume" in output
+            arguments = f"server {format_server_options(server.name)} --listen {HOST}".split()
+            processes.append(
+                subprocess.Popen([sys.executable, server_launcher.__file__, *arguments])
+            )
+        wait_until(lambda: all(map(is_server_ready, manifest.servers[:4])), TIMEOUT_S)
+        status = query_api(manifest, 0, lambda api: api.get_status())
+        assert "ruvera amend resume" in str(status.blockers)
+        output = run_command("amend resume --election election", stdin="y\n").stdout
+        assert "restored after a recovery" in output and "resumed with 1 amendments" in output
+        assert cast_ballots(manifest, [(codes["M0"], 0)]) != {Outcome.RECEIPT}
+        codes |= read_column("codes-amendments.csv", "code")
+        votes = [(code, 0) for code in codes.values()]
+        shutil.rmtree("devices")
+        assert cast_ballots(manifest, votes[:20]) == {Outcome.RECEIPT}

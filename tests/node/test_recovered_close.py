@@ -1,0 +1,67 @@
+"""A recovery after the close yields the same total or none, on simulated servers."""
+
+import pytest
+
+from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.election.closing_record import ClosingRecord
+from ruvera.ledger.state import Phase
+from tests.node.ceremony import Ceremony
+
+SERVER_COUNT, QUORUM = 8, 5
+FIRST_COUNTS, FINAL_COUNTS = (7, 3), (7, 13)
+
+
+@pytest.fixture
+def ceremony():
+    """An election with a result, and `snapshots` of the disks from before its last cluster."""
+    ceremony = Ceremony(SERVER_COUNT, close_s=40)
+    ceremony.wait_for_phase(Phase.OPEN)
+    ceremony.count_ballots(range(10), yes_count=3)
+    ceremony.world.run_for(5)
+    ceremony.snapshots = [host.disk.create_snapshot() for host in ceremony.hosts]
+    ceremony.count_ballots(range(10, 20), yes_count=10)
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=120)
+    assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
+    ceremony.world.run_for(5)
+    for host in ceremony.hosts:
+        host.crash()
+    return ceremony
+
+
+def recover_servers(ceremony, hosts, stale_count):
+    for host in hosts[:stale_count]:
+        host.restore_disk(ceremony.snapshots[host.index])
+    for host in hosts:
+        record_recovery_consent(host.disk, ceremony.election.manifest)
+        host.start()
+    ceremony.world.run_for(60)
+    if (leader := ceremony.find_leader()) and leader.state.unconfirmed_recovery:
+        ceremony.resume_voting()
+    ceremony.world.run_for(60)
+
+
+def list_signers_first(ceremony):
+    return sorted(
+        ceremony.hosts, key=lambda host: not ceremony.closing_stores[host.index].record.root
+    )
+
+
+def test_one_log_with_the_close_restores_the_same_total(ceremony):
+    recover_servers(ceremony, ceremony.hosts[:QUORUM], stale_count=QUORUM - 1)
+    assert ceremony.wait_for_leader().state.recoveries
+    assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
+
+
+@pytest.mark.parametrize(
+    ("restored_count", "expected_counts"), [(0, None), (QUORUM - 1, None), (QUORUM, FIRST_COUNTS)]
+)
+def test_older_logs_yield_a_second_total_only_if_no_key_directory_has_the_close(
+    ceremony, restored_count, expected_counts
+):
+    hosts = list_signers_first(ceremony)[:QUORUM]
+    for host in hosts[:restored_count]:
+        ceremony.closing_stores[host.index].record = ClosingRecord()
+    recover_servers(ceremony, hosts, stale_count=QUORUM)
+    assert ceremony.get_distinct_counts() == {expected_counts}
+    has_recovered = any(server.state.recoveries for server in ceremony.world.list_programs())
+    assert has_recovered == (expected_counts is not None)
