@@ -197,7 +197,7 @@ def test_changed_question(record_path):
 def test_checkpoint_of_a_minority(record_path, record_writer):
     checkpoint = record_writer.ledger.create_checkpoint([0, 1])
     (record_path / "checkpoint.json").write_bytes(encode_json_document(checkpoint))
-    assert "checkpoint.json is not signed by a majority" in get_failure_message(record_path)
+    assert "checkpoint.json is not signed by a quorum" in get_failure_message(record_path)
 
 
 @pytest.mark.parametrize("file_name", RECORD_FILES)

@@ -2,13 +2,13 @@
 
 from collections import Counter
 from datetime import timedelta
-from math import ceil
 from pathlib import Path
 
 from ruvera.admin.codes import load_member_list_digest
 from ruvera.admin.election_file import ELECTION_EXAMPLE_VALUES, ElectionFile
 from ruvera.admin.inventory import INVENTORY_EXAMPLE_VALUES, Inventory
 from ruvera.admin.toml_file import load_toml
+from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll, verify_roll
@@ -69,6 +69,7 @@ def assemble_manifest(
 def describe_tolerated_losses(manifest: Manifest) -> list[str]:
     """Return the lines that say which losses of servers and regions the election survives."""
     server_count, quorum = manifest.server_count, manifest.quorum
+    restart_count = count_required_signers(manifest, QuorumKind.COLD_START)
     region_sizes = _count_servers_by_region(manifest)
     names = [repr(name) for name, size in region_sizes.items() if server_count - size >= quorum]
     regions = f"any one of {', '.join(names)}" if names else "none"
@@ -76,7 +77,7 @@ def describe_tolerated_losses(manifest: Manifest) -> list[str]:
         f"Servers: {server_count}. Voting and the count need {quorum}, so "
         f"{server_count - quorum} may be lost.",
         f"Regions that may be lost: {regions}",
-        f"After a restart of most servers, {max(quorum, ceil(3 * server_count / 4))} must return.",
+        f"After a restart of most servers, {restart_count} must return.",
     ]
 
 

@@ -133,7 +133,7 @@ def _verify_manifest_and_checkpoint(reader: RecordReader, expected_digest: bytes
         verify_checkpoint(reader.manifest, reader.checkpoint)
     except VerificationError as error:
         raise VerificationError(
-            f"{CHECKPOINT_FILE} is not signed by a majority for this {MANIFEST_FILE}: {error}"
+            f"{CHECKPOINT_FILE} is not signed by a quorum for this {MANIFEST_FILE}: {error}"
         ) from error
 
 
