@@ -6,7 +6,13 @@ import { Index } from "../serialization.ts";
 const Region = z.object({
   name: z.string(),
   servers: z.array(
-    z.object({ name: z.string(), is_live: z.boolean(), is_certificate_expired: z.boolean() }),
+    z.object({
+      name: z.string(),
+      is_live: z.boolean(),
+      is_certificate_expired: z.boolean(),
+      // Release 0.3.0 lacks this field.
+      is_certificate_not_yet_valid: z.optional(z.boolean()),
+    }),
   ),
 });
 export type Region = z.output<typeof Region>;

@@ -3,9 +3,9 @@ import { translate } from "../ui/translation.ts";
 import type { Region, Status } from "../client/api-types.ts";
 import type { ElectionState } from "./snapshot.ts";
 
-/** A browser cannot connect to a live server whose certificate has expired. */
-function isOnline({ is_live, is_certificate_expired }: Region["servers"][number]): boolean {
-  return is_live && !is_certificate_expired;
+/** A browser cannot connect to a live server whose certificate has expired or is not yet valid. */
+function isOnline(server: Region["servers"][number]): boolean {
+  return server.is_live && !server.is_certificate_expired && !server.is_certificate_not_yet_valid;
 }
 
 /** Returns the message that compares the live servers with `requiredCount`, if one is true. */

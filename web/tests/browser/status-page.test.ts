@@ -162,15 +162,16 @@ test.for([
   },
 );
 
-test("a server with an expired certificate is not online", async () => {
+test("a server with an expired or not yet valid certificate is not online", async () => {
   const page = await openDevice(browser);
   const servers = [0, 1, 2, 3, 4].map((index) => ({
     name: `${index}`,
     is_live: true,
     is_certificate_expired: index < 2,
+    is_certificate_not_yet_valid: index === 2,
   }));
   await openStatus(page, { regions: [{ name: "north", servers }] });
-  expect(await page.getByText("of 5 online").first().textContent()).toBe("3 of 5 online");
+  expect(await page.getByText("of 5 online").first().textContent()).toBe("2 of 5 online");
 });
 
 test("a long question leaves the state and the decision on the first screen", async () => {
