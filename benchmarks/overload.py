@@ -8,7 +8,7 @@ import json
 import os
 import time
 from collections.abc import Awaitable, Callable
-from itertools import count
+from itertools import count, pairwise
 from multiprocessing import get_context
 from pathlib import Path
 from statistics import median
@@ -107,6 +107,13 @@ def print_service_order(history_path: Path) -> None:
     receipt_times_s = sorted(finish_s for _, finish_s, has_receipt in casts if has_receipt)
     receipt_count = max(len(receipt_times_s) - 100, 0)
     print(f"goodput: {receipt_count / receipt_times_s[receipt_count]:.1f} receipts/s")
+    end_s = casts[-1][0]
+    surge_times_s = [time_s for time_s in receipt_times_s if time_s <= end_s]
+    gap_s = max(later - earlier for earlier, later in pairwise([0.0, *surge_times_s, end_s]))
+    print(
+        f"until the last cast: {len(surge_times_s) / end_s:.1f} receipts/s, "
+        f"at most {gap_s:.1f} s apart"
+    )
     for index in range(GROUP_COUNT):
         group = casts[index * len(casts) // GROUP_COUNT : (index + 1) * len(casts) // GROUP_COUNT]
         times_s = sorted(finish_s for _, finish_s, _ in group)

@@ -2,6 +2,8 @@ import asyncio
 import socket
 import sys
 import time
+from contextlib import suppress
+from math import inf
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -208,6 +210,25 @@ async def test_overloaded_gateway_accepts_devices_and_readers(deployment, sessio
         writer.transport.abort()
     assert len(sessions) == 30
     assert b"connections_refused_total 0.0" in (await deployment.send_request("/metrics")).body
+
+
+async def test_gateway_with_a_long_queue_gets_handshakes_only_at_its_rate(
+    deployment, sessions, monkeypatch
+):
+    async def open_session():
+        while True:
+            with suppress(OSError):
+                return (await open_raw_websocket(deployment))[1]
+
+    monkeypatch.setattr(Gateway, "get_max_connection_rate", lambda _: 5.0)
+    await asyncio.sleep(0.3)
+    start_s, tasks = time.monotonic(), [asyncio.create_task(open_session()) for _ in range(30)]
+    await wait_until(lambda: len(sessions) >= 3)
+    await asyncio.sleep(0.5)
+    assert len(sessions) <= 3 + 5 * (time.monotonic() - start_s)
+    monkeypatch.setattr(Gateway, "get_max_connection_rate", lambda _: inf)
+    for writer in await asyncio.gather(*tasks):
+        writer.transport.abort()
 
 
 async def test_full_process_refuses_new_connections_and_keeps_sessions(deployment, sessions):

@@ -1,5 +1,7 @@
 """A gateway's early connections, queue, availability and distrust of its peers."""
 
+from math import inf
+
 import pytest
 from msgspec.structs import replace
 
@@ -234,6 +236,21 @@ def test_silent_connections_evict_only_each_other(election, monkeypatch):
     assert [item.is_redirected for item in devices] == [False, True, True, True]
 
 
+def test_connections_are_limited_to_the_service_rate_only_behind_a_long_queue(
+    election, monkeypatch
+):
+    limit_capacity(election, monkeypatch, voters_per_s=10 * len(election.world.hosts))
+    disable_balancing(election)
+    gateway = election.world.hosts[1].program.gateway
+    for voter_index in range(200):
+        RawDevice(election, 1, election.create_hello(voter_index))
+        assert voter_index > 50 or gateway.get_max_connection_rate() == inf
+    election.world.run_for(5)
+    assert 10 < gateway.get_max_connection_rate() < 20
+    election.world.run_for(15)
+    assert gateway.get_max_connection_rate() == inf
+
+
 def test_one_voter_cannot_fill_the_queue(election, monkeypatch):
     limit_capacity(election, monkeypatch, voters_per_s=0)
     for hello in [election.create_hello(0)] * 5 + [election.create_hello(1) for _ in range(5)]:
@@ -398,6 +415,23 @@ def test_gateway_with_slow_fsyncs_does_not_slow_its_voters(election, fsync_s):
     election.add_devices(100, spread_s=8, region=1, rtt_ms=70)
     world.run_for(8)
     assert measure_latency_s() < 1.2 * healthy_latency_s
+
+
+@pytest.mark.parametrize("server_count", [8])
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_gateway_releases_its_devices_at_once_if_cut_off_but_not_for_a_lost_leader(
+    election, is_cut_off
+):
+    world, leader = election.world, election.find_leader()
+    host = world.hosts[(leader + 1) % len(world.hosts)]
+    device = RawDevice(election, host.index, election.create_hello(0))
+    world.run_for(1)
+    if is_cut_off:
+        world.isolate_servers([item.index for item in world.hosts if item.region == host.region])
+    else:
+        election.crash_server(leader)
+    world.run_for(0.8 if is_cut_off else 5)
+    assert device.is_redirected == is_cut_off
 
 
 def test_gateway_without_any_route_to_the_lobby_sends_its_voters_elsewhere(election):

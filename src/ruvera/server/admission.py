@@ -5,6 +5,7 @@ import socket
 import struct
 import sys
 import time
+from math import ceil, inf
 
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.timing import TICK_INTERVAL_S
@@ -18,6 +19,8 @@ REPLAY_HANDSHAKES_PER_S = 100
 # A client opens a second connection after 1 s. Without this limit, a long accept queue would spend
 # every handshake on a connection that its client has replaced. See journal/admission-queue.md.
 MAX_ACCEPT_DELAY_S = 0.6
+# A throttled server saves tokens, and keeps connections in the kernel, for this time.
+THROTTLE_WINDOW_S = MAX_ACCEPT_DELAY_S / 2
 LAG_SMOOTHING_FACTOR = 0.25
 # One long stall, such as a paused process, is not sustained overload.
 MAX_LAG_SAMPLE_S = 0.6
@@ -47,7 +50,7 @@ def get_accept_delay_s(tcp_socket: socket.socket) -> float:
 class AdmissionControl:
     """Decides which connections to the public port get a TLS handshake.
 
-    Overload refuses one only if the handshakes themselves fall behind: the gateway queues casts.
+    The gateway queues casts, and limits the rate of handshakes once its queue is long.
     There is no limit per address, because many voters share one behind a carrier's NAT.
     """
 
@@ -58,7 +61,12 @@ class AdmissionControl:
         self._descriptor_limit = descriptor_limit
         self._last_sample_s = time.monotonic()
         self._handshake_tokens = float(REPLAY_HANDSHAKES_PER_S)
+        self._throttle_rate = self._throttle_tokens = inf
         self._schedule_sample()
+
+    def get_throttled_backlog(self) -> int | None:
+        """Return None if a handshake may start, or else how many connections may wait for one."""
+        return None if self._throttle_tokens > 0 else ceil(THROTTLE_WINDOW_S * self._throttle_rate)
 
     def should_admit(self, tcp_socket: socket.socket) -> bool:
         """Return whether to serve the newly accepted `tcp_socket`."""
@@ -71,6 +79,7 @@ class AdmissionControl:
             return False
         if is_replaying:
             self._handshake_tokens -= 1
+        self._throttle_tokens -= 1
         return True
 
     def _schedule_sample(self) -> None:
@@ -84,6 +93,10 @@ class AdmissionControl:
         lag_s = min(max(elapsed_s - delay_s, 0.0), MAX_LAG_SAMPLE_S)
         gateway = self._gateway
         gateway.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - gateway.event_loop_lag_s)
+        self._throttle_rate = rate = gateway.get_max_connection_rate()
+        self._throttle_tokens = min(
+            self._throttle_tokens + elapsed_s * rate, max(THROTTLE_WINDOW_S, elapsed_s) * rate
+        )
         self._handshake_tokens = min(
             self._handshake_tokens + elapsed_s * REPLAY_HANDSHAKES_PER_S,
             REPLAY_HANDSHAKES_PER_S,

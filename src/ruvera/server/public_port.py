@@ -140,7 +140,12 @@ async def serve_public_port(
     set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
     create_router = partial(RequestRouter, gateway, runner.server, unrouted, readers)
     listener = TlsListener(
-        listening_socket, context, create_router, admission.should_admit, MAX_HANDSHAKE_COUNT
+        listening_socket,
+        context,
+        create_router,
+        admission.should_admit,
+        MAX_HANDSHAKE_COUNT,
+        admission.get_throttled_backlog,
     )
     try:
         yield

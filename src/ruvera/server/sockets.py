@@ -98,6 +98,9 @@ class TlsListener:
 
     asyncio's own server has no such hook, and the handshake is the cost that overload must avoid.
     Past `max_pending_handshakes` the oldest is closed, so idle connections lock nobody out.
+
+    While `get_throttled_backlog` returns a number, nothing is accepted and the kernel keeps only
+    that many connections. It ignores the others' SYNs, which costs this process nothing.
     """
 
     def __init__(
@@ -107,12 +110,15 @@ class TlsListener:
         create_protocol: Callable[[], asyncio.Protocol],
         should_admit: Callable[[socket.socket], bool] = lambda _: True,
         max_pending_handshakes: int = 1024,
+        get_throttled_backlog: Callable[[], int | None] = lambda: None,
     ) -> None:
         self._socket = listening_socket
         self._context = context
         self._create_protocol = create_protocol
         self._should_admit = should_admit
         self._max_pending_handshakes = max_pending_handshakes
+        self._get_throttled_backlog = get_throttled_backlog
+        self._backlog = LISTEN_BACKLOG
         self._handshakes: dict[asyncio.Task[None], socket.socket] = {}
         self._transports: WeakSet[asyncio.Transport] = WeakSet()
         self._loop = asyncio.get_running_loop()
@@ -136,18 +142,31 @@ class TlsListener:
         if not self._is_closed:
             self._loop.add_reader(self._socket, self._accept_connections)
 
+    def _pause_accepting(self) -> None:
+        self._loop.remove_reader(self._socket)
+        self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._start_accepting)
+
+    def _set_backlog(self, backlog: int) -> None:
+        if backlog != self._backlog:
+            self._backlog = backlog
+            self._socket.listen(backlog)
+
     def _accept_connections(self) -> None:
         handshake_count = 0
         for _ in range(MAX_ACCEPTS_PER_ITERATION):
+            if (backlog := self._get_throttled_backlog()) is not None:
+                self._set_backlog(backlog)
+                self._pause_accepting()
+                return
             try:
                 tcp_socket, _ = self._socket.accept()
             except (BlockingIOError, ConnectionAbortedError):
+                self._set_backlog(LISTEN_BACKLOG)
                 return
             except OSError as error:
                 # Without a free descriptor the socket stays readable, and the loop would spin.
                 logger.warning("cannot accept a connection: %s", error)
-                self._loop.remove_reader(self._socket)
-                self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._start_accepting)
+                self._pause_accepting()
                 return
             if not self._should_admit(tcp_socket):
                 tcp_socket.close()
