@@ -85,7 +85,7 @@ def test_cast_during_the_handshake_keeps_the_connection(network, create_gateway,
     assert network.clock.now_s == pytest.approx(4 * ROUND_TRIP_S)
 
 
-@pytest.mark.parametrize(("reading_s", "expected_s"), [(11, 0.6), (600, ROUND_TRIP_S)])
+@pytest.mark.parametrize(("reading_s", "expected_s"), [(11, 0.36), (600, ROUND_TRIP_S)])
 def test_silent_death_of_the_gateway(network, create_gateway, reading_s, expected_s):
     result, latency_s = cast_after_reading(
         network, lambda server: create_gateway(dead_after_s=inf if server.region else 10), reading_s
@@ -94,8 +94,14 @@ def test_silent_death_of_the_gateway(network, create_gateway, reading_s, expecte
 
 
 def test_late_answer_keeps_the_connection_if_the_next_is_not_up(network, create_gateway):
-    cast_after_reading(network, lambda _: create_gateway([(0.4, network.counted)]), 5)
+    cast_after_reading(network, lambda _: create_gateway([(0.2, network.counted)]), 5)
     assert list_sent_types(network) == [[frames.Open, frames.Hello], []]
+
+
+def test_busy_gateway_need_not_answer_the_hello_at_once(network, create_gateway):
+    replies = [(2.5, network.counted)]
+    cast_after_reading(network, lambda _: create_gateway(replies, busy_next_frame_ms=2600), 5)
+    assert len(network.connections) == 1
 
 
 def test_queued_device_stays_with_a_gateway_whose_heartbeat_is_late(network, create_gateway):

@@ -175,7 +175,7 @@ def test_healthy_server_needs_one_connection(network):
         pytest.param(MockConnection([ConnectionResetError()]), 0.21, id="reset"),
         pytest.param(MockConnection(["not a frame"]), 0.21, id="malformed_frame"),
         pytest.param(MockConnection([], NEVER_S), 1.0, id="silent_before_handshake"),
-        pytest.param(MockConnection([]), 1.78, id="silent_after_handshake"),
+        pytest.param(MockConnection([]), 1.54, id="silent_after_handshake"),
     ],
 )
 def test_failed_region_costs_a_bounded_time(network, faulty_connection, expected_cost_s):
@@ -338,8 +338,8 @@ def test_frame_timeout_follows_the_last_heartbeat(network, announced_ms):
     heartbeats = [frames.Waiting(delay_ms, False) for delay_ms in announced_ms]
     scripts = iter([heartbeats, [network.counted]])
     network.cast_ballot(lambda _: MockConnection(next(scripts), 0.4))
-    # Two round trips to connect, one for each heartbeat, and two in the timeout.
-    expected_s = (4 + len(announced_ms)) * 0.4 + announced_ms[-1] / 1000
+    # Two round trips to connect, and one for each heartbeat.
+    expected_s = (2 + len(announced_ms)) * 0.4 + announced_ms[-1] / 1000
     expected_s += FRAME_SLACK_S
     assert network.compute_intervals_s() == pytest.approx([expected_s])
 

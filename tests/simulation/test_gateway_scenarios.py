@@ -91,6 +91,27 @@ def test_welcome_has_the_receipt_of_a_counted_voter_and_no_key_outside_the_roll(
     assert (unknown.voter_key, unknown.receipt) == (None, None)
 
 
+@pytest.mark.parametrize("is_surging", [False, True])
+def test_surging_gateway_sends_no_heartbeat_and_keeps_its_devices(
+    election, monkeypatch, is_surging
+):
+    monkeypatch.setattr(Placement, "is_surging", lambda _: is_surging)
+    heartbeats = record_frames(election, frames.Waiting)
+    devices = election.add_devices(20, reading_s=2, rtt_ms=70)
+    election.add_devices(12, reading_s=2.1, rtt_ms=70)
+    wait_for_receipts(election, devices)
+    assert (not heartbeats, len(election.sockets)) == (is_surging, len(election.devices))
+
+
+def test_devices_leave_a_paused_gateway_within_a_second(election):
+    host, hellos = select_follower(election), record_frames(election, frames.Hello)
+    devices = election.add_devices(5, reading_s=1, region=host.region, rtt_ms=70)
+    election.world.run_for(1.3)
+    host.pause()
+    election.world.run_for(1)
+    assert sum(server != host.index for server, _ in hellos) == len(devices)
+
+
 def test_cast_waits_for_a_key_generation_with_a_crashed_and_a_slow_server():
     with SimulatedElection(0, 5) as election:
         election.crash_server(4)

@@ -16,7 +16,8 @@ from ruvera.protocol.frames import WaitReason
 logger = logging.getLogger(__name__)
 
 CONNECT_TIMEOUT_S = 20.0
-FRAME_SLACK_S = 0.25
+# The next connection's handshakes add two round trips. See journal/gateway-failover.md.
+FRAME_SLACK_S = 0.15
 MAX_FRAME_SLACK_S = 12.0
 # Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 PROGRESS_TIMEOUT_S = 45.0
@@ -63,14 +64,13 @@ class GatewayLink:
         self._preferred_servers = [server] if server and not self._was_referred else []
 
     def expect_frame(self, delay_s: float, reason: WaitReason | None = None) -> None:
-        """Fail over unless the gateway sends a frame within `delay_s` of the device's last."""
+        """Start a failover unless the gateway sends a frame within `delay_s`."""
         if self.gateway is not None:
-            slack_s = self._frame_slack_s + 2 * self.gateway.round_trip_s
             self._was_queued |= reason is WaitReason.QUEUED
             timeout_s = QUEUED_PROGRESS_TIMEOUT_S if self._was_queued else PROGRESS_TIMEOUT_S
             self._progress_deadline_s = self._progress_s + timeout_s
             self._connect_at_s = min(
-                self._loop.time() + delay_s + slack_s, self._progress_deadline_s
+                self._loop.time() + delay_s + self._frame_slack_s, self._progress_deadline_s
             )
 
     def interrupt(self) -> None:

@@ -18,7 +18,7 @@ from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.protocol.device import CAST_TIMEOUT_S, Device, Stage, Step
-from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, WaitReason
+from ruvera.protocol.frames import WaitReason
 from ruvera.protocol.outcome import CastResult, build_result
 from ruvera.protocol.welcome import BallotStatus
 
@@ -167,7 +167,7 @@ class VoterClient:
         response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
         has_sent_hello, has_answered = device.can_build_hello, False
         link.record_progress()
-        link.expect_frame(DEFAULT_NEXT_FRAME_S)
+        link.expect_frame(device.start_hello_timer(is_after_open=False))
         await link.send(
             device.build_hello(response_time_ms) if has_sent_hello else device.build_open()
         )
@@ -177,7 +177,7 @@ class VoterClient:
             if has_answered and not has_sent_hello and device.can_build_hello:
                 has_sent_hello = True
                 link.record_progress()
-                link.expect_frame(0.0)
+                link.expect_frame(device.start_hello_timer(is_after_open=True))
                 await link.send(device.build_hello(response_time_ms))
             elif (frame := await link.receive()) is not None:
                 has_answered = True

@@ -108,7 +108,7 @@ class Device:
         self._prepared_join: PreparedJoin | None = None
         self._refusing_servers: defaultdict[RefusalReason, set[str]] = defaultdict(set)
         self._response_time_ms = 0
-        self._dealt_at_s = 0.0
+        self._dealt_at_s = self._busy_next_frame_s = 0.0
         self._default_next_frame_s = DEFAULT_NEXT_FRAME_S
 
     @property
@@ -189,7 +189,7 @@ class Device:
     def build_hello(self, response_time_ms: int) -> bytes:
         """Return the frame that starts the attempt on a connection. The coordinator sizes its wait
         for this device's deal by `response_time_ms`."""
-        self._response_time_ms, self._default_next_frame_s = response_time_ms, DEFAULT_NEXT_FRAME_S
+        self._response_time_ms = response_time_ms
         attempt, wait_s = self._get_attempt(), self.get_cast_duration_s()
         seated_s = min(wait_s, max(self.wall_clock() - self._dealt_at_s, 0.0))
         hello = frames.Hello(
@@ -202,6 +202,12 @@ class Device:
             seated_ms=0 if attempt.seat is None else round(1000 * seated_s),
         )
         return encode(hello)
+
+    def start_hello_timer(self, is_after_open: bool) -> float:
+        """Return the time within which the gateway answers the Hello that the driver now sends."""
+        busy_s = self._busy_next_frame_s if is_after_open else 0.0
+        self._default_next_frame_s = busy_s or DEFAULT_NEXT_FRAME_S
+        return busy_s if is_after_open else DEFAULT_NEXT_FRAME_S
 
     def handle_frame(self, data: bytes) -> Step:
         """Process one frame from the gateway."""
@@ -257,6 +263,7 @@ class Device:
         manifest, state = self._manifest, self._state
         closes_at_s = verify_welcome(manifest, state.voter_index, welcome)
         self._closes_at_s = max(self._closes_at_s, closes_at_s)
+        self._busy_next_frame_s = welcome.busy_next_frame_ms / 1000
         is_own_key = welcome.voter_key == self._voter_key.public_key
         if receipt := state.receipt or (welcome.receipt if is_own_key else None):
             return self._handle_receipt(receipt, welcome.period)
@@ -408,6 +415,7 @@ class Device:
         if has_used_cast and state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT:
             return self._finish_cast("exposed")
         self._start_attempt()
+        self.start_hello_timer(is_after_open=False)
         return Step(encode(state), (self.build_hello(self._response_time_ms),))
 
     def _handle_refusal(self, frame: frames.Refused) -> Step:

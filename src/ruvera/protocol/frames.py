@@ -101,6 +101,9 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
     `roll_proof` or the officer's `grants`. `extension` is the officer's latest signed extension.
     `opening_entry` is ElectionOpened. `grace_entry` is GraceEnded or ElectionClosed once the voter
     can no longer be counted, and before that the GraceStarted of the grace.
+
+    A busy gateway sets `busy_next_frame_ms`. It then does not answer the Hello at once, and this
+    time replaces DEFAULT_NEXT_FRAME_S for that attempt.
     """
 
     next_frame_ms: DelayMs
@@ -113,6 +116,7 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
     opening_entry: ProvenEntry | None = None
     grace_entry: ProvenEntry | None = None
     receipt: Receipt | None = None
+    busy_next_frame_ms: DelayMs = 0
 
 
 class Roster(Record, frozen=True, tag="roster"):
@@ -258,8 +262,8 @@ class Hello(Record, frozen=True, tag="hello"):
     """The first frame of an attempt on a connection. `cluster_id` is set once the device has dealt.
 
     `earlier_wait_ms` is the duration of the cast so far, across reloads and dissolves, and
-    `seated_ms` the time since the deal. A gateway answers the first Hello after an Open at once,
-    so that the device detects a dead connection.
+    `seated_ms` the time since the deal. Unless its Welcome says otherwise, a gateway answers the
+    first Hello after an Open at once, so that the device detects a dead connection.
     """
 
     version: Index

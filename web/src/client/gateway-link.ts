@@ -8,7 +8,8 @@ import { sleep } from "./timers.ts";
 const CONNECT_TIMEOUT_MS = 20_000;
 // A WebSocket takes three round trips to open, which is 1.5 s on a slow phone.
 const CONNECT_HEDGE_DELAY_MS = 2000;
-const FRAME_SLACK_MS = 250;
+// The next connection's handshakes add three round trips. See journal/gateway-failover.md.
+const FRAME_SLACK_MS = 150;
 const MAX_FRAME_SLACK_MS = 12_000;
 // Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 const PROGRESS_TIMEOUT_MS = 45_000;
@@ -48,11 +49,10 @@ export class GatewayLink {
     this.#wasQueued = false;
   }
 
-  /** Fails over unless the gateway sends a frame within `delayMs` of the device's last. */
+  /** Starts a failover unless the gateway sends a frame within `delayMs`. */
   expectFrame(delayMs: number, isQueued = false): void {
     this.#wasQueued ||= isQueued;
-    const slackMs = this.#frameSlackMs + 2 * (this.connection?.roundTripMs ?? 0);
-    this.#scheduleConnect(Math.min(delayMs + slackMs, this.#getTimeUntilStallMs()));
+    this.#scheduleConnect(Math.min(delayMs + this.#frameSlackMs, this.#getTimeUntilStallMs()));
   }
 
   /** Makes `receive` return, and forgets the delays that earlier failures caused. */

@@ -188,8 +188,8 @@ export class VoterClient {
           // This waits until a new join is durable.
           const isSent = await this.#serialize(() => Promise.resolve(this.#sendHello(connection)));
           if (isSent) helloConnection = connection;
-          if (connection !== answeringConnection) link.expectFrame(DEFAULT_NEXT_FRAME_MS);
-          else if (isSent) link.expectFrame(0);
+          const isAfterOpen = connection === answeringConnection;
+          if (isSent || !isAfterOpen) link.expectFrame(device.startHelloTimer(isAfterOpen));
         }
         const frame = await link.receive();
         if (!frame || !connection) continue;

@@ -100,6 +100,7 @@ export class Device {
   #preparedJoin: PreparedJoin | null = null;
   #responseTimeMs = 0;
   #dealtAtMs = 0;
+  #busyNextFrameMs = 0;
   #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
 
   constructor(
@@ -229,7 +230,6 @@ export class Device {
   /** Returns the frame that starts the attempt on a connection. */
   buildHello(responseTimeMs: number): DeviceFrame {
     this.#responseTimeMs = responseTimeMs;
-    this.#defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
     const { attempt } = this.#state;
     if (!attempt) throw new Error("the device has no cast in progress");
     const earlierWaitMs = this.getCastDurationMs();
@@ -244,6 +244,13 @@ export class Device {
       earlierWaitMs,
       seatedMs: attempt.seat ? seatedMs : 0,
     };
+  }
+
+  /** Returns the time within which the gateway answers the Hello that the driver now sends. */
+  startHelloTimer(isAfterOpen: boolean): number {
+    const busyMs = isAfterOpen ? this.#busyNextFrameMs : 0;
+    this.#defaultNextFrameMs = busyMs || DEFAULT_NEXT_FRAME_MS;
+    return isAfterOpen ? busyMs : DEFAULT_NEXT_FRAME_MS;
   }
 
   /** Processes one frame from the gateway. */
@@ -314,6 +321,7 @@ export class Device {
     const { period, voterKey, receipt, openingEntry, nextFrameMs } = welcome;
     const closesAtS = await verifyWelcome(manifest, credential.voterIndex, welcome);
     this.#closesAtS = Math.max(this.#closesAtS, closesAtS);
+    this.#busyNextFrameMs = welcome.busyNextFrameMs;
     const isOwnKey = voterKey !== null && equalBytes(voterKey, credential.signingKey.publicKey);
     if (receipt && isOwnKey) return this.#acceptReceipt(receipt, period);
     if (!this.election && openingEntry) {
@@ -411,6 +419,7 @@ export class Device {
       return this.#finishCast("exposed");
     }
     await this.#startAttempt();
+    this.startHelloTimer(false);
     return { state: encodeDeviceState(state), frame: this.buildHello(this.#responseTimeMs) };
   }
 

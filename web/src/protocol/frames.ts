@@ -123,6 +123,7 @@ const Welcome = defineRecord({
   openingEntry: z.nullable(ProvenEntry),
   graceEntry: z.nullable(ProvenEntry),
   receipt: z.nullable(Receipt),
+  busyNextFrameMs: DelayMs,
 });
 export type Welcome = z.output<typeof Welcome>;
 

@@ -127,7 +127,7 @@ test("casts with the page's election key, after a Welcome without the key's proo
   expect(listSentTags()).toEqual([["open", "hello"]]);
 });
 
-test("leaves a silently dead connection 250 ms after the cast", async () => {
+test("leaves a silently dead connection 150 ms after the cast", async () => {
   await loadClient();
   await client.open();
   const helloSent = new Promise<void>((resolve) => {
@@ -138,10 +138,10 @@ test("leaves a silently dead connection 250 ms after the cast", async () => {
   });
   const result = client.cast(1, options);
   await helloSent;
-  await vi.advanceTimersByTimeAsync(250);
+  await vi.advanceTimersByTimeAsync(150);
   expect(await result).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
-  expect(sockets[1]?.sent[0]?.at(-2)).toBe(250);
+  expect(sockets[1]?.sent[0]?.at(-2)).toBe(150);
 });
 
 test("reconnects when an idle connection closes", async () => {

@@ -19,7 +19,7 @@ DEFAULT_INTERVAL_S = (DEFAULT_NEXT_FRAME_S - TICK_INTERVAL_S) / (1 + LATENESS_SH
 # Above most steps of a cluster, so that few casts need a heartbeat.
 FAST_INTERVAL_S = 0.4
 # A busy gateway saves the packets, and its late timers must not start failovers.
-BUSY_INTERVAL_S = 3 * PEER_TIMEOUT_S
+BUSY_INTERVAL_S = 2 * PEER_TIMEOUT_S
 MAX_INTERVAL_S = 2 * DEVICE_TIMEOUT_S
 # Under the one minute after which many proxies and NATs drop a silent connection.
 IDLE_INTERVAL_S = 45.0

@@ -52,7 +52,7 @@ class IdleSessions:
         schedule = self._refresh_schedule()
         session.set_state(State.IDLE)
         self.open_frames[session] = frame
-        session.send_frame(self._encode_welcome(schedule, frame))
+        self._send_welcome(session, schedule, frame)
 
     def discard_session(self, session: Session) -> None:
         """Forget `session` if it is idle."""
@@ -63,7 +63,7 @@ class IdleSessions:
         """Repeat the Welcome after the key, period or closing time has changed."""
         schedule = self._refresh_schedule()
         for session in list(islice(self._outdated_sessions, MAX_UPDATES_PER_TICK)):
-            session.send_frame(self._encode_welcome(schedule, self._outdated_sessions.pop(session)))
+            self._send_welcome(session, schedule, self._outdated_sessions.pop(session))
 
     def _refresh_schedule(self) -> _Schedule:
         state, period = self._context.state, self._clock.period
@@ -81,7 +81,7 @@ class IdleSessions:
     def _prove_entry(self, index: int | None, _checkpoint: object) -> ProvenEntry | None:
         return None if index is None else self._context.replica.prove_entry(index)
 
-    def _encode_welcome(self, schedule: _Schedule, frame: frames.Open) -> bytes:
+    def _send_welcome(self, session: Session, schedule: _Schedule, frame: frames.Open) -> None:
         context, voter_index = self._context, frame.voter_index
         voter_key, proof, receipt = None, KeyProof(b"", ()), None
         if context.state.amendments.has_key(voter_index):
@@ -101,5 +101,6 @@ class IdleSessions:
             opening_entry=self._get_proven_entry(opening_index, context.replica.checkpoint),
             grace_entry=self._get_proven_entry(grace_index, context.replica.checkpoint),
             receipt=receipt,
+            busy_next_frame_ms=session.announce_load(),
         )
-        return encode(welcome)
+        session.send_frame(encode(welcome))

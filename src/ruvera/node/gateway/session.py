@@ -57,7 +57,7 @@ class Session:
         self._frame_budget = INITIAL_FRAME_BUDGET
         self._frame_count = self._hello_count = 0
         self._base_interval_s = heartbeats.DEFAULT_INTERVAL_S
-        self._last_progress_s = 0.0
+        self._last_progress_s = self._busy_interval_s = 0.0
         self._heartbeat_due_s = self._timeout_s = inf
         self._expect_hello()
 
@@ -119,6 +119,12 @@ class Session:
         )
         self._schedule_deadline()
 
+    def announce_load(self) -> int:
+        """Return the `busy_next_frame_ms` of the Welcome that is sent next, and adopt it."""
+        interval_s = self._owner.heartbeat_policy.base_interval_s
+        self._busy_interval_s = interval_s if interval_s > heartbeats.DEFAULT_INTERVAL_S else 0.0
+        return heartbeats.compute_next_frame_ms(interval_s) if self._busy_interval_s else 0
+
     def restart_heartbeats(self) -> None:
         """Record progress without a frame, after which heartbeats are frequent again."""
         self._last_progress_s = now_s = self._runtime.get_monotonic_s()
@@ -159,11 +165,13 @@ class Session:
             self.redirect()
             return
         was_open = self.state in (State.WELCOME_BARRIER, State.IDLE)
-        frame_budget = self._frame_budget
-        self._base_interval_s, self._timeout_s = heartbeats.DEFAULT_INTERVAL_S, inf
+        busy_interval_s = self._busy_interval_s if was_open else 0.0
+        frame_budget, self._timeout_s = self._frame_budget, inf
+        self._base_interval_s = busy_interval_s or heartbeats.DEFAULT_INTERVAL_S
         self.restart_heartbeats()
         self._owner.handle_frame(self, frame, data)
-        if was_open and self._frame_budget == frame_budget and self.state is not State.CLOSED:
+        is_answered = self._frame_budget != frame_budget or self.state is State.CLOSED
+        if was_open and not busy_interval_s and not is_answered:
             # Without an immediate answer, the device assumes that the idle connection has died.
             self.announce_wait(0.0)
 

@@ -1,11 +1,11 @@
 """The states of a device's session on a gateway, and the transitions between them."""
 
-from enum import Enum, auto
+from enum import IntEnum, auto
 
 from ruvera.errors import InvariantError
 
 
-class State(Enum):
+class State(IntEnum):
     """What a session waits for."""
 
     CONNECTED = auto()  # the first frame, an Open or a Hello
