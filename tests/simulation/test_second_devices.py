@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.timing import QUIET_PERIOD_S
 from tests.simulation import misbehaviors
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
@@ -45,7 +46,7 @@ def test_monitor_requires_a_device_to_state_its_own_sums():
         misbehaviors.abort_released_cluster(election)
         election.add_devices(22)
         with pytest.raises(ViolationError, match="states the exposure count 0"):
-            election.world.run_for(15)
+            election.world.run_for(15 + QUIET_PERIOD_S)
 
 
 def test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum():

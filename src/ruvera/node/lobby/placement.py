@@ -6,6 +6,7 @@ disagree for a moment only cost time.
 
 from collections.abc import Collection
 from itertools import zip_longest
+from statistics import mode
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
@@ -105,12 +106,13 @@ class Placement:
         return LARGE_ROSTER_SIZE if is_large else ROSTER_SIZE
 
     def select_coordinator(self, gateways: list[int]) -> int:
-        """Return the coordinator for members on `gateways`: a random one unless they are local."""
+        """Return the coordinator for members on `gateways`: a random one where most of them are."""
         own_index = self._context.runtime.server_index
         if self.is_local and 2 * gateways.count(own_index) > len(gateways):
             return own_index
         unreachable = self._context.liveness.unreachable_servers
-        workers = [item for item in self._get_workers(self._own_region) if item not in unreachable]
+        region = mode(self._regions[gateway] for gateway in gateways)
+        workers = [item for item in self._get_workers(region) if item not in unreachable]
         return self._context.runtime.rng.choice(workers or [own_index])
 
     def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
