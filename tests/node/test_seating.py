@@ -93,6 +93,12 @@ def test_last_rosters_seat_every_exposed_voter_that_can_be_balanced(unexposed_co
     assert sum(list_sizes(voters, min_size=10, seats_everyone=True)) == len(voters)
 
 
+def test_last_rosters_share_the_surplus_of_companions():
+    voters = create_voters(90) + create_voters(11, exposure_count=1)
+    rosters = list_rosters(voters, min_size=10, seats_everyone=True)
+    assert [sum(voter.exposure_count for voter in roster) for roster in rosters] == [3, 3, 3, 2]
+
+
 @pytest.mark.parametrize(("max_reported_count", "expected"), [(1, [21]), (50, [23])])
 def test_reported_voters_are_limited_in_each_roster(max_reported_count, expected):
     voters = create_voters(3, report_count=1) + create_voters(20)

@@ -4,9 +4,17 @@ from collections.abc import Callable, Iterable
 from math import inf
 from typing import NamedTuple
 
-from ruvera.election.entries import ClusterAborted, ClusterOpened, Entry, Verdict
+from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned, Entry, Verdict
 from ruvera.node.context import NodeContext
-from ruvera.node.timing import ARRIVAL_SPREAD_S, PEER_TIMEOUT_S, PROBE_DELAY_S, ROSTER_TIMEOUT_S
+from ruvera.node.lobby.fault_watch import FaultWatch
+from ruvera.node.lobby.rule import ROSTER_SIZE
+from ruvera.node.timing import (
+    ARRIVAL_SPREAD_S,
+    PEER_TIMEOUT_S,
+    PROBE_DELAY_S,
+    QUIET_PERIOD_S,
+    ROSTER_TIMEOUT_S,
+)
 
 
 class _Cluster(NamedTuple):
@@ -20,12 +28,16 @@ class ClusterWatch:
     Every server follows the clusters, because it may host the next root.
     """
 
-    def __init__(self, context: NodeContext, on_failure: Callable[[], None]) -> None:
+    def __init__(
+        self, context: NodeContext, faults: FaultWatch, on_failure: Callable[[], None]
+    ) -> None:
         self._context = context
+        self._faults = faults
         self._on_failure = on_failure
         # The time and coordinator of each roster whose ClusterOpened is not committed, by voter.
         self._seats: dict[int, tuple[float, int]] = {}
-        # A voter can invent a cluster, but not one with reservations. Only those are recorded.
+        # A voter can invent a cluster, but neither its reservations nor a server fault. Only the
+        # clusters with one of these are recorded, with the time from which they count as stalled.
         self._open: dict[bytes, _Cluster] = {}
         self._aborted: list[_Cluster] = []
         self._last_open_s = -inf
@@ -48,7 +60,7 @@ class ClusterWatch:
 
     def count_stalled_voters(self, now_s: float) -> int:
         """Return how many voters may return exposed, from a slow or a just aborted cluster."""
-        stalled = [item for item in self._open.values() if now_s - item.time_s >= ARRIVAL_SPREAD_S]
+        stalled = [item for item in self._open.values() if now_s >= item.time_s]
         return sum(cluster.voter_count for cluster in (*stalled, *self._aborted))
 
     def check_timers(self, now_s: float) -> None:
@@ -72,7 +84,13 @@ class ClusterWatch:
             voter_count = len(entry.voter_indexes) - len(verdict.unreserved_voters)
             if verdict.is_accepted and voter_count:
                 now_s = self._context.runtime.get_monotonic_s()
-                self._open[entry.cluster_id] = _Cluster(now_s, voter_count)
+                self._open[entry.cluster_id] = _Cluster(now_s + ARRIVAL_SPREAD_S, voter_count)
+        elif isinstance(entry, ClusterReassigned) and verdict.is_accepted and entry.epoch == 1:
+            # A roster that reached only a part of its members before a fault cannot dissolve.
+            now_s = self._context.runtime.get_monotonic_s()
+            is_live = self._faults.check_ledger(now_s)
+            if not is_live or now_s - self._faults.last_fault_s < QUIET_PERIOD_S:
+                self._open.setdefault(entry.cluster_id, _Cluster(now_s, ROSTER_SIZE))
         elif isinstance(entry, ClusterAborted) and verdict.is_accepted:
             if cluster := self._open.pop(entry.cluster_id, None):
                 if not verdict.is_dissolved:

@@ -28,6 +28,7 @@ class FaultWatch:
         self._outage_start_s: float | None = -inf
         # Until this time, devices may be returning from the last outage.
         self.reconnection_end_s = -inf
+        self.last_fault_s = -inf
 
     def check_ledger(self, now_s: float) -> bool:
         """Return whether the ledger is live. Call it on every tick, and before any seating."""
@@ -38,14 +39,14 @@ class FaultWatch:
             return False
         if self._outage_start_s is not None:
             self.reconnection_end_s = now_s + min(now_s - self._outage_start_s, QUIET_PERIOD_S)
-            self._outage_start_s = None
+            self._outage_start_s, self.last_fault_s = None, now_s
             self._on_fault()
         if self._live_servers != replica.live_servers:
             for server in set(self._live_servers).difference(replica.live_servers):
                 interval_s = now_s - self._departures_s.get(server, -inf)
                 if interval_s >= MIN_FAULT_INTERVAL_S or server == self._root:
                     self._on_fault()
-                self._departures_s[server] = now_s
+                self._departures_s[server] = self.last_fault_s = now_s
             self._live_servers = replica.live_servers
         self._root = self._placement.get_root_lobby()
         return True

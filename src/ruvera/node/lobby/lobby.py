@@ -42,8 +42,8 @@ class Lobby:
         self._clock = clock
         self._rule = SeatingRule()
         self._pool = TicketPool(context, self._is_root)
-        self._clusters = ClusterWatch(context, self._record_fault)
         self._faults = FaultWatch(context, placement, self._record_fault)
+        self._clusters = ClusterWatch(context, self._faults, self._record_fault)
         self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS
         # The number of tickets at which a roster may be possible before the next tick.
         self._trigger_count = 0

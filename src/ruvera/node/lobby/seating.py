@@ -2,8 +2,13 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from math import inf
 
-from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM, compute_required_unexposed
+from ruvera.election.exposure import (
+    UNEXPOSED_PER_SECOND_SUM,
+    compute_exposure_weight,
+    compute_required_unexposed,
+)
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.node.lobby.messages import Ticket
@@ -94,6 +99,10 @@ def _compute_priority_s(ticket: Ticket) -> float:
     return min(2 * ticket.response_time_ms / 1000, PEER_TIMEOUT_S)
 
 
+def _sum_weights(voters: Iterable[WaitingVoter]) -> int:
+    return sum(compute_exposure_weight(voter.exposure_count) for voter in voters)
+
+
 def _count_required_unexposed(voters: Iterable[WaitingVoter]) -> int:
     return compute_required_unexposed(voter.exposure_count for voter in voters)
 
@@ -105,12 +114,16 @@ def _select_reliable_members(
     available_count = len(unexposed) - policy.reserve_count
     if available_count < MIN_SET_SIZE:
         return []
-    spare_count = SPARE_COUNT
+    spare_count, weight_share = SPARE_COUNT, inf
     if policy.seats_everyone:
         available_count = _compute_even_share(available_count, exposed)
+        # Spreading the exposed voters lets each roster lose a companion, if there is a surplus.
+        weight_share = _sum_weights(exposed) * available_count / len(unexposed)
         spare_count = 0  # A voter who may be trimmed from the set loses nothing by trying.
     members: list[WaitingVoter] = []
     for voter in exposed:
+        if _sum_weights(members) >= weight_share:
+            break
         limit = min(available_count, MAX_CLUSTER_SIZE - len(members) - 1)
         if _count_required_unexposed([*members, voter]) + spare_count <= limit:
             members.append(voter)
