@@ -29,7 +29,7 @@ test("browsers vote alone and with Python devices, survive a killed server, and 
   const [mixedPage, latePage, statusPage] = await Promise.all([openTab(), openTab(), openTab()]);
   const election = await startElection({ serverCount: 12, durationS: DURATION_S });
   onTestFinished(election.stop);
-  const { url: siteUrl } = await election.publishSite();
+  const { url: siteUrl } = await election.publishSite("--with-key");
 
   for (const [index, page] of pages.entries()) {
     await reviewChoice(page, election.allocateVoter(siteUrl).link, index < 3 ? 0 : 1);
