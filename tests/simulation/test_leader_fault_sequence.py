@@ -5,7 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import asdict, replace
 
-from ruvera.node.timing import QUIET_PERIOD_S
+from ruvera.node.timing import FAILURE_DETECTION_S, QUIET_PERIOD_S
 from ruvera.serialization import encode
 from ruvera.simulator.schedule import compute_default_grace_s
 from tests.end_to_end.traces import create_load
@@ -70,6 +70,7 @@ def test_reserve_keeps_companions_for_a_cluster_adopted_after_a_fault(
     hello = replace(election.create_hello(-1), cluster_id=bytes(32))
     DeviceSocket(election.world.hosts[gateway], lambda *_: None).deliver_to_server(encode(hello))
     election.wait_until(lambda: election.get_state().open_clusters, 10, "adoption")
+    election.world.run_for(FAILURE_DETECTION_S)
     election.add_devices(60, rtt_ms=70)
     election.world.run_for(4)
     assert list_roster_sizes(election) == expected

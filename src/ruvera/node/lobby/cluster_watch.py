@@ -39,6 +39,7 @@ class ClusterWatch:
         # A voter can invent a cluster, but neither its reservations nor a server fault. Only the
         # clusters with one of these are recorded, with the time from which they count as stalled.
         self._open: dict[bytes, _Cluster] = {}
+        self._adoption_times_s: dict[bytes, float] = {}
         self._aborted: list[_Cluster] = []
         self._last_open_s = -inf
         # The clusters that were aborted in the grace with a report.
@@ -65,6 +66,12 @@ class ClusterWatch:
 
     def check_timers(self, now_s: float) -> None:
         """Probe the coordinator of a late roster, and give up a lost one. Call it on every tick."""
+        for cluster_id, adopted_s in list(self._adoption_times_s.items()):
+            if cluster_id not in self._context.state.open_clusters:
+                del self._adoption_times_s[cluster_id]
+            elif adopted_s < self._faults.last_fault_s + QUIET_PERIOD_S:
+                # A roster that reached only some members before a fault may not even dissolve.
+                self._open[cluster_id] = _Cluster(adopted_s, ROSTER_SIZE)
         if self._seats or self._open:
             self._last_open_s = now_s
         for cluster_id in self._open.keys() - self._context.state.open_clusters.keys():
@@ -86,11 +93,8 @@ class ClusterWatch:
                 now_s = self._context.runtime.get_monotonic_s()
                 self._open[entry.cluster_id] = _Cluster(now_s + ARRIVAL_SPREAD_S, voter_count)
         elif isinstance(entry, ClusterReassigned) and verdict.is_accepted and entry.epoch == 1:
-            # A roster that reached only a part of its members before a fault cannot dissolve.
-            now_s = self._context.runtime.get_monotonic_s()
-            is_live = self._faults.check_ledger(now_s)
-            if not is_live or now_s - self._faults.last_fault_s < QUIET_PERIOD_S:
-                self._open.setdefault(entry.cluster_id, _Cluster(now_s, ROSTER_SIZE))
+            if entry.cluster_id not in self._open:
+                self._adoption_times_s[entry.cluster_id] = self._context.runtime.get_monotonic_s()
         elif isinstance(entry, ClusterAborted) and verdict.is_accepted:
             if cluster := self._open.pop(entry.cluster_id, None):
                 if not verdict.is_dissolved:
