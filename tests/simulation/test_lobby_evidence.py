@@ -64,6 +64,17 @@ def test_voters_of_an_outage_are_not_split_while_they_return(election, voter_cou
     wait_for_receipts(election, election.devices, timeout_s=25)
 
 
+def test_voters_of_an_outage_wait_for_the_two_who_return_last(election):
+    start_outage(election, "power_loss")
+    election.add_devices(20, rtt_ms=70)
+    election.world.run_for(10)
+    end_outage(election)
+    election.wait_until_open()
+    election.world.run_for(14)
+    election.add_devices(2, rtt_ms=70)
+    wait_for_receipts(election, election.devices, timeout_s=30)
+
+
 def test_voters_who_vote_again_after_the_timeout_start_a_new_wait(election, monkeypatch):
     monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
     devices = election.add_devices(9, rtt_ms=70)

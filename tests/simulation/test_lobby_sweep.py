@@ -24,7 +24,7 @@ def test_no_voter_is_stranded_when_traffic_stops(pattern, seed):
 
 @pytest.mark.parametrize(
     ("kind", "seed"),
-    [*(("burst", seed) for seed in range(6)), ("four_bursts", 0), ("four_bursts", 1)],
+    [*(("burst", seed) for seed in range(6)), ("four_bursts", 0), ("four_bursts", 3)],
 )
 def test_every_burst_has_receipts_within_eleven_seconds(kind, seed):
     run = run_pattern(Pattern(kind), seed)
