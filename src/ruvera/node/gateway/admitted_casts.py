@@ -90,6 +90,8 @@ class AdmittedCasts:
         relay = MemberRelay(self._context, self._live_clock, cast)
         tickets = TicketSender(self._context, self._placement, cast)
         attempt = self._attempts[cast.join_id] = _Attempt(cast, relay, tickets)
+        if poll := relay.build_poll():
+            cast.session.send_frame(poll)
         self._advance_attempt(attempt)
 
     def remove_cast(self, cast: Cast) -> None:

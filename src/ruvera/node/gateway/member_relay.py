@@ -6,13 +6,16 @@ from ruvera.node.coordinator.supervisor import request_adoption
 from ruvera.node.gateway.cast import Cast
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
+from ruvera.protocol.frames import Poll
+from ruvera.serialization import encode
 
 # A takeover attaches at once. This only repairs lost messages, and exceeds most steps of a round.
 ATTACH_INTERVAL_S = 1.5 * PEER_TIMEOUT_S
 # A coordinator can fail between sending the roster and committing ClusterOpened. This long after
 # the deal, with and without a live coordinator, a gateway adopts the cluster to dissolve it.
 ADOPTION_TIMEOUT_S = 0.75 * DEVICE_TIMEOUT_S
-ORPHAN_ADOPTION_TIMEOUT_S = PEER_TIMEOUT_S
+# Twice the usual time of a commit.
+ORPHAN_ADOPTION_TIMEOUT_S = PEER_TIMEOUT_S / 2
 
 
 class MemberRelay:
@@ -26,9 +29,20 @@ class MemberRelay:
         self._clock = clock
         self.coordinator: int | None = None
         self._last_request = b""
+        self._poll: bytes | None = None
         self._last_reply: bytes | None = None
         self._last_request_s = self._last_contact_s = now_s = clock.get_time_s()
         self._unknown_since_s = now_s - cast.hello.seated_ms / 1000
+
+    def build_poll(self) -> bytes | None:
+        """Return a Poll for a member that has changed its gateway, often with its coordinator.
+
+        The answer is then ready when a successor takes over. A Poll changes nothing on a device.
+        """
+        if self.cluster_id is None or self._context.state.get_cluster_end_index(self.cluster_id):
+            return None
+        self._last_request = self._poll = encode(Poll(self.cluster_id))
+        return self._poll
 
     def accept_request(self, sender: int, message: ForwardRequest) -> bool:
         """Return whether the device should get `message`. A repeated request is answered here."""
@@ -73,6 +87,8 @@ class MemberRelay:
             has_roster = self.cluster_id is not None
             message = AttachMember(cluster_id, self.voter_index, self.join_id, has_roster)
             context.runtime.send(self.coordinator, message)
+            if self._last_request == self._poll and self._last_reply is not None:
+                self.forward_reply(self._last_reply)
             context.liveness.probe_server(self.coordinator)
         return min(delay_s, self._last_contact_s + ATTACH_INTERVAL_S - now_s)
 
