@@ -7,7 +7,7 @@ from ruvera.election.entries import ClusterAborted, ClusterReassigned
 from ruvera.node.coordinator.coordinator import Coordinator
 from ruvera.node.coordinator.dealing import compute_deal_timeout_s
 from ruvera.node.coordinator.finishing import Certifying
-from ruvera.node.coordinator.messages import ForwardRequest
+from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
@@ -142,3 +142,20 @@ def test_roster_that_arrives_during_a_leader_election_is_not_lost(election, stag
     coordinator.program.context.connectivity._record_contact()
     election.world.run_for(0.001)
     assert "CollectingDeals" in stage_times_s
+
+
+def test_successor_gets_the_answers_of_moved_members_with_their_attaches(election, stage_times_s):
+    election.add_devices(20, rtt_ms=400)
+    cluster_id, coordinator = wait_for_cluster(election)
+    election.world.message_filters.append(
+        lambda _, receiver, message: (
+            receiver != coordinator or not isinstance(message, AttachMember | ForwardReply)
+        )
+    )
+    supervisor = election.world.hosts[election.find_leader()].program.supervisor
+    for socket in list(election.sockets):
+        socket.close_server_side()
+    election.world.run_for(2.5)
+    supervisor._submit_entry(ClusterReassigned(cluster_id, (coordinator + 1) % 8, 1))
+    election.wait_until(lambda: "Dissolving" in stage_times_s, 5, "dissolve")
+    assert stage_times_s["Dissolving"] - stage_times_s["Polling"] < 0.1

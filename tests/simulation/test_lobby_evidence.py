@@ -144,3 +144,17 @@ def test_other_lobby_leaves_the_root_a_reserve_unless_traffic_is_heavy(election,
     submissions = record_messages(election, SubmitTickets)
     wait_for_receipts(election, election.add_devices(25, region=2, rtt_ms=70), timeout_s=10)
     assert submissions[0][1] == other_lobby
+
+
+@pytest.mark.parametrize("server_count", [8])
+def test_ticket_that_a_lobby_handed_to_a_failed_root_is_resent_before_its_refresh(
+    election, monkeypatch
+):
+    root = get_root(election)
+    other_lobby = (root + 1) % 8
+    monkeypatch.setattr("ruvera.node.lobby.placement.Placement.select_lobby", lambda _: other_lobby)
+    election.add_devices(5, region=other_lobby % 4, rtt_ms=20)
+    election.world.run_for(0.3)
+    election.crash_server(root)
+    election.world.run_for(2.3)
+    assert election.world.hosts[get_root(election)].program.lobby.voter_count == 5

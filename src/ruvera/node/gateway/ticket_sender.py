@@ -18,6 +18,7 @@ class TicketSender:
         self._placement = placement
         self._cast = cast
         self._lobby: int | None = None
+        self._root = placement.get_root_lobby()
         self._sent_s = -inf
         self._probe_due_s = inf
         self._was_routed = self._is_silent = False
@@ -36,6 +37,7 @@ class TicketSender:
         response_time_s = self._cast.hello.response_time_ms / 1000
         silent_s = self._cast.session.request_s + PEER_TIMEOUT_S / 2 + 2 * response_time_s
         is_changed, self._is_silent = self._is_silent != (now_s >= silent_s), now_s >= silent_s
+        is_changed |= self._is_lost_with_root(now_s)
         is_due = now_s - self._sent_s >= TICKET_REFRESH_INTERVAL_S
         is_lost = self._lobby not in context.replica.live_servers
         if is_changed or is_due or is_lost or (self._is_routed() and not self._was_routed):
@@ -60,6 +62,14 @@ class TicketSender:
             self._context.runtime.broadcast(lobbies, message)
             self.reset()
 
+    def _is_lost_with_root(self, now_s: float) -> bool:
+        """Return whether the lobby has had the time to hand the ticket to a root that failed."""
+        return (
+            self._root not in self._context.replica.live_servers
+            and self._lobby not in (None, self._root)
+            and now_s - self._sent_s >= self._placement.get_handover_delay_s()
+        )
+
     def _is_routed(self) -> bool:
         return self._lobby in self._context.liveness.unreachable_servers
 
@@ -72,7 +82,7 @@ class TicketSender:
         else:
             self._lobby = self._placement.select_lobby()
         self._sent_s, self._probe_due_s = now_s, now_s + PEER_TIMEOUT_S
-        self._was_routed = self._is_routed()
+        self._root, self._was_routed = self._placement.get_root_lobby(), self._is_routed()
         ticket = Ticket(
             cast.hello.join,
             cast.join_id,
