@@ -27,7 +27,8 @@ from ruvera.runtime import ConditionalTimer
 MAX_EARLY_ATTACH_COUNT = MAX_CLUSTER_SIZE
 MAX_ROUND_COUNT = 500
 # A former coordinator's certificate can overtake a dissolve, which then has to be reconsidered.
-REPOLL_AFTER_S = timing.DEVICE_TIMEOUT_S / 2
+# The new poll begins well before the dissolve counts as stalled.
+REPOLL_AFTER_S = Dissolving.stall_timeout_s / 2
 
 
 class Coordinator:

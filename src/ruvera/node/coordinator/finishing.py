@@ -2,7 +2,7 @@
 
 from ruvera.node.coordinator.round import Ending, Round, RoundStage
 from ruvera.node.evidence.replication import EvidenceReplication
-from ruvera.node.timing import DEVICE_TIMEOUT_S
+from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector, ReleaseCollector
 from ruvera.protocol.frames import ClusterReply, DissolveRequest, Progress, Release
 from ruvera.protocol.roster import map_positions
@@ -32,7 +32,8 @@ class Certifying(RoundStage):
 class Releasing(RoundStage):
     """Sends the certificate and waits for a threshold of correct releases."""
 
-    stall_timeout_s = 1.5 * DEVICE_TIMEOUT_S
+    # An abort now exposes every member, so one has time to fail over and then to reply.
+    stall_timeout_s = ARRIVAL_SPREAD_S + DEVICE_TIMEOUT_S
 
     def __init__(
         self,

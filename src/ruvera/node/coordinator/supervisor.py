@@ -15,6 +15,7 @@ from ruvera.runtime import ConditionalTimer
 
 # An honest coordinator ends its round sooner, so one that stays live for longer is replaced.
 COORDINATOR_TIMEOUT_S = timing.ROUND_TIMEOUT_S + timing.DEVICE_TIMEOUT_S
+# After an abort, the members still have half of their deadline for another cluster.
 CLUSTER_TIMEOUT_S = timing.CAST_DEADLINE_S / 2
 # After the closing time, the reserve waits for the members of a stalled cluster.
 GRACE_CLUSTER_TIMEOUT_S = timing.ROUND_TIMEOUT_S / 2

@@ -15,7 +15,7 @@ from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.round import Round, RoundStage
-from ruvera.node.evidence.fetcher import EvidenceFetcher, Search
+from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S, EvidenceFetcher, Search
 from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.timing import PEER_TIMEOUT_S
@@ -27,7 +27,10 @@ from ruvera.serialization import encode
 # Finishing spares the members a second cluster, so a dissolve waits this long after the latest
 # answer. That is the time of a typical device's failover: three round trips.
 POLL_IDLE_S = 0.3
-SEARCH_INTERVAL_S = 2 * PEER_TIMEOUT_S
+# A search may ask every server, so it is repeated no sooner than its requests time out.
+SEARCH_INTERVAL_S = REQUEST_TIMEOUT_S
+# A member that can return has noticed its gateway's failure and reconnected well within this time.
+POLL_TIMEOUT_S = 8.0
 
 
 class Polling(RoundStage):
@@ -37,7 +40,7 @@ class Polling(RoundStage):
     members so that neither succeeds, and expose them all.
     """
 
-    stall_timeout_s = 8.0
+    stall_timeout_s = POLL_TIMEOUT_S
 
     def __init__(
         self,
