@@ -530,7 +530,7 @@ def test_peer_cannot_speak_for_the_gateway(election, frame, is_roster):
     device = RawDevice(election, 1, hello)
     election.world.hosts[2].runtime.send(1, ForwardRequest(bytes(32), (join_id,), frame, is_roster))
     election.world.run_for(0.5)
-    assert device.received == []
+    assert device.received == ([] if is_roster else [frames.Poll(bytes(32))])  # The gateway's own.
 
 
 def test_peer_cannot_take_over_a_member_of_a_cluster_that_is_not_opened_yet(election):
