@@ -56,3 +56,46 @@ After false data the client shuffles its servers. Rotating them, as before, demo
 answered last, which need not be the one that lied. My first SIGTERM handler raised
 `KeyboardInterrupt`, as the synchronous commands do, and the export hung in both test runs. It now
 cancels the task from the event loop.
+
+## One budget for every endpoint
+
+Release 0.3.0 paced only the handlers that asked for it. 200 connections that polled `/v1/voted` took
+the whole event loop, and so did `/metrics`. A middleware now runs every request in a turn, measures the
+CPU time of each of its steps, and sends the response. All requests get 15% of a core. Each route has a
+queue, and the route that has used least goes next, so status answers during a flood elsewhere. One
+queue for all was rejected without building it: status would wait behind 200 requests.
+
+Voters' p99 with 200 connections that poll, on a 32-core host with a load of 10 to 30:
+
+| Endpoint | Before (one run) | With the budget (each run) |
+| --- | --- | --- |
+| No readers | 0.89 s | 1.13, 1.11 s |
+| `/v1/voted` | 38.6 s | 1.14, 1.12 s |
+| `/metrics` | 8.35 s | 1.11 s |
+| `/healthz`, reconnecting each time | 1.71 s | 1.12 s |
+| `/v1/status` | not run | 1.14 s |
+| An unknown path | not run | 1.33 s |
+
+The two columns are different commits of the whole server, so compare each with its first row.
+
+Two mistakes of mine showed only in the benchmark's memory:
+
+- With 1,000 stalled readers the peak was 574 MB. I blamed a reference cycle in the meter, which was
+  real, but removing it left 578 MB. aiohttp keeps a connection's last response, which now held a body.
+  Dropping the body gave 189 MB.
+- With 16,000 status pages it was 379 MB, because the requests of evicted connections stayed queued.
+  Cancelling them gave 158 to 173 MB.
+
+**The budget does not help against 800 new connections a second**, and may hurt. A handshake comes before
+the server can tell a reader from a voter, and a page that is evicted from the queue returns with
+another. Voters' p99 beside 16,000 status pages that open within 20 s:
+
+| Variant | p99 of each run |
+| --- | --- |
+| No CPU limit | 3.1, 3.9 s, and one run that did not end within 150 s |
+| The budget | 2.1, 3.3, 3.6, 3.8, 6.0, 7.1, 10.4 s |
+| Handshakes are not charged | 3.4 s |
+| They are charged only while under 256 requests wait | 3.0, 5.2, 9.7 s |
+
+The host's load varied too much to rank them, so the last rule was not kept. A separate port or process
+for readers would remove the cause.
