@@ -8,8 +8,6 @@ from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Acknowledgement
 
 LIVE_TIMEOUT_S = 1.5
-# The leader evicts any one server that has not acknowledged for this long.
-EVICTION_TIMEOUT_S = 0.6
 QUORUM_TIMEOUT_S = 2.5
 # A server that acknowledges rounds older than this is behind, and so not live.
 MAX_LAG_S = 3.0
@@ -18,7 +16,7 @@ CONGESTED_LAG_S = 0.7
 # How long a report of a slow disk is listed without a further acknowledgement.
 SLOW_DISK_TIMEOUT_S = 30.0
 # After this time without an acknowledgement, a server is also sent heartbeats directly.
-SILENCE_TIMEOUT_S = 0.3
+SILENCE_TIMEOUT_S = 0.5
 # How long a server that was live under the previous leader stays so without any reply.
 NEW_TERM_GRACE_S = 0.4
 # The share of all servers that signs each round beyond a quorum, so that no one server delays it.
@@ -42,7 +40,7 @@ class FailureDetector:
         self._lag_s = [CONGESTED_LAG_S] * server_count
         self._slow_disk_servers: set[int] = set()
         for server in context.live_servers:
-            timeout_s = EVICTION_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
+            timeout_s = LIVE_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
             self._live_until_s[server] = now_s + timeout_s
 
     def record_acknowledgement(self, item: Acknowledgement, now_s: float) -> None:
@@ -57,7 +55,7 @@ class FailureDetector:
             else:
                 self._slow_disk_servers.discard(item.server)
         if item.is_ready and now_s - item.sent_at_s < MAX_LAG_S:
-            self._live_until_s[item.server] = now_s + EVICTION_TIMEOUT_S
+            self._live_until_s[item.server] = now_s + LIVE_TIMEOUT_S
 
     def evict_server(self, server: int) -> None:
         """Remove `server` from the live servers."""

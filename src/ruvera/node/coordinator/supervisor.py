@@ -7,6 +7,7 @@ from ruvera.ledger.state import OpenCluster
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AdoptionRequest
+from ruvera.node.coordinator.region_watch import RegionWatch
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.submission import sign_entry
@@ -38,6 +39,7 @@ class Supervisor:
         self._context = context
         self._election_clock = election_clock
         self._clock = LiveClock(context)
+        self._region_watch = RegionWatch(context)
         self._first_seen_s: dict[bytes, float] = {}
         self._submitted_s: dict[bytes, float] = {}
         # The time and the adopting server of each recent adoption, by voter.
@@ -90,6 +92,7 @@ class Supervisor:
         self._adoption_counts = Counter(server for _, server in self._adoptions.values())
         if not replica.is_leader or not replica.is_live:
             return
+        self._region_watch.handle_tick()
         live_servers = set(replica.live_servers)
         is_past_close = self._election_clock.get_time_until_close_s() <= 0
         timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_past_close else CLUSTER_TIMEOUT_S
