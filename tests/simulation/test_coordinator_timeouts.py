@@ -100,7 +100,7 @@ def test_successor_dissolves_without_a_wait_if_no_holder_has_the_draft(election,
 
 def test_successor_waits_for_slower_members_in_order_to_finish(election):
     election.add_devices(14, rtt_ms=50)
-    election.add_devices(6, rtt_ms=250)
+    election.add_devices(6, rtt_ms=550)
     reassign_before_certificate(election, EvidenceStored)
     election.wait_until(lambda: not election.get_state().open_clusters, 5, "end of the cluster")
     assert election.get_state().ballot_count == 20

@@ -24,9 +24,9 @@ from ruvera.protocol.frames import ClusterReply, Poll, Progress
 from ruvera.protocol.roster import map_positions
 from ruvera.serialization import encode
 
-# Finishing spares the members a second cluster, so a dissolve waits this long after the latest
-# answer. That is the time of a typical device's failover: three round trips.
-POLL_IDLE_S = 0.3
+# A dissolve and a second cluster take over twice as long, so a successor that may still finish
+# waits this long after the latest answer.
+POLL_IDLE_S = 0.7
 # A search may ask every server, so it is repeated no sooner than its requests time out.
 SEARCH_INTERVAL_S = REQUEST_TIMEOUT_S
 # A member that can return has noticed its gateway's failure and reconnected well within this time.
