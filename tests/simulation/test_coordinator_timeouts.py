@@ -12,6 +12,7 @@ from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
 from ruvera.node.lobby.messages import StartCluster
+from ruvera.node.lobby.placement import Placement
 from ruvera.serialization import encode
 from tests.simulation.observers import list_entries, record_messages
 from tests.simulation.test_coordinator_rules import BEFORE_DEAL, wait_for_cluster
@@ -159,3 +160,15 @@ def test_successor_gets_the_answers_of_moved_members_with_their_attaches(electio
     supervisor._submit_entry(ClusterReassigned(cluster_id, (coordinator + 1) % 8, 1))
     election.wait_until(lambda: "Dissolving" in stage_times_s, 5, "dissolve")
     assert stage_times_s["Dissolving"] - stage_times_s["Polling"] < 0.1
+
+
+def test_roster_of_a_failed_coordinator_is_formed_again_before_the_tickets_refresh(
+    election, monkeypatch
+):
+    root = election.list_honest_nodes()[0].placement.get_root_lobby()
+    coordinator = max({4, 5, 6, 7} - {root, election.find_leader()})
+    monkeypatch.setattr(Placement, "select_coordinator", lambda *_: coordinator)
+    starts = record_messages(election, StartCluster)
+    election.add_devices(32, rtt_ms=50, region=(coordinator + 1) % 4)
+    election.crash_server(coordinator)
+    election.wait_until(lambda: len(starts) == 2, 2.3, "second roster")

@@ -18,7 +18,7 @@ class TicketSender:
         self._placement = placement
         self._cast = cast
         self._lobby: int | None = None
-        self._root = placement.get_root_lobby()
+        self._live_count = 0
         self._sent_s = -inf
         self._probe_due_s = inf
         self._was_routed = self._is_silent = False
@@ -37,7 +37,7 @@ class TicketSender:
         response_time_s = self._cast.hello.response_time_ms / 1000
         silent_s = self._cast.session.request_s + PEER_TIMEOUT_S / 2 + 2 * response_time_s
         is_changed, self._is_silent = self._is_silent != (now_s >= silent_s), now_s >= silent_s
-        is_changed |= self._is_lost_with_root(now_s)
+        is_changed |= self._may_be_lost(now_s)
         is_due = now_s - self._sent_s >= TICKET_REFRESH_INTERVAL_S
         is_lost = self._lobby not in context.replica.live_servers
         if is_changed or is_due or is_lost or (self._is_routed() and not self._was_routed):
@@ -62,12 +62,15 @@ class TicketSender:
             self._context.runtime.broadcast(lobbies, message)
             self.reset()
 
-    def _is_lost_with_root(self, now_s: float) -> bool:
-        """Return whether the lobby has had the time to hand the ticket to a root that failed."""
+    def _may_be_lost(self, now_s: float) -> bool:
+        """Return whether a failed root or coordinator may have had the ticket.
+
+        Until the lobby's handover, a copy for the root could be seated as well.
+        """
         return (
-            self._root not in self._context.replica.live_servers
-            and self._lobby not in (None, self._root)
+            self._lobby is not None
             and now_s - self._sent_s >= self._placement.get_handover_delay_s()
+            and len(self._context.replica.live_servers) < self._live_count
         )
 
     def _is_routed(self) -> bool:
@@ -82,7 +85,8 @@ class TicketSender:
         else:
             self._lobby = self._placement.select_lobby()
         self._sent_s, self._probe_due_s = now_s, now_s + PEER_TIMEOUT_S
-        self._root, self._was_routed = self._placement.get_root_lobby(), self._is_routed()
+        self._was_routed = self._is_routed()
+        self._live_count = len(self._context.replica.live_servers)
         ticket = Ticket(
             cast.hello.join,
             cast.join_id,

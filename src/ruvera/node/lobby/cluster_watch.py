@@ -47,8 +47,9 @@ class ClusterWatch:
         context.machine.subscribe(self._handle_entry)
 
     def has_seat(self, voter_index: int) -> bool:
-        """Return whether `voter_index` is in a roster of this lobby that has not opened yet."""
-        return voter_index in self._seats
+        """Return whether `voter_index` is in a roster of this lobby that is about to open."""
+        seat = self._seats.get(voter_index)
+        return seat is not None and seat[1] in self._context.replica.live_servers
 
     def record_roster(self, voter_indexes: Iterable[int], coordinator: int) -> None:
         """Record that this lobby has sent a roster to `coordinator`."""
