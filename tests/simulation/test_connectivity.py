@@ -87,3 +87,18 @@ def test_coordinator_without_contact_sends_no_roster_then_or_later(election):
     assert rosters == []
     wait_for_receipts(election, devices, timeout_s=40)
     assert election.list_exposed_voters() == []
+
+
+def test_commits_that_were_queued_in_a_pause_are_no_contact(election):
+    host, calls = election.world.hosts[(election.find_leader() + 1) % 8], []
+    context, size = host.program.context, election.get_state().size
+    host.pause()
+    election.add_devices(32, rtt_ms=20, region=(host.region + 1) % 4)
+    election.wait_until(lambda: election.get_state().size > size, 10, "commit")
+    election.world.run_for(0.4)
+    host.resume()
+    assert context.state.size > size
+    context.connectivity.call_when_connected(lambda: calls.append(None))
+    assert not calls
+    election.world.run_for(0.1)
+    assert calls

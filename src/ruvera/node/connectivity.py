@@ -7,7 +7,7 @@ from math import inf
 from ruvera.consensus.replica import Replica
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
-from ruvera.node.probes import ProbeWait, RegionProbe, RegionReply
+from ruvera.node.probes import MIN_TIMEOUT_TICK_COUNT, ProbeWait, RegionProbe, RegionReply
 from ruvera.node.timing import DEVICE_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.runtime import ConditionalTimer, Runtime
 
@@ -32,6 +32,7 @@ class ConnectivityMonitor:
         self._regions = [server.region for server in manifest.servers]
         self._own_region = self._regions[runtime.server_index]
         self._contact_s = self._next_calibration_s = -inf
+        self._last_commit_s = self._backlog_end_s = -inf
         self._wait = ProbeWait(runtime)
         self._callbacks: deque[Callable[[], None]] = deque(maxlen=MAX_CALLBACK_COUNT)
         self._timer = ConditionalTimer(
@@ -98,6 +99,13 @@ class ConnectivityMonitor:
             self.call_when_connected(lambda: self._runtime.send(sender, RegionReply()))
 
     def _handle_commit(self) -> None:
+        # After a pause, old commits precede the round that says whether this server was replaced.
+        now_s = self._runtime.get_monotonic_s()
+        if now_s - self._last_commit_s >= MIN_TIMEOUT_TICK_COUNT * TICK_INTERVAL_S:
+            self._backlog_end_s = now_s + TICK_INTERVAL_S
+        self._last_commit_s = now_s
+        if now_s < self._backlog_end_s:
+            return
         self._record_contact()
         self._wait.tick_count = 0
         if self._contact_s >= self._next_calibration_s and self._replica.is_ready:
