@@ -15,7 +15,7 @@ from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.placement import Placement
 from ruvera.serialization import encode
 from tests.simulation.observers import list_entries, record_messages
-from tests.simulation.test_coordinator_rules import BEFORE_DEAL, wait_for_cluster
+from tests.simulation.test_coordinator_rules import BEFORE_CONFIRM, BEFORE_DEAL, wait_for_cluster
 
 pytestmark = pytest.mark.parametrize("server_count", [8])
 
@@ -172,3 +172,19 @@ def test_roster_of_a_failed_coordinator_is_formed_again_before_the_tickets_refre
     election.add_devices(32, rtt_ms=50, region=(coordinator + 1) % 4)
     election.crash_server(coordinator)
     election.wait_until(lambda: len(starts) == 2, 2.3, "second roster")
+
+
+@pytest.mark.parametrize(
+    ("dropout_count", "slow_count", "expected_abort_count"), [(5, 0, 1), (7, 0, 0), (0, 5, 0)]
+)
+def test_busy_cluster_without_a_quorum_of_confirmations_dissolves_early_if_it_safely_can(
+    election, monkeypatch, dropout_count, slow_count, expected_abort_count
+):
+    monkeypatch.setattr(RoundStage, "has_companions", lambda _: True)
+    monkeypatch.setattr("ruvera.node.lobby.seating.SLOW_RESPONSE_TIME_S", 10)
+    election.add_devices(slow_count, rtt_ms=1700, reading_s=8)
+    election.add_devices(dropout_count, rtt_ms=50, vanish_at=BEFORE_CONFIRM, reading_s=10)
+    election.add_devices(20 - dropout_count - slow_count, rtt_ms=50, reading_s=10)
+    election.wait_until(lambda: election.get_state().open_clusters, 30, "cluster")
+    election.world.run_for(5)
+    assert len(list_entries(election, ClusterAborted)) == expected_abort_count

@@ -3,11 +3,12 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from ruvera.election.limits import compute_confirmation_quorum
+from ruvera.election.limits import compute_confirmation_quorum, compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.evidence.replication import EvidenceReplication
+from ruvera.node.lobby.rule import SPARE_COUNT
 from ruvera.node.timing import DEVICE_TIMEOUT_S, FLUSH_DELAY_S, PEER_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector
 from ruvera.protocol.frames import ClusterReply, Complaint, Confirm, Report
@@ -26,10 +27,13 @@ class Confirming(RoundStage):
         deals: DealCollector,
         positions: tuple[int, ...],
         holders: Sequence[int],
+        reply_timeout_s: float,
     ) -> None:
         super().__init__(cluster_round)
         context = cluster_round.context
         self._deals = deals
+        self._reply_timeout_s = reply_timeout_s
+        self._dissolve_quorum = compute_dissolve_quorum(context.manifest, deals.cluster.size)
         self._draft = deals.build_draft(positions)
         self._confirmations = ConfirmationCollector(deals.cluster, positions)
         self._complainers: set[int] = set()
@@ -73,9 +77,18 @@ class Confirming(RoundStage):
             # The remaining reports may name further dealers, each of whom would cost a dissolve.
             if possible_count == len(confirmed) or self.get_age_s() >= PEER_TIMEOUT_S:
                 self._dissolve_cluster(self._list_reported_positions())
-        elif self.get_age_s() >= DEVICE_TIMEOUT_S:
+        elif self._is_overdue():
             self.round.absent_voters = self._deals.list_voters_except({*confirmed, *self._reports})
             self._dissolve_cluster(self._list_reported_positions())
+
+    def _is_overdue(self) -> bool:
+        """Return whether to stop waiting: early, if a dissolve is safe and a retry is quick."""
+        age_s = self.get_age_s()
+        return age_s >= DEVICE_TIMEOUT_S or (
+            age_s >= self._reply_timeout_s
+            and len(self._confirmations.signatures) >= self._dissolve_quorum + SPARE_COUNT
+            and self.has_companions()
+        )
 
     def _verify_draft(self) -> None:
         try:

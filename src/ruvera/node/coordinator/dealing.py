@@ -54,7 +54,7 @@ class CollectingDeals(RoundStage):
         self._pending_tickets = dict(self._tickets)
         self._is_last = message.is_last
         self._quorum = compute_confirmation_quorum(context.manifest, deals.cluster.size)
-        self._threshold_age_s = 0.0
+        self._threshold_age_s = self._last_deal_age_s = 0.0
         self._timer_age_s = inf
         self._dissolve_request: bytes | None = None
         other_count = compute_holder_count(context.manifest) - 1
@@ -77,8 +77,9 @@ class CollectingDeals(RoundStage):
                 del self._pending_tickets[voter]
             self._deals.add_deal(self._deals.positions[voter], reply)
             self._pending_tickets.pop(voter, None)
+            self._last_deal_age_s = self.get_age_s()
             if len(self._deals.deals) == self._deals.cluster.threshold:
-                self._threshold_age_s = self.get_age_s()
+                self._threshold_age_s = self._last_deal_age_s
             if self._dissolve_request is not None:
                 self.round.send_request(voter)
 
@@ -95,7 +96,10 @@ class CollectingDeals(RoundStage):
         if not is_final and (not (can_propose or is_overdue) or self._is_deal_expected(age_s)):
             return
         if can_propose and (positions := self._select_set(reservation.reserved_voters)):
-            self.round.enter_stage(Confirming(self.round, self._deals, positions, self._holders))
+            # No dealer needs much longer for its confirmation than for its deal.
+            timeout_s = max(FAILURE_DETECTION_S, 2 * self._last_deal_age_s)
+            stage = Confirming(self.round, self._deals, positions, self._holders, timeout_s)
+            self.round.enter_stage(stage)
         elif is_final or (can_propose and not reservation.reserved_voters):
             self.round.absent_voters = self._deals.list_voters_except(self._deals.deals)
             self.round.enter_stage(Dissolving(self.round))
