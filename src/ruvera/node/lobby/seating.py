@@ -17,7 +17,7 @@ from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S, PEER_TIMEOUT_
 
 MAX_ABSENCE_COUNT = 2
 # Well under 0.1% of ordinary devices are slower. See journal/rosters-by-speed.md.
-SLOW_RESPONSE_TIME_S = 0.7
+SLOW_RESPONSE_TIME_S = 1.5
 
 
 @dataclass(slots=True, eq=False)
