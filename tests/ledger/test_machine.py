@@ -206,3 +206,16 @@ def test_vouching_skips_only_the_checks_of_a_clusters_two_entries(ledger):
         machine.append(payload, verdict)
         machine.commit(index + 1)
     assert skipped_types == {entries.ClusterOpened, entries.SubtotalCommitted}
+
+
+def test_listeners_get_only_their_entry_types_or_one_call_for_each_commit():
+    ledger = LedgerBuilder(create_test_election(5, 10))
+    ledger.open_election()
+    ledger.count_ballots(range(10))
+    machine, calls = ElectionMachine(ledger.manifest), []
+    machine.subscribe(lambda index, *_: calls.append(index), entries.ClusterOpened)
+    machine.subscribe_commits(lambda: calls.append("commit"))
+    for payload, verdict in ledger.log:
+        machine.append(payload, verdict)
+    machine.commit(machine.size)
+    assert calls == [len(ledger.log) - 2, "commit"]

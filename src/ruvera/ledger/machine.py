@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
+from typing import get_args
 
 from ruvera.election.entries import (
     ENTRY_VERSION,
@@ -30,28 +31,37 @@ class ElectionMachine:
 
     def __init__(self, manifest: Manifest) -> None:
         self.committed = ElectionState(manifest)
-        self._speculative = ElectionState(manifest)
+        # Built when a verdict is first needed, so that a replay applies each entry only once.
+        self._speculative: ElectionState | None = None
         self._uncommitted: deque[tuple[Entry | None, Verdict, int]] = deque()
-        self._listeners: list[Listener] = []
+        self._listeners: dict[type[Entry], list[Listener]] = {item: [] for item in get_args(Entry)}
+        self._commit_listeners: list[Callable[[], None]] = []
 
     @property
     def size(self) -> int:
         """The number of appended entries, committed or not."""
-        return self._speculative.size
+        return self.committed.size + len(self._uncommitted)
 
-    def subscribe(self, listener: Listener) -> None:
+    def subscribe(self, listener: Listener, *entry_types: type[Entry]) -> None:
         """Call `listener(index, entry, verdict)` after each entry is applied to `committed`.
 
-        Rejected entries are included, except for payloads that do not decode.
+        With `entry_types`, it gets only those and their subclasses. Rejected entries are
+        included, except for payloads that do not decode.
         """
-        self._listeners.append(listener)
+        for entry_type, listeners in self._listeners.items():
+            if not entry_types or issubclass(entry_type, entry_types):
+                listeners.append(listener)
+
+    def subscribe_commits(self, listener: Callable[[], None]) -> None:
+        """Call `listener` once after each commit, however many entries it has."""
+        self._commit_listeners.append(listener)
 
     def verify_upgrade(self) -> None:
         """Raise InputError if the replayed log is an older release's unfinished close.
 
         Its servers may have signed or decrypted under rules that this release does not follow.
         """
-        state = self._speculative
+        state = self._get_speculative_state()
         is_closing = state.grace_ended_index is not None or state.closed_index is not None
         is_finished = len(state.decryption_shares) >= state.manifest.majority
         if state.min_entry_version < ENTRY_VERSION and is_closing and not is_finished:
@@ -82,12 +92,13 @@ class ElectionMachine:
         """
         entry, version = try_decode_entry(payload), get_entry_version(payload)
         if known_verdict is None:
-            verdict = judge_entry(self._speculative, entry, version, is_vouched)
+            verdict = judge_entry(self._get_speculative_state(), entry, version, is_vouched)
         else:
             verdict = decode_verdict(known_verdict)
-        self._speculative.apply_entry(entry, verdict, version)
+        if self._speculative is not None:
+            self._speculative.apply_entry(entry, verdict, version)
         self._uncommitted.append((entry, verdict, version))
-        return encode_verdict(verdict)
+        return known_verdict or encode_verdict(verdict)
 
     def truncate(self, size: int) -> None:
         """Discard the entries from index `size` on, none of which may be committed."""
@@ -99,9 +110,7 @@ class ElectionMachine:
             return
         for _ in range(self.size - size):
             self._uncommitted.pop()
-        self._speculative = self.committed.create_copy()
-        for entry, verdict, version in self._uncommitted:
-            self._speculative.apply_entry(entry, verdict, version)
+        self._speculative = None
 
     def commit(self, size: int) -> None:
         """Apply the entries below index `size` to `committed`. A listener may append entries."""
@@ -111,5 +120,14 @@ class ElectionMachine:
             entry, verdict, version = self._uncommitted.popleft()
             self.committed.apply_entry(entry, verdict, version)
             if entry is not None:
-                for listener in self._listeners:
+                for listener in self._listeners[type(entry)]:
                     listener(index, entry, verdict)
+        for commit_listener in self._commit_listeners:
+            commit_listener()
+
+    def _get_speculative_state(self) -> ElectionState:
+        if self._speculative is None:
+            self._speculative = self.committed.create_copy()
+            for entry, verdict, version in self._uncommitted:
+                self._speculative.apply_entry(entry, verdict, version)
+        return self._speculative

@@ -40,7 +40,7 @@ class ConnectivityMonitor:
         )
         runtime.subscribe(RegionProbe, self._handle_probe)
         runtime.subscribe(RegionReply, lambda *_: self._handle_reply())
-        machine.subscribe(lambda *_: self._handle_commit())
+        machine.subscribe_commits(self._handle_commit)
 
     def is_isolated(self) -> bool:
         """Return whether the probes have timed out. A call starts them if contact is not recent."""

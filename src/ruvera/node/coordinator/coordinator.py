@@ -62,7 +62,7 @@ class Coordinator:
         context.runtime.subscribe(ForwardReply, self._handle_reply)
         context.runtime.subscribe(AttachMember, self._handle_attach)
         context.runtime.subscribe(EvidenceStored, self._handle_stored)
-        context.machine.subscribe(self._handle_entry)
+        context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
 
     def start(self) -> None:
         """Take over the clusters of the previous process, once the ledger is live."""

@@ -57,7 +57,7 @@ class Supervisor:
             ),
         )
         context.runtime.subscribe(AdoptionRequest, self._handle_adoption_request)
-        context.machine.subscribe(lambda *_: self._timer.start())
+        context.machine.subscribe_commits(self._timer.start)
 
     def _handle_adoption_request(self, sender: int, request: AdoptionRequest) -> None:
         replica, state, cluster_id = self._context.replica, self._context.state, request.cluster_id

@@ -6,10 +6,8 @@ from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.closing_record import ClosingStore
 from ruvera.election.entries import (
     ElectionClosed,
-    Entry,
     GraceEnded,
     GraceStarted,
-    Verdict,
     convert_to_ms,
 )
 from ruvera.ledger.state import Phase
@@ -35,7 +33,7 @@ class Closing:
         # Whether the key directory allows the closing root, once it has been asked.
         self._is_root_allowed: bool | None = None
         exchange.add_source(self._list_drafts)
-        context.machine.subscribe(self._handle_entry)
+        context.machine.subscribe_commits(self._handle_commit)
 
     def describe_blocker(self) -> str | None:
         """Return what the close waits for, once the grace has ended or its start is overdue."""
@@ -89,7 +87,7 @@ class Closing:
             )
         return bool(self._is_root_allowed)
 
-    def _handle_entry(self, _index: int, _entry: Entry, verdict: Verdict) -> None:
+    def _handle_commit(self) -> None:
         state = self._context.state
-        if state.is_total_final and state.phase is Phase.OPEN and verdict.is_accepted:
+        if state.is_total_final and state.phase is Phase.OPEN:
             self._context.runtime.call_later(0.0, self._exchange.send_statements)

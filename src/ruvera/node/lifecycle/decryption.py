@@ -40,7 +40,7 @@ class Decryption:
         self._submitter = RetryingSubmitter(context)
         self._payload: bytes | None = None
         self._refusal: str | None = None
-        context.machine.subscribe(self._handle_entry)
+        context.machine.subscribe(self._handle_entry, ElectionClosed)
 
     def describe_blocker(self) -> str | None:
         """Return why a closed election has no result yet, or None."""

@@ -41,7 +41,8 @@ class DowntimeReporter:
         self._live_monotonic_s: float | None = None
         self._downtime: Outage | None = None
         self._is_reported = False
-        context.machine.subscribe(self._handle_entry)
+        context.machine.subscribe(self._handle_entry, DowntimeReported)
+        context.machine.subscribe_commits(self._handle_commit)
 
     def start(self) -> None:
         """Start the timer."""
@@ -107,6 +108,8 @@ class DowntimeReporter:
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, DowntimeReported) and verdict.is_accepted:
             self._handle_report(entry)
+
+    def _handle_commit(self) -> None:
         if not self._stored_time_s and self._context.replica.is_ready:
             self._record_live_ledger()  # The election may open before the first tick.
 

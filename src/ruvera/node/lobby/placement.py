@@ -59,7 +59,7 @@ class Placement:
         self._attester_count = compute_attester_count(context.manifest)
         self._view: object = None
         self._workers: dict[int, list[int]] = {}
-        context.machine.subscribe(self._handle_entry)
+        context.machine.subscribe(self._handle_entry, ClusterOpened)
 
     @property
     def is_local(self) -> bool:

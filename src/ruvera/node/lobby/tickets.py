@@ -43,7 +43,7 @@ class TicketPool:
         self._last_reports_s: dict[int, float] = {}
         self._ballot_count = 0
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
-        context.machine.subscribe(self._handle_entry)
+        context.machine.subscribe(self._handle_entry, ClusterAborted)
 
     def add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
         """Add or refresh `ticket`."""

@@ -43,7 +43,7 @@ class TrafficMeter:
         self._regional_clusters = {
             server.region: RateMeter(context.runtime) for server in context.manifest.servers
         }
-        context.machine.subscribe(self._handle_entry)
+        context.machine.subscribe(self._handle_entry, ClusterOpened)
 
     def get_voter_rate(self) -> float:
         """Return about how many voters a second all lobbies seat."""
