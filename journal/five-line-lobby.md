@@ -8,7 +8,7 @@ cluster. We had tested single stop times, and those passed. A 30-member vote los
 
 The replacement keeps a reserve of 12 in all traffic, and one variable that says when to seat it. The
 modes, the three roster sizes, the closing reserve's growth and the filter for three liars are gone.
-The lobby's package did not shrink: the rule has 90 lines, but clusters, faults and silent devices
+The lobby's package did not shrink: the rule has under 100 lines, but clusters, faults and silent devices
 still need watching.
 
 ## Sweep
@@ -77,7 +77,7 @@ had 9.4 / 10.4 / 10.3 s and 4.2 s, by giving up its reserve after 5 s, which is 
 - We first measured waits from a ticket's latest arrival. A waiting device changes its gateway, which
   cut a hold of 250 s to 70 s.
 - A refresh can reach a new root before the previous root's handover, and then looks new: one burst took
-  12 s. We first dated tickets by their gateway's statement. Then tickets that a malicious root had
+  over 12 s. We first dated tickets by their gateway's statement. Then tickets that a malicious root had
   dropped would raise no hold at all, so a new root now waits 0.5 s instead.
 - We deleted the 5 s for which an aborted cluster's members still count as stalled. The companions
   were seated in the 0.2 s before those members returned.
