@@ -98,5 +98,5 @@ def test_unreachable_server_is_chosen_as_neither_coordinator_nor_holder(election
     context.liveness.probe_server(5)
     election.world.run_for(1.5)
     placement = election.world.hosts[1].program.placement
-    assert {placement.select_coordinator([]) for _ in range(50)} == {1, 9}
+    assert {placement.select_coordinator([1]) for _ in range(50)} == {1, 9}
     assert 5 not in placement.select_holders(10, [1])
