@@ -158,3 +158,17 @@ def test_ticket_that_a_lobby_handed_to_a_failed_root_is_resent_before_its_refres
     election.crash_server(root)
     election.world.run_for(2.3)
     assert election.world.hosts[get_root(election)].program.lobby.voter_count == 5
+
+
+@pytest.mark.parametrize("server_count", [8])
+def test_tickets_that_a_backlog_has_discarded_return_before_their_refresh(election, monkeypatch):
+    root = election.world.hosts[get_root(election)].program
+    election.add_devices(5, rtt_ms=20)
+    election.world.run_for(0.3)
+    with monkeypatch.context() as patch:
+        patch.setattr(root.context.liveness, "detect_backlog", lambda: True)
+        election.add_devices(3, rtt_ms=20)
+        election.world.run_for(0.5)
+    assert root.lobby.voter_count == 0
+    election.world.run_for(0.3)
+    assert root.lobby.voter_count == 8

@@ -21,6 +21,7 @@ from ruvera.node.gateway.member_relay import MemberRelay
 from ruvera.node.gateway.session_state import State
 from ruvera.node.gateway.ticket_sender import TicketSender
 from ruvera.node.live_clock import LiveClock
+from ruvera.node.lobby.messages import TicketsDiscarded
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import (
     ARRIVAL_SPREAD_S,
@@ -77,6 +78,7 @@ class AdmittedCasts:
         self._casts_by_cluster: dict[bytes, list[Cast]] = {}
         self._server_view: object = None
         context.runtime.subscribe(ForwardRequest, self._handle_request)
+        context.runtime.subscribe(TicketsDiscarded, self._handle_discard)
 
     def __len__(self) -> int:
         return len(self._attempts)
@@ -235,6 +237,10 @@ class AdmittedCasts:
             self._evidence.fetch(entry, send_frame)
         else:
             send_frame(None)
+
+    def _handle_discard(self, sender: int, _message: TicketsDiscarded) -> None:
+        for attempt in self._attempts.values():
+            attempt.tickets.handle_discard(sender)
 
     def _handle_request(self, sender: int, message: ForwardRequest) -> None:
         _verify_request(message)

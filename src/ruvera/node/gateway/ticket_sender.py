@@ -45,6 +45,11 @@ class TicketSender:
         refresh_s = self._sent_s + TICKET_REFRESH_INTERVAL_S
         return min(refresh_s, self._probe_due_s, inf if self._is_silent else silent_s)
 
+    def handle_discard(self, lobby: int) -> None:
+        """Send the ticket to the root if `lobby`, which has discarded its tickets, had it."""
+        if self._lobby == lobby:
+            self._send_ticket(self._context.runtime.get_monotonic_s(), is_changed=True)
+
     def is_cut_off(self) -> bool:
         """Return whether the link to the lobby is broken, and no other route has led to a seat."""
         waited_s = self._context.runtime.get_monotonic_s() - self.joined_s

@@ -12,7 +12,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.fault_watch import FaultWatch
-from ruvera.node.lobby.messages import StartCluster, SubmitTickets
+from ruvera.node.lobby.messages import StartCluster, SubmitTickets, TicketsDiscarded
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.rule import HOLD_FACTOR, RESERVE_COUNT, LobbyWaitReason, SeatingRule
 from ruvera.node.lobby.seating import (
@@ -48,6 +48,8 @@ class Lobby:
         # The number of tickets at which a roster may be possible before the next tick.
         self._trigger_count = 0
         self._was_root = False
+        # From the first ticket that is discarded as stale, until the gateways are told.
+        self._has_backlog = False
         self._last_non_root_s = -inf
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
 
@@ -69,7 +71,8 @@ class Lobby:
         return self._placement.get_root_lobby() == self._runtime.server_index
 
     def _handle_tickets(self, sender: int, message: SubmitTickets) -> None:
-        if self._context.liveness.detect_backlog():
+        if self._has_backlog or self._context.liveness.detect_backlog():
+            self._has_backlog = True
             return
         now_s = self._runtime.get_monotonic_s()
         for ticket in message.tickets:
@@ -89,7 +92,11 @@ class Lobby:
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
         if self._context.liveness.detect_backlog():
+            self._has_backlog |= bool(self._pool.voters)
             self._pool.voters.clear()
+        elif self._has_backlog:
+            self._has_backlog = False
+            self._runtime.broadcast(self._context.replica.live_servers, TicketsDiscarded())
         self._pool.remove_stale_tickets(now_s)
         self._clusters.check_timers(now_s)
         if self._pool.expire_penalties(now_s):

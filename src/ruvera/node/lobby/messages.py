@@ -46,6 +46,10 @@ class WithdrawTicket(Record, frozen=True, tag="withdraw_ticket"):
     join_id: Bytes32
 
 
+class TicketsDiscarded(Record, frozen=True, tag="tickets_discarded"):
+    """Says that the sender's lobby has discarded every ticket so far, and accepts them again."""
+
+
 class StartCluster(Record, frozen=True, tag="start_cluster"):
     """Makes the receiver the coordinator of `tickets`.
 
