@@ -5,11 +5,12 @@ import socket
 import struct
 import sys
 import time
-from math import ceil, inf
+from math import ceil
 
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.timing import TICK_INTERVAL_S
 from ruvera.runtime import Runtime, compute_tick_delay_s
+from ruvera.server.sockets import LISTEN_BACKLOG
 
 MAX_FILE_DESCRIPTORS = 10_240
 # The other descriptors stay free for peer connections and files.
@@ -21,6 +22,9 @@ REPLAY_HANDSHAKES_PER_S = 100
 MAX_ACCEPT_DELAY_S = 0.6
 # A throttled server saves tokens, and keeps connections in the kernel, for this time.
 THROTTLE_WINDOW_S = MAX_ACCEPT_DELAY_S / 2
+UNTHROTTLED_RATE = LISTEN_BACKLOG / THROTTLE_WINDOW_S
+# For each tick, which doubles the rate in a second. Thousands of ignored devices are still waiting.
+THROTTLE_RELEASE_FACTOR = 2**TICK_INTERVAL_S
 LAG_SMOOTHING_FACTOR = 0.25
 # One long stall, such as a paused process, is not sustained overload.
 MAX_LAG_SAMPLE_S = 0.6
@@ -61,12 +65,12 @@ class AdmissionControl:
         self._descriptor_limit = descriptor_limit
         self._last_sample_s = time.monotonic()
         self._handshake_tokens = float(REPLAY_HANDSHAKES_PER_S)
-        self._throttle_rate = self._throttle_tokens = inf
+        self._throttle_rate = self._throttle_tokens = UNTHROTTLED_RATE
         self._schedule_sample()
 
-    def get_throttled_backlog(self) -> int | None:
-        """Return None if a handshake may start, or else how many connections may wait for one."""
-        return None if self._throttle_tokens > 0 else ceil(THROTTLE_WINDOW_S * self._throttle_rate)
+    def get_throttle(self) -> tuple[bool, int]:
+        """Return whether handshakes must pause, and how many connections may wait for one."""
+        return self._throttle_tokens <= 0, ceil(THROTTLE_WINDOW_S * self._throttle_rate)
 
     def should_admit(self, tcp_socket: socket.socket) -> bool:
         """Return whether to serve the newly accepted `tcp_socket`."""
@@ -93,7 +97,11 @@ class AdmissionControl:
         lag_s = min(max(elapsed_s - delay_s, 0.0), MAX_LAG_SAMPLE_S)
         gateway = self._gateway
         gateway.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - gateway.event_loop_lag_s)
-        self._throttle_rate = rate = gateway.get_max_connection_rate()
+        self._throttle_rate = rate = min(
+            gateway.get_max_connection_rate(),
+            THROTTLE_RELEASE_FACTOR * self._throttle_rate,
+            UNTHROTTLED_RATE,
+        )
         self._throttle_tokens = min(
             self._throttle_tokens + elapsed_s * rate, max(THROTTLE_WINDOW_S, elapsed_s) * rate
         )

@@ -145,7 +145,7 @@ async def serve_public_port(
         create_router,
         admission.should_admit,
         MAX_HANDSHAKE_COUNT,
-        admission.get_throttled_backlog,
+        admission.get_throttle,
     )
     try:
         yield

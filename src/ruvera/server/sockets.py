@@ -99,8 +99,8 @@ class TlsListener:
     asyncio's own server has no such hook, and the handshake is the cost that overload must avoid.
     Past `max_pending_handshakes` the oldest is closed, so idle connections lock nobody out.
 
-    While `get_throttled_backlog` returns a number, nothing is accepted and the kernel keeps only
-    that many connections. It ignores the others' SYNs, which costs this process nothing.
+    `get_throttle` returns whether to pause, and how many connections the kernel may keep. It
+    ignores the others' SYNs, which costs this process nothing.
     """
 
     def __init__(
@@ -110,14 +110,14 @@ class TlsListener:
         create_protocol: Callable[[], asyncio.Protocol],
         should_admit: Callable[[socket.socket], bool] = lambda _: True,
         max_pending_handshakes: int = 1024,
-        get_throttled_backlog: Callable[[], int | None] = lambda: None,
+        get_throttle: Callable[[], tuple[bool, int]] = lambda: (False, LISTEN_BACKLOG),
     ) -> None:
         self._socket = listening_socket
         self._context = context
         self._create_protocol = create_protocol
         self._should_admit = should_admit
         self._max_pending_handshakes = max_pending_handshakes
-        self._get_throttled_backlog = get_throttled_backlog
+        self._get_throttle = get_throttle
         self._backlog = LISTEN_BACKLOG
         self._handshakes: dict[asyncio.Task[None], socket.socket] = {}
         self._transports: WeakSet[asyncio.Transport] = WeakSet()
@@ -146,22 +146,19 @@ class TlsListener:
         self._loop.remove_reader(self._socket)
         self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._start_accepting)
 
-    def _set_backlog(self, backlog: int) -> None:
-        if backlog != self._backlog:
-            self._backlog = backlog
-            self._socket.listen(backlog)
-
     def _accept_connections(self) -> None:
         handshake_count = 0
         for _ in range(MAX_ACCEPTS_PER_ITERATION):
-            if (backlog := self._get_throttled_backlog()) is not None:
-                self._set_backlog(backlog)
+            is_paused, backlog = self._get_throttle()
+            if backlog != self._backlog:
+                self._backlog = backlog
+                self._socket.listen(backlog)
+            if is_paused:
                 self._pause_accepting()
                 return
             try:
                 tcp_socket, _ = self._socket.accept()
             except (BlockingIOError, ConnectionAbortedError):
-                self._set_backlog(LISTEN_BACKLOG)
                 return
             except OSError as error:
                 # Without a free descriptor the socket stays readable, and the loop would spin.
