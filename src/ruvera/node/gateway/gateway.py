@@ -48,8 +48,6 @@ CONGESTED_LAG_S = 0.08
 MIN_SURGE_VOTER_COUNT = 2 * MIN_LIMIT
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
-# A queue of this many times the admitted casts keeps the gateway busy for several seconds.
-THROTTLE_QUEUE_FACTOR = 2
 # Accepting a device takes a fifth of a ballot's CPU time, so this surplus costs a tenth of goodput.
 CONNECTIONS_PER_ADMISSION = 1.5
 MIN_CONNECTION_RATE = 5.0
@@ -128,10 +126,10 @@ class Gateway:
     def get_max_connection_rate(self) -> float:
         """Return how many new connections a second leave the CPU to the admitted casts.
 
-        A connection could only lengthen a long queue. See journal/surge-goodput.md.
+        Once the queue can replace every admitted cast, a connection only lengthens it.
+        See journal/surge-goodput.md.
         """
-        is_long = len(self._queue) >= THROTTLE_QUEUE_FACTOR * max(len(self._admitted), MIN_LIMIT)
-        if not is_long:
+        if len(self._queue) < max(len(self._admitted), MIN_LIMIT):
             return inf
         rate = self._queue.estimate_rate(self._runtime.get_monotonic_s())
         return max(CONNECTIONS_PER_ADMISSION * rate if rate < inf else 0.0, MIN_CONNECTION_RATE)
