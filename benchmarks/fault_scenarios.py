@@ -12,16 +12,18 @@ from tests.end_to_end.breakpoint_server import COORDINATOR_STEPS
 from tests.end_to_end.harness import Scenario, run_scenario
 from tests.end_to_end.traces import create_burst, create_load, create_repeats
 
-SERVER_COUNT = 8
 LOAD_DURATION_S = 30
 
 
-def create_scenarios(rate_per_minute: int) -> dict[str, Scenario]:
+def create_scenarios(rate_per_minute: int, server_count: int) -> dict[str, Scenario]:
     """Return all scenarios by name, the longest first."""
+    minority_count = (server_count - 1) // 2
+    minority, majority = f"random:{minority_count}", f"random:{server_count // 2 + 1}"
+    all_servers = f"random:{server_count}"
 
     def create_loaded(*faults: Fault, duration_s: int = LOAD_DURATION_S, **fields) -> Scenario:
         rows = create_load(rate_per_minute * duration_s // 60, duration_s)
-        return Scenario(**{"rows": rows, "faults": faults, "server_count": SERVER_COUNT, **fields})
+        return Scenario(**{"rows": rows, "faults": faults, "server_count": server_count, **fields})
 
     def create_across_close(fault: Fault, **fields) -> Scenario:
         return create_loaded(fault, duration_s=15, close_s=15, **fields)
@@ -41,7 +43,7 @@ def create_scenarios(rate_per_minute: int) -> dict[str, Scenario]:
             **cold_start,
         ),
         "no-majority-6-minutes-partition": create_loaded(
-            Fault(20, 360, "partition", "random:4"),
+            Fault(20, 360, "partition", f"random:{server_count // 2}"),
             rows=create_load(2100, 420),
             exempt_interval_s=timeout_interval_s,
             has_outage=True,
@@ -53,14 +55,14 @@ def create_scenarios(rate_per_minute: int) -> dict[str, Scenario]:
         "leader-partition": create_loaded(Fault(8, 12, "partition", "leader")),
         "region-partition": create_loaded(Fault(8, 12, "partition", "region:0")),
         "region-kill": create_loaded(Fault(8, 12, "kill", "region:0")),
-        "majority-pause": create_loaded(Fault(8, 12, "pause", "random:5"), has_outage=True),
-        "all-kill": create_loaded(Fault(8, 3, "kill", f"random:{SERVER_COUNT}"), **cold_start),
-        "minority-wipe": create_loaded(Fault(12, 2, "wipe", "random:3")),
-        "minority-rollback": create_loaded(Fault(12, 2, "rollback", "random:3")),
+        "majority-pause": create_loaded(Fault(8, 12, "pause", majority), has_outage=True),
+        "all-kill": create_loaded(Fault(8, 3, "kill", all_servers), **cold_start),
+        "minority-wipe": create_loaded(Fault(12, 2, "wipe", minority)),
+        "minority-rollback": create_loaded(Fault(12, 2, "rollback", minority)),
         "all-kill-with-minority-disk-loss": create_loaded(
-            Fault(12, 3, "kill", f"random:{SERVER_COUNT}"),
+            Fault(12, 3, "kill", all_servers),
             Fault(12, 3, "wipe", "server:1"),
-            Fault(12, 3, "rollback", "region:0"),
+            *(Fault(12, 3, "rollback", f"server:{4 * i}") for i in range(minority_count - 1)),
             **cold_start,
         ),
         "close-leader-kill": create_across_close(
@@ -70,10 +72,10 @@ def create_scenarios(rate_per_minute: int) -> dict[str, Scenario]:
             Fault(13, 15, "partition", "region:0"), **minority_at_close
         ),
         "close-minority-wipe": create_across_close(
-            Fault(14, 10, "wipe", "random:3"), **minority_at_close
+            Fault(14, 10, "wipe", minority), **minority_at_close
         ),
         "close-all-kill": create_across_close(
-            Fault(14, 5, "kill", f"random:{SERVER_COUNT}"), exempt_interval_s=(8, 16), **cold_start
+            Fault(14, 5, "kill", all_servers), exempt_interval_s=(8, 16), **cold_start
         ),
         "hostile-devices": create_loaded(
             rows=create_load(voter_count, LOAD_DURATION_S, dropout_share=0.1, malicious_share=0.01)
@@ -120,14 +122,19 @@ def report_scenario(name: str, scenario: Scenario, output_directory: Path) -> bo
 @click.argument("patterns", nargs=-1)
 @click.option("--output", "output_directory", type=click.Path(path_type=Path), required=True)
 @click.option("--rate", "rate_per_minute", default=2400, help="Arrivals a minute.")
+@click.option("--servers", "server_count", type=click.Choice([4, 6, 8]), default=8)
 @click.option("--jobs", "job_count", default=1, help="Scenarios to run at once.")
 def main(
-    patterns: tuple[str, ...], output_directory: Path, rate_per_minute: int, job_count: int
+    patterns: tuple[str, ...],
+    output_directory: Path,
+    rate_per_minute: int,
+    server_count: int,
+    job_count: int,
 ) -> None:
     """Run the scenarios whose names match the glob PATTERNS, or all of them."""
     scenarios = {
         name: scenario
-        for name, scenario in create_scenarios(rate_per_minute).items()
+        for name, scenario in create_scenarios(rate_per_minute, server_count).items()
         if any(fnmatch(name, pattern) for pattern in patterns or ["*"])
     }
     if not scenarios:
