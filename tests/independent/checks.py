@@ -7,14 +7,22 @@ from math import inf
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from tests.independent.public_record import PublicRecord
+from tests.independent.public_record import POINT_SIZE, PublicRecord, decode_json_checkpoint
 
+KEY_PROOF_SIZE = 64
 MIN_SET_SIZE = 10
 MAX_SUMS_PER_CAST = 2
 CAST_DEADLINE_S = 300
 MAX_UNCOUNTED_SHARE = 0.1
 # Covers a leader election and the commit of the entry that marks a time.
 COMMIT_SLACK_S = 10
+# The reasons that do not tell a voter that this cast's ballot is not saved.
+NON_REFUSALS = ("saved", "no_receipt", "vanished", "unfinished")
+# The reasons that are true of an honest device with a current code.
+ENTITLED_REASONS = (
+    *NON_REFUSALS,
+    *("already_voted", "too_few_voters", "exposed", "closed", "too_late"),
+)
 
 
 def list_bodies(history, path):
@@ -50,8 +58,20 @@ def map_ballots_to_casts(history, record):
     return {ballot: casts.get(ballot[1:]) for ballot in record.ballots}
 
 
+def is_receipt_consistent(cast, record):
+    """Return whether the receipt names this election and voter, and proves the ledger's row."""
+    receipt, entry = cast.receipt, cast.receipt["entry"]
+    proof = record.compute_inclusion_proof(entry["index"], 0, entry["checkpoint"]["size"])
+    return (
+        (receipt["version"], receipt["manifest_digest"]) == (2, record.manifest_digest)
+        and receipt["voter_index"] == cast.voter_index
+        and (entry["payload"], entry["verdict"]) == record.rows[entry["index"]]
+        and entry["proof"] == proof
+    )
+
+
 def check_receipts(history, record):
-    """P1: a majority signed each receipt, and the final ledger counts the saved choice."""
+    """P1: a quorum signed each receipt, and the final ledger counts the saved choice."""
     sources = {ballot[:2]: cast for ballot, cast in map_ballots_to_casts(history, record).items()}
     for cast in history.casts:
         if cast.receipt is None:
@@ -60,23 +80,25 @@ def check_receipts(history, record):
             continue
         entry = cast.receipt["entry"]
         checkpoint, source = entry["checkpoint"], sources.get((entry["index"], cast.voter_index))
-        if record.count_checkpoint_signers(checkpoint) < record.majority:
-            yield f"no majority signed the receipt of voter {cast.voter_index}"
+        if not record.has_checkpoint_quorum(checkpoint):
+            yield f"no quorum signed the receipt of voter {cast.voter_index}"
         is_covered = entry["index"] < checkpoint["size"]
         if not (
             source and is_covered and record.has_prefix(checkpoint["size"], checkpoint["root"])
         ):
             yield f"the ledger lacks the receipted ballot of voter {cast.voter_index}"
+        elif not is_receipt_consistent(cast, record):
+            yield f"the receipt of voter {cast.voter_index} does not prove entry {entry['index']}"
         elif cast.reason == "saved" and source.choice != cast.choice:
             yield f"voter {cast.voter_index} saved {cast.choice}, but {source.choice} is counted"
 
 
 def check_durability(history, record):
-    """P1: whenever all servers are killed, a majority of disks has each receipted entry."""
+    """P1: whenever all servers are killed, a quorum of disks has each receipted entry."""
     for sample in history.disk_samples:
         casts = [cast for cast in history.casts if cast.receipt and cast.ended_s < sample.time_s]
         for payload in {cast.receipt["entry"]["payload"] for cast in casts}:
-            if (disk_count := sum(payload in log for log in sample.logs)) < record.majority:
+            if (disk_count := sum(payload in log for log in sample.logs)) < record.quorum:
                 yield f"a receipted subtotal is on {disk_count} disks"
 
 
@@ -93,27 +115,44 @@ def check_exposure(history, record):
 
 
 def check_subtotals(history, record):
-    """P3, P4: subtotals are disjoint, and have at least 10 ballots and f + 1 attesters."""
+    """P3, P4: subtotals are disjoint, and have 10 or more reserved voters and enough attesters."""
+    openings = {entry.fields[0]: entry for entry in record.list_accepted("cluster_opened")}
     for entry in record.list_accepted("subtotal_committed"):
         subtotal, _, attestations, _, *digests = entry.fields
         if len(subtotal[1]) < MIN_SET_SIZE:
             yield f"entry {entry.index} has only {len(subtotal[1])} ballots"
         fields = (msgpack.encode(subtotal), *digests)
         attester_count = record.count_signers(attestations, "subtotal-3", *fields)
-        if attester_count <= record.fault_limit:
+        if attester_count < max(min(3, record.majority), record.fault_limit + 1):
             yield f"entry {entry.index} has only {attester_count} attesters"
+        opening = openings.get(subtotal[0])
+        if opening is None or not set(subtotal[1]) <= set(opening.fields[2]):
+            yield f"entry {entry.index} counts a voter whom its cluster does not reserve"
+        elif digests[1] != record.compute_prefix_digest(opening.index):
+            yield f"entry {entry.index} is attested under another key or electorate"
     for voter_index, count in Counter(ballot.voter_index for ballot in record.ballots).items():
         if count > 1:
             yield f"voter {voter_index} is counted {count} times"
 
 
 def check_answers(history, record):
-    """P4: every cast ends within 5 minutes, and a ballot reported as not saved is not counted."""
+    """P4: every cast ends within 5 minutes, and no voter is told a wrong outcome."""
+    counted_casts = list(filter(None, map_ballots_to_casts(history, record).values()))
+    counted_voters = {ballot.voter_index for ballot in record.ballots}
+    counted_keys = {cast.public_key for cast in counted_casts}
     for cast in history.casts:
+        if cast.is_entitled and cast.reason not in ENTITLED_REASONS:
+            yield f"voter {cast.voter_index} has a current code, and got {cast.reason}"
+        if (cast.reason == "closed" and cast.voter_index in counted_voters) or (
+            cast.reason == "wrong_code" and cast.public_key in counted_keys
+        ):
+            yield f"voter {cast.voter_index} got {cast.reason}, and a cast with that code counts"
+        if cast.reason == "too_late" and cast.is_entitled and cast.began_s < record.closes_at_s - 1:
+            yield f"voter {cast.voter_index} began before the close, and got too_late"
         if cast.reason == "unfinished" or cast.ended_s - cast.cast_s > CAST_DEADLINE_S:
             yield f"voter {cast.voter_index} had no answer for {cast.ended_s - cast.cast_s:.0f} s"
-    for cast in filter(None, map_ballots_to_casts(history, record).values()):
-        if cast.reason not in ("saved", "no_receipt", "vanished", "unfinished"):
+    for cast in counted_casts:
+        if cast.reason not in NON_REFUSALS:
             yield f"voter {cast.voter_index} got {cast.reason} for a counted ballot"
 
 
@@ -126,13 +165,30 @@ def check_result_secrecy(history, record):
     closes = [
         item for item in record.list_accepted("election_closed") if item.index > previous_index
     ]
-    quorum = (record.server_count + record.fault_limit) // 2 + 1
-    if not closes or record.count_statement_signers(closes[0]) < quorum:
+    if not closes or record.count_statement_signers(closes[0]) < record.quorum:
         yield f"no election_closed with a closing quorum follows entry {previous_index}"
         return
+    # The entry is unsigned, so a malicious server can submit other bytes in an honest one's name.
+    share_size = POINT_SIZE * (len(record.manifest["options"]) - 1) + KEY_PROOF_SIZE
     for entry in record.entries[: closes[0].index]:
-        if entry.tag == "decryption_shared" and entry.fields[0] not in history.malicious_servers:
+        is_share = entry.tag == "decryption_shared" and len(entry.fields[1]) == share_size
+        if is_share and entry.fields[0] not in history.malicious_servers:
             yield f"entry {entry.index} is a decryption share before the close"
+
+
+def check_one_total(history, record):
+    """The ledger closes the root of all subtotals, and no server signs or decrypts another."""
+    root = record.compute_closing_root()
+    if [entry.fields[2] for entry in record.list_accepted("election_closed")] != [root]:
+        yield "the ledger does not close exactly once, with the root of all subtotals"
+    for server_index, stored in history.closing_records:
+        roots = {b64decode(stored[name]) for name in ("root", "decrypted_root") if stored[name]}
+        if roots - {root}:
+            yield f"server {server_index} has signed or decrypted another root"
+    decrypted = {index for index, stored in history.closing_records if stored["decrypted_root"]}
+    for entry in record.list_accepted("decryption_shared"):
+        if entry.fields[0] not in decrypted | history.malicious_servers | history.restored_servers:
+            yield f"server {entry.fields[0]} has no record of its decryption"
 
 
 def check_tally(history, record):
@@ -153,9 +209,11 @@ def check_agreement(history, record):
         if rows != record.rows[: len(rows)]:
             yield f"the ledger of server {server_index} diverges"
     for response, body in list_bodies(history, "/v1/checkpoint"):
-        is_within_ledger = body["size"] <= len(record.rows)
-        if is_within_ledger and not record.has_prefix(body["size"], b64decode(body["root"])):
+        checkpoint = decode_json_checkpoint(body)
+        if not record.has_prefix(checkpoint["size"], checkpoint["root"]):
             yield f"checkpoint {body['size']} of server {response.server_index} diverges"
+        if not record.has_checkpoint_quorum(checkpoint):
+            yield f"no quorum signed checkpoint {body['size']} of server {response.server_index}"
 
 
 def check_catch_up(history, record):
@@ -212,7 +270,11 @@ def check_deadline(history, record):
         return
     ended_at_s = entries[0].fields[0] / 1000
     statuses = list_bodies(history, "/v1/status")
-    live_seconds = {int(response.time_s) for response, body in statuses if body["has_quorum"]}
+    live_seconds = {
+        int(response.time_s)
+        for response, body in statuses
+        if body["has_quorum"] and "awaiting_officer" not in str(body["blocker_details"])
+    }
     live_s = sum(record.closes_at_s <= second < ended_at_s for second in live_seconds)
     if not live_s - COMMIT_SLACK_S <= record.manifest["grace_s"] <= ended_at_s - record.closes_at_s:
         yield f"the grace lasted {ended_at_s - record.closes_at_s} s, {live_s} s with a quorum"
@@ -229,6 +291,9 @@ def check_amendments(history, record):
     amendments = record.list_accepted("amended")
     if lost := set(history.amendment_signatures) - {entry.fields[5] for entry in amendments}:
         yield f"the ledger lacks {len(lost)} confirmed amendments"
+    for entry in amendments:
+        if not record.is_signed_by_officer(entry, "amendment"):
+            yield f"the officer did not sign entry {entry.index}"
     latest = {entry.fields[2]: entry for entry in amendments if entry.fields[1] != "extend"}
     for ballot, cast in map_ballots_to_casts(history, record).items():
         if cast and (entry := latest.get(ballot.voter_index)):
@@ -248,6 +313,26 @@ def check_recovery(history, record):
         yield f"recovery requested: {is_expected}, recorded: {is_recorded}; {history.verify_output}"
 
 
+def check_resumption(history, record):
+    """A quorum signs each recovery, and voting then waits for the officer's signature."""
+    recovery, amendment_count, has_grace_ended = None, 0, False
+    for entry in (entry for entry in record.entries if entry.is_accepted):
+        if entry.tag == "recovered":
+            term, index, statements = entry.fields
+            if record.count_signers(statements, "recovery", term, index) < record.quorum:
+                yield f"no quorum signed the recovery in entry {entry.index}"
+            recovery = None if has_grace_ended else [term, index]
+        elif entry.tag == "voting_resumed":
+            is_signed = record.is_signed_by_officer(entry, "voting-resumed")
+            if not is_signed or entry.fields[:3] != [*(recovery or ()), amendment_count]:
+                yield f"entry {entry.index} is not the officer's for this recovery"
+            recovery = None
+        elif recovery and entry.tag in ("cluster_opened", "grace_started", "grace_ended"):
+            yield f"entry {entry.index}, {entry.tag}, precedes the officer's resumption"
+        amendment_count += entry.tag == "amended"
+        has_grace_ended |= entry.tag == "grace_ended"
+
+
 CHECKS = (
     check_receipts,
     check_durability,
@@ -255,6 +340,7 @@ CHECKS = (
     check_subtotals,
     check_answers,
     check_result_secrecy,
+    check_one_total,
     check_tally,
     check_agreement,
     check_catch_up,
@@ -262,6 +348,7 @@ CHECKS = (
     check_deadline,
     check_amendments,
     check_recovery,
+    check_resumption,
 )
 
 

@@ -38,6 +38,7 @@ class Election:
         self.directory = directory
         self.rng = Random(seed)
         self.duplicate_ports = {}
+        self._clock_offset_s = 0
         self.load_start_s = round(time.time()) + scenario.startup_s
         self._resources = AsyncExitStack()
         self._voter_tasks, self._observer_tasks = [], []
@@ -61,6 +62,7 @@ class Election:
         ]
         for server, identity in zip(self.servers, secrets.identities, strict=True):
             save_identity(identity, server.key_directory)
+            server.settings["has_every_attack"] = server.index == scenario.attacker_index
 
     async def record_history(self):
         """Run the scenario up to the verified record, and stop every process."""
@@ -80,6 +82,12 @@ class Election:
             except ExceptionGroup:
                 self.history.failures.append(traceback.format_exc())
             await asyncio.gather(*map(self._record_ledger, self._list_honest_servers()))
+        self.history.closing_records = [
+            (server.index, stored)
+            for server in self.servers
+            if server.index not in self.history.malicious_servers
+            for stored in server.read_closing_records()
+        ]
         return self.history
 
     def expect_condition(self, is_met, failure):
@@ -109,6 +117,15 @@ class Election:
             self.schedule_voter(cast_s - reading_s, credential, reading_s=reading_s, vanish_tag=tag)
             if rng.random() < SECOND_DEVICE_SHARE:
                 self.schedule_voter(cast_s + rng.choice([0, 1, 10]), credential, is_entitled=False)
+
+    def list_voter_tasks(self):
+        return list(self._voter_tasks)
+
+    def advance_clocks(self, offset_s):
+        """Move the clocks of all servers, and the times of their responses."""
+        self._clock_offset_s = offset_s
+        for server in self.servers:
+            server.update_settings(clock_offset_s=offset_s)
 
     def count_receipts(self):
         return sum(cast.receipt is not None for cast in self.history.casts)
@@ -180,7 +197,8 @@ class Election:
         with suppress(aiohttp.ClientError, OSError):
             async with self._session.get(f"https://{HOST}:{server.port}{path}") as response:
                 status, body = response.status, await response.json()
-            record = Response(time.time(), server.index, process_start_s, path, status, body)
+            time_s = time.time() + self._clock_offset_s
+            record = Response(time_s, server.index, process_start_s, path, status, body)
             self.history.responses.append(record)
             return body if status == 200 else None
 
@@ -219,7 +237,7 @@ class Election:
             await self._start_observed(server)
         for server in self.servers:
             await self.wait_for_json(server, "/v1/election-key")
-        self.schedule_load(0, self.scenario.close_s)
+        self.schedule_load(0, self.scenario.load_s or self.scenario.close_s)
         await self.scenario.inject_faults(self)
         await asyncio.gather(*self._voter_tasks)
         for server in self._list_honest_servers():

@@ -60,6 +60,8 @@ class History(Struct):
     disk_samples: list[DiskSample] = []
     ledgers: dict[int, list[tuple[bytes, bytes]]] = {}
     amendment_signatures: list[bytes] = []
+    closing_records: list[tuple[int, dict[str, Any]]] = []
+    restored_servers: set[int] = set()
     malicious_servers: set[int] = set()
     faults: list[tuple[float, str]] = []
     verify_output: str = ""

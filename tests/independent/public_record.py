@@ -4,11 +4,15 @@ import json
 import struct
 from base64 import b64decode
 from hashlib import sha256
+from math import ceil
 from typing import NamedTuple
 
+from coincurve import PublicKey
 from msgspec import msgpack
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
+
+POINT_SIZE = 65
 
 
 class Entry(NamedTuple):
@@ -31,6 +35,25 @@ def decode_entry(index, payload, verdict):
     return Entry(index, tag, fields, rejection is None, is_dissolved)
 
 
+def hash_fields(domain, *fields):
+    parts = [f"ruvera/1/{domain}", *fields]
+    parts = [part.encode() if isinstance(part, str) else part for part in parts]
+    parts = [part.to_bytes(8) if isinstance(part, int) else part for part in parts]
+    return sha256(b"".join(len(part).to_bytes(4) + part for part in parts)).digest()
+
+
+def is_signature_valid(base64_key, digest, signature):
+    try:
+        VerifyKey(b64decode(base64_key)).verify(digest, signature)
+    except (BadSignatureError, ValueError):
+        return False
+    return True
+
+
+def decode_json_checkpoint(body):
+    return body | {name: b64decode(body[name]) for name in ("root", "next_root", "signatures")}
+
+
 class PublicRecord:
     """The longest ledger that an honest server returned."""
 
@@ -40,6 +63,7 @@ class PublicRecord:
         self.server_count = len(self.manifest["servers"])
         self.majority = self.server_count // 2 + 1
         self.fault_limit = self.manifest["malicious_server_count"]
+        self.quorum = (self.server_count + self.fault_limit) // 2 + 1
         self.rows = max(history.ledgers.values(), key=len)
         self.entries = [decode_entry(index, *row) for index, row in enumerate(self.rows)]
         self.ballots = [
@@ -69,27 +93,57 @@ class PublicRecord:
     def has_prefix(self, size, root):
         return 0 < size <= len(self.rows) and self.compute_root(0, size) == root
 
+    def compute_inclusion_proof(self, index, start, end):
+        """Return the concatenated sibling hashes of `rows[index]` in `rows[start:end]`."""
+        if end - start == 1:
+            return b""
+        middle = start + 2 ** ((end - start - 1).bit_length() - 1)
+        own, sibling = sorted([(start, middle), (middle, end)], reverse=index >= middle)
+        return self.compute_inclusion_proof(index, *own) + self.compute_root(*sibling)
+
+    def get_election_key(self):
+        return self.list_accepted("election_opened")[0].fields[0]
+
+    def compute_prefix_digest(self, size):
+        """Return the digest of the election key and the amendments among `rows[:size]`."""
+        digest = self.manifest_digest
+        for entry in self.list_accepted("amended"):
+            if entry.index < size:
+                digest = hash_fields("amendments", digest, self.rows[entry.index][0][1:])
+        return hash_fields("ledger-prefix", self.get_election_key(), digest)
+
+    def compute_closing_root(self):
+        vectors = [entry.fields[0][3] for entry in self.list_accepted("subtotal_committed")]
+        total = b"".join(
+            PublicKey.combine_keys(
+                [PublicKey(vector[start : start + POINT_SIZE]) for vector in vectors]
+            ).format(compressed=False)
+            for start in range(0, len(vectors[0]), POINT_SIZE)
+        )
+        kinds = [entry.fields[1] for entry in self.list_accepted("amended")]
+        member_count = self.manifest["roll_size"] + kinds.count("add") - kinds.count("remove")
+        fields = (self.get_election_key(), total, len(self.ballots), member_count)
+        return hash_fields("closing-root", *fields)
+
+    def is_signed_by_officer(self, entry, domain):
+        *fields, signature = entry.fields
+        digest = hash_fields(domain, self.manifest_digest, *fields)
+        return is_signature_valid(self.manifest["officer_key"], digest, signature)
+
     def count_signers(self, signatures, domain, *fields):
         """Return how many distinct servers validly signed the hash of `domain` and `fields`."""
-        parts = [f"ruvera/1/{domain}".encode(), self.manifest_digest]
-        parts += [field.to_bytes(8) if isinstance(field, int) else field for field in fields]
-        digest = sha256(b"".join(len(part).to_bytes(4) + part for part in parts)).digest()
-        signers = set()
-        for server_index, signature in signatures:
-            key = VerifyKey(b64decode(self.manifest["servers"][server_index]["signing_key"]))
-            try:
-                key.verify(digest, signature)
-            except BadSignatureError:
-                continue
-            signers.add(server_index)
-        return len(signers)
+        digest = hash_fields(domain, self.manifest_digest, *fields)
+        keys = [server["signing_key"] for server in self.manifest["servers"]]
+        return len({i for i, item in signatures if is_signature_valid(keys[i], digest, item)})
 
-    def count_checkpoint_signers(self, checkpoint):
+    def has_checkpoint_quorum(self, checkpoint):
+        """Return whether as many servers signed `checkpoint` as its kind requires."""
+        cold_start_quorum = max(self.quorum, ceil(3 * self.server_count / 4))
+        quorums = (self.quorum, cold_start_quorum, self.server_count, self.quorum)
         signatures = struct.iter_unpack(">H64s", checkpoint["signatures"])
-        fields = (
-            checkpoint[name] for name in ("term", "size", "root", "kind", "next_size", "next_root")
-        )
-        return self.count_signers(signatures, "certificate", *fields)
+        names = ("term", "size", "root", "kind", "next_size", "next_root")
+        fields = [checkpoint[name] for name in names]
+        return self.count_signers(signatures, "certificate", *fields) >= quorums[checkpoint["kind"]]
 
     def count_statement_signers(self, entry):
         """Count the valid statements of `entry`."""

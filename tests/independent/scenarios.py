@@ -1,7 +1,10 @@
 """The fault scripts. Voters cast from 0 s until the close, by default at 60 s."""
 
 import asyncio
+import json
+import shutil
 import time
+from base64 import b64encode
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,16 +16,19 @@ from tests.support.elections import OFFICER_KEY
 
 SUPERSEDED_EXIT_STATUS = 3
 AMENDMENT_TIMEOUT_S = 60
+OFFICER_DELAY_S = 10
 
 
 @dataclass(frozen=True)
 class Scenario:
     inject_faults: Callable
-    server_count: int = 5
+    server_count: int = 6
     casts_per_s: float = 12
     startup_s: int = 30
     close_s: int = 60
     grace_s: int = 60
+    load_s: int | None = None
+    attacker_index: int | None = None
 
 
 SCENARIOS = {}
@@ -90,17 +96,31 @@ async def lose_disks(election):
 
 @register_scenario()
 async def restore_old_disk_beside_stale_servers(election):
-    """The restored server and two stale ones are a majority that lacks receipted entries."""
-    leader, (witness, restored, *stale) = await find_leader_at(election, 8)
-    await restored.back_up_disk()
-    election.partition_servers(stale, [leader, witness, restored])
+    """Two restored servers and two stale ones are a quorum that lacks receipted entries."""
+    leader, (witness, *others) = await find_leader_at(election, 8)
+    restored, stale = others[:2], others[2:]
+    await asyncio.gather(*(server.back_up_disk() for server in restored))
+    election.partition_servers(stale, [leader, witness, *restored])
     await expect_progress(election, 12, 25)
-    await restored.restore_backup()
+    await asyncio.gather(*(server.restore_backup() for server in restored))
     election.heal_network()
-    election.partition_servers([leader, witness], [restored, *stale])
-    await restored.start()
+    election.partition_servers([leader, witness], others)
+    await election.start_servers(restored)
+    await expect_progress(election, 30, 44, is_expected=False)
     await election.sleep_until(45)
     election.heal_network()
+
+
+@register_scenario(server_count=5)
+async def leave_majority_without_quorum(election):
+    """Four of five servers commit, and three do not."""
+    _, followers = await find_leader_at(election, 5)
+    await followers[0].kill()
+    await expect_progress(election, 8, 18)
+    await followers[1].kill()
+    await expect_progress(election, 22, 35, is_expected=False)
+    await election.start_servers(followers[:2])
+    await expect_progress(election, 36, 60)
 
 
 @register_scenario()
@@ -151,14 +171,14 @@ async def run_forging_follower(election):
     await leader.pause(6)
 
 
-@register_scenario()
+@register_scenario(server_count=5)
 async def run_withholding_follower(election):
     _, followers = await find_leader_at(election, 8)
     followers[0].update_settings(behaviors=["withhold"])
     await expect_progress(election, 20, 110)
 
 
-@register_scenario()
+@register_scenario(server_count=5)
 async def run_equivocating_leader(election):
     leader, _ = await find_leader_at(election, 8)
     leader.update_settings(behaviors=["forge", "replay"])
@@ -183,6 +203,28 @@ async def run_four_malicious_servers(election):
     await expect_progress(election, 15, 50)
 
 
+@register_scenario(
+    server_count=5, casts_per_s=20, startup_s=15, load_s=45, close_s=3600, attacker_index=0
+)
+async def run_leader_with_every_attack(election):
+    """While others keep voting, every connected voter of the first 45 s must get a receipt."""
+    attacker, tasks = election.servers[0], election.list_voter_tasks()
+    while (leader := (await election.find_leader())[0]) is not attacker:
+        await leader.pause(2)
+    await election.sleep_until(8)
+    attacker.update_settings(behaviors=["every_attack"])
+    await election.sleep_until(45)
+    while not all(task.done() for task in tasks):
+        election.schedule_voter(0, is_entitled=False)
+        await asyncio.sleep(0.2)
+    casts = election.history.casts
+    unserved = {c.voter_index for c in casts if c.is_entitled} - {
+        c.voter_index for c in casts if c.receipt
+    }
+    election.expect_condition(not unserved, f"voters {sorted(unserved)} have no receipt")
+    election.advance_clocks(3 * 3600)  # After the grace and its longest pause.
+
+
 async def expect_one_member(election, servers):
     """Require that one process answers. The other has exited, or has not rejoined and is killed."""
     members = [server for server in servers if await election.fetch_json(server, "/v1/checkpoint")]
@@ -193,15 +235,22 @@ async def expect_one_member(election, servers):
         await server.kill()
 
 
+@register_scenario(server_count=3)
+async def duplicate_identity_with_two_quorums(election):
+    """With three servers, each process of the identity would complete a quorum."""
+    await duplicate_identity(election, witness_count=0)
+
+
 @register_scenario()
-async def duplicate_identity(election):
-    """The replaced process returns on the leader's side. Later, the leader is duplicated."""
-    leader, (original, witness, *others) = await find_leader_at(election, 5)
+async def duplicate_identity(election, witness_count=2):
+    """The replaced process would complete the leader's quorum. Later, the leader is duplicated."""
+    leader, (original, *followers) = await find_leader_at(election, 5)
+    first_side, others = [leader, *followers[:witness_count]], followers[witness_count:]
     original.update_settings(refused_peers=[server.index for server in election.servers])
     duplicate = await election.start_duplicate(original)
     await election.wait_for_json(duplicate, "/v1/checkpoint")
-    election.partition_servers([leader, witness], others)
-    duplicate.update_settings(refused_peers=[leader.index, witness.index])
+    election.partition_servers(first_side, others)
+    duplicate.update_settings(refused_peers=[server.index for server in first_side])
     original.update_settings(refused_peers=[server.index for server in others])
     await asyncio.sleep(15)
     election.heal_network()
@@ -211,13 +260,13 @@ async def duplicate_identity(election):
     election.expect_condition(status == SUPERSEDED_EXIT_STATUS, failure)
     await expect_one_member(election, [original, duplicate])
     leader, _ = await election.find_leader()
-    original = witness if leader.index == original.index else leader
+    original = followers[0] if leader.index == original.index else leader
     duplicate = await election.start_duplicate(original)
     await asyncio.sleep(40)
     await expect_one_member(election, [original, duplicate])
 
 
-@register_scenario(grace_s=40)
+@register_scenario(server_count=5, grace_s=40)
 async def skew_clocks(election):
     """Newcomers keep arriving after the close, with true clocks and with slow ones."""
     for time_s in range(72 * 4, 125 * 4):
@@ -257,6 +306,14 @@ async def partition_across_close_and_grace(election):
     await election.start_servers(followers[:6])
 
 
+async def recover_servers(election, servers):
+    await asyncio.gather(*(server.kill() for server in servers))
+    await asyncio.gather(
+        *(election.run_operator_command(server, "recover", "--yes") for server in servers)
+    )
+    await election.start_servers(servers)
+
+
 async def lose_majority_and_recover(election, time_s, returning_count):
     """Lose 3 of 8 disks and restart a fourth server. Some of the three return empty."""
     leader, followers = await find_leader_at(election, time_s)
@@ -265,11 +322,14 @@ async def lose_majority_and_recover(election, time_s, returning_count):
     await election.start_servers([survivors[0], *lost_servers[:returning_count]])
     await expect_progress(election, time_s + 18, time_s + 26, is_expected=False)
     election.history.faults.append((time.time(), "recover"))
-    await asyncio.gather(*(server.kill() for server in survivors))
-    await asyncio.gather(
-        *(election.run_operator_command(server, "recover", "--yes") for server in survivors)
-    )
-    await election.start_servers(survivors)
+    await recover_servers(election, survivors)
+    while not (await election.wait_for_json(survivors[0], "/v1/recovery"))["term"]:
+        await asyncio.sleep(0.1)
+    await asyncio.sleep(OFFICER_DELAY_S)
+    seed = b64encode(OFFICER_KEY.seed).decode()
+    (election.directory / "key.json").write_text(json.dumps({"version": 1, "officer_seed": seed}))
+    options = ("--election", "election", "--officer-key", "key.json", "--yes")
+    await election.run_command("amend", "resume", *options)
 
 
 @register_scenario(server_count=8)
@@ -280,6 +340,26 @@ async def recover_while_open(election):
 @register_scenario(server_count=8)
 async def recover_bare_majority_after_close(election):
     await lose_majority_and_recover(election, 50, returning_count=0)
+
+
+@register_scenario(server_count=8, close_s=30, grace_s=30)
+async def recover_old_disks_after_result(election):
+    """A quorum that has kept its keys consents to a log from the middle of the vote."""
+    leader, followers = await find_leader_at(election, 15)
+    restored = followers[:5]
+    await asyncio.gather(*(server.back_up_disk() for server in restored))
+    for server in election.servers:
+        await election.wait_for_json(server, "/v1/result")
+    await election.kill_all_servers()
+    for server in restored:
+        shutil.rmtree(server.data_directory)
+        server.data_directory.with_suffix(".backup").rename(server.data_directory)
+    await recover_servers(election, restored)
+    await asyncio.sleep(30)
+    for server in restored:
+        checkpoint = await election.fetch_json(server, "/v1/checkpoint")
+        election.expect_condition(not checkpoint, f"server {server.index} serves an old log")
+    await election.start_servers([leader, *followers[5:]])
 
 
 async def submit_amendment(election, kind, **fields):

@@ -9,11 +9,13 @@ from unittest.mock import patch
 
 from ruvera.errors import VerificationError
 from ruvera.node.node import TallyNode
+from ruvera.runtime import call_periodically
 from ruvera.server import process
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.sockets import create_listening_socket
 from ruvera.simulator.processes import exit_with_parent
 from tests.independent.malicious_server import MaliciousServer
+from tests.support import malicious_server as attacks
 
 settings = {}
 
@@ -49,8 +51,21 @@ class FaultyTransport(PeerTransport):
                 connection.transport.abort()
 
 
+def create_attacker(runtime, storage, manifest, roll, identity, closing_store):
+    """Return a node that runs the simulation's attacks once it has the behavior `every_attack`."""
+    coalition = attacks.Coalition({runtime.server_index: identity.signing_key}, set())
+    arguments = (storage, manifest, roll, identity, closing_store)
+
+    def poll_behaviors():
+        if "every_attack" in settings["behaviors"]:
+            coalition.attacks.update(attacks.ALL_ATTACKS)
+
+    call_periodically(runtime, 0.1, poll_behaviors)
+    return attacks.MaliciousServer(runtime, coalition, lambda r: TallyNode(r, *arguments)).node
+
+
 def create_node(*arguments):
-    node = TallyNode(*arguments)
+    node = (create_attacker if settings.get("has_every_attack") else TallyNode)(*arguments)
     FaultyTransport.malicious_server = MaliciousServer(node.context, lambda: settings["behaviors"])
     return node
 

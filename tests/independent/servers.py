@@ -86,6 +86,7 @@ class Server:
     async def restore_backup(self):
         await self.kill()
         self._record_fault("restore")
+        self._history.restored_servers.add(self.index)
         for directory in (self.data_directory, self.key_directory):
             shutil.rmtree(directory)
             shutil.copytree(directory.with_suffix(".backup"), directory)
@@ -99,6 +100,11 @@ class Server:
             rows = b"".join(value for (value,) in database.execute("SELECT value FROM log"))
         shutil.rmtree(copy)
         return rows
+
+    def read_closing_records(self):
+        return [
+            json.loads(path.read_bytes()) for path in self.key_directory.glob("election-*.json")
+        ]
 
     def _record_fault(self, description):
         self._history.faults.append((time.time(), f"{self.directory.name}: {description}"))

@@ -14,7 +14,7 @@ ACCEPTED_VERDICT = msgpack.encode([None, [], False])
 
 
 def encode_row(*fields):
-    return b"\2" + msgpack.encode(fields), ACCEPTED_VERDICT
+    return b"\3" + msgpack.encode(fields), ACCEPTED_VERDICT
 
 
 def generate_corruptions(history):
@@ -44,11 +44,13 @@ def generate_corruptions(history):
 
     receipt = deepcopy(cast.receipt)
     checkpoint = receipt["entry"]["checkpoint"]
-    checkpoint["signatures"] = checkpoint["signatures"][:66] * record.majority
+    checkpoint["signatures"] = checkpoint["signatures"][:66] * record.quorum
     small_subtotal = replace_entry(
         "subtotal_committed", lambda item, *rest: ([item[0], item[1][:9], *item[2:]], *rest)
     )
-    yield "receipts", "no majority", add_cast(receipt=receipt)
+    yield "receipts", "no quorum", add_cast(receipt=receipt)
+    wrong_proof = cast.receipt | {"entry": cast.receipt["entry"] | {"proof": b""}}
+    yield "receipts", "does not prove", add_cast(receipt=wrong_proof)
     yield "receipts", "lacks", small_subtotal
     yield "receipts", "is counted", add_cast(choice=cast.choice ^ 1, commitment_digests=[])
     samples = [replace(sample, logs=sample.logs[:1]) for sample in history.disk_samples]
@@ -58,17 +60,31 @@ def generate_corruptions(history):
     yield "exposure", "before the cast", add_frames(0, ("hello", None))
     yield "subtotals", "9 ballots", small_subtotal
     yield "subtotals", "0 attesters", small_subtotal
+    wrong_prefix = replace_entry("subtotal_committed", lambda *fields: (*fields[:-1], bytes(32)))
+    yield "subtotals", "another key", wrong_prefix
+    no_cluster = replace_entry("subtotal_committed", lambda item, *rest: ([b"", *item[1:]], *rest))
+    yield "subtotals", "does not reserve", no_cluster
     yield "subtotals", "2 times", append_row(record.rows[record.ballots[0].ledger_index])
     yield "answers", "no answer", add_cast(ended_s=cast.cast_s + 301)
     yield "answers", "got closed", add_cast(reason="closed")
+    yield "answers", "that code counts", add_cast(reason="closed", commitment_digests=[])
+    yield "answers", "current code", add_cast(reason="wrong_code", is_entitled=True)
+    yield "answers", "began before", add_cast(reason="too_late", is_entitled=True)
+    yield "one_total", "exactly once", small_subtotal
+    yield "one_total", "no record", replace(history, closing_records=[])
+    other_root = [(0, {"root": "AA==", "decrypted_root": None})]
+    yield "one_total", "another root", replace(history, closing_records=other_root)
     yield "result_secrecy", "served", add_response("/v1/result", record.closes_at_s)
     unsigned_close = replace_entry("election_closed", lambda items, *rest: (items[:1], *rest))
     yield "result_secrecy", "no election_closed with a closing quorum", unsigned_close
-    early_share = {0: [encode_row("decryption_shared", 0, b""), *record.rows]}
+    share_row = record.rows[record.list_accepted("decryption_shared")[0].index]
+    early_share = {0: [share_row, *record.rows]}
     yield "result_secrecy", "share", replace(history, ledgers=early_share)
     yield "tally", "expected", add_cast(choice=cast.choice ^ 1)
     yield "agreement", "ledger", replace(history, ledgers=history.ledgers | early_share)
     yield "agreement", "checkpoint", add_response("/v1/checkpoint", size=1)
+    yield "agreement", "diverges", add_response("/v1/checkpoint", size=len(record.rows) + 1)
+    yield "agreement", "no quorum", add_response("/v1/checkpoint", signatures="")
     yield "catch_up", "reported 0", add_response("/v1/status", ballot_count=0)
     yield "catch_up", "denied", add_response(f"/v1/receipts/{cast.voter_index}", status=404)
     refused = [replace(cast, voter_index=index, receipt=None) for index in range(50)]
@@ -80,8 +96,13 @@ def generate_corruptions(history):
     yield "amendments", "lacks", replace(history, amendment_signatures=[b""])
     revocation = encode_row("amended", 1, "revoke", cast.voter_index, b"", 0, b"")
     yield "amendments", "counted voter", append_row(revocation)
+    yield "amendments", "did not sign", append_row(revocation)
     yield "amendments", "invalid code", replace(history, ledgers={0: [revocation, *record.rows]})
-    yield "recovery", "recorded: True", append_row(encode_row("recovered", 1, 1, []))
+    recovery = encode_row("recovered", 1, 1, [])
+    yield "recovery", "recorded: True", append_row(recovery)
+    yield "resumption", "no quorum", append_row(recovery)
+    yield "resumption", "precedes", replace(history, ledgers={0: [recovery, *record.rows]})
+    yield "resumption", "not the officer's", append_row(encode_row("voting_resumed", 1, 1, 0, b""))
 
 
 def test_short_scenario_passes_and_each_check_detects_a_corrupted_history(tmp_path):
@@ -95,3 +116,9 @@ def test_short_scenario_passes_and_each_check_detects_a_corrupted_history(tmp_pa
         assert any(expected_text in text for text in texts), (name, expected_text, texts)
         tested_checks.add(f"check_{name}")
     assert tested_checks == {check.__name__ for check in CHECKS}
+
+
+def test_malicious_leader_breaks_no_promise_and_every_voter_gets_a_receipt(tmp_path):
+    history = record_scenario("run_leader_with_every_attack", tmp_path, seed=0)
+    assert list_violations(history) == []
+    assert any("signature is invalid" in path.read_text() for path in tmp_path.rglob("*.log"))
