@@ -172,3 +172,15 @@ def test_tickets_that_a_backlog_has_discarded_return_before_their_refresh(electi
     assert root.lobby.voter_count == 0
     election.world.run_for(0.3)
     assert root.lobby.voter_count == 8
+
+
+def test_seat_does_not_return_with_its_failed_coordinator(election, monkeypatch):
+    root = get_root(election)
+    clusters, coordinator = election.world.hosts[root].program.lobby._clusters, (root + 1) % 5
+    clusters.record_roster([7], coordinator)
+    assert clusters.has_seat(7)
+    with monkeypatch.context() as patch:
+        others = tuple(server for server in range(5) if server != coordinator)
+        patch.setattr("ruvera.consensus.replica.Replica.live_servers", others)
+        election.world.run_for(0.2)
+    assert not clusters.has_seat(7)

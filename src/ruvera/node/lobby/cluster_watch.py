@@ -79,7 +79,7 @@ class ClusterWatch:
             del self._open[cluster_id]
         self._aborted = [item for item in self._aborted if now_s - item.time_s < ARRIVAL_SPREAD_S]
         for voter_index, (seated_s, coordinator) in list(self._seats.items()):
-            if now_s - seated_s >= ROSTER_TIMEOUT_S:
+            if now_s - seated_s >= ROSTER_TIMEOUT_S or not self.has_seat(voter_index):
                 del self._seats[voter_index]
                 self._on_failure()
             elif now_s - seated_s >= PROBE_DELAY_S:
