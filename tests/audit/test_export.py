@@ -239,7 +239,7 @@ async def test_export_leaves_a_server_with_empty_slow_or_oversized_ledger_pages(
 
 async def test_export_finishes_when_evidence_is_lost_everywhere(api, tmp_path, monkeypatch):
     monkeypatch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0.01,) * 10**5)
-    monkeypatch.setattr("ruvera.audit.export._MISSING_EVIDENCE_WAIT_S", 0.1)
+    monkeypatch.setattr("ruvera.election.record.MISSING_EVIDENCE_WAIT_S", 0.1)
     path = [path for path in api.bodies if "evidence" in path][1]
     del api.bodies[path]
     [entry] = await asyncio.wait_for(export_record(api.manifest, tmp_path / "record"), TIMEOUT_S)

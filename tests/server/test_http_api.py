@@ -1,7 +1,9 @@
 import asyncio
 import sqlite3
 import time
+import zipfile
 from contextlib import closing
+from io import BytesIO
 from random import Random
 
 import aiohttp
@@ -12,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from ruvera.audit.verify import verify_record
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
+from ruvera.consensus.replica import Replica
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf, verify_checkpoint
 from ruvera.election.manifest import encode_manifest
@@ -156,8 +159,27 @@ async def test_election_from_cast_to_verified_record(deployment, tmp_path, monke
     report = await asyncio.to_thread(verify_record, tmp_path / "record.zip")
     assert list(report.result.counts) == [16, 8]
 
+    async def download_evidence():
+        archive = zipfile.ZipFile(BytesIO((await deployment.send_request("/v1/record")).body))
+        assert msgspec.json.decode(archive.read("result.json"))["counts"] == [16, 8]
+        lines = archive.read("evidence.jsonl").splitlines()
+        return [msgspec.json.decode(line)["evidence"] for line in lines]
+
+    def fail_first_fetch(_fetcher, _entry, callback):
+        monkeypatch.setattr(EvidenceFetcher, "fetch", fetch_evidence)
+        callback(None)
+
+    expected_evidence, fetch_evidence = await download_evidence(), EvidenceFetcher.fetch
+    assert expected_evidence
+    assert all(expected_evidence)
+    monkeypatch.setattr(EvidenceFetcher, "fetch", fail_first_fetch)
+    assert await download_evidence() == expected_evidence
+
     monkeypatch.setattr(EvidenceFetcher, "fetch", lambda _, entry, callback: callback(None))
+    monkeypatch.setattr("ruvera.election.record.MISSING_EVIDENCE_WAIT_S", 0.1)
     assert (await deployment.send_request(evidence_path)).error == (503, "evidence_unreachable")
+    assert await download_evidence() == [""] * len(expected_evidence)
+    monkeypatch.setattr(Replica, "is_live", False)
     with pytest.raises(aiohttp.ClientError):
         await deployment.send_request("/v1/record")
 

@@ -6,7 +6,6 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, ExitStack, aclosing, suppress
 from itertools import cycle
-from math import inf
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import TypeVar
@@ -17,7 +16,7 @@ from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.files import create_file, stage_directory
 from ruvera.election.manifest import Manifest
-from ruvera.election.record import RecordChunk, generate_record
+from ruvera.election.record import MissingEvidenceTimeout, RecordChunk, generate_record
 from ruvera.election.roll import Roll, compute_roll_file_size
 from ruvera.errors import InputError, VerificationError
 
@@ -30,8 +29,6 @@ _MAX_CLIENT_COUNT = 8
 # election, and only they apply to the first request.
 _RETRY_DELAYS_S = (0.25, 0.5, 1, 2, 4, *[10] * 30)
 _INITIAL_RETRY_COUNT = 5
-# Evidence counts as lost this long after the servers first agreed that some is missing.
-_MISSING_EVIDENCE_WAIT_S = 30.0
 _CHECKPOINT_TIMEOUT_S = 10.0
 # Each part is one hedged request, so a slow server delays only that part.
 _ROLL_PART_BYTES = 512 * 2**10
@@ -91,7 +88,7 @@ class _ApiSource:
         self.subtotals_without_evidence: list[SubtotalCommitted] = []
         self._clients = cycle(clients)
         self._entries: list[tuple[bytes, bytes]] = []
-        self._evidence_deadline_s = inf
+        self._evidence_timeout = MissingEvidenceTimeout()
 
     async def download_roll(self, manifest: Manifest, directory: Path) -> Roll:
         file_size = compute_roll_file_size(manifest)
@@ -149,10 +146,7 @@ class _ApiSource:
             try:
                 return await client.get_committed_evidence(entry)
             except MissingEvidenceError:
-                now_s = time.monotonic()
-                deadline_s = min(self._evidence_deadline_s, now_s + _MISSING_EVIDENCE_WAIT_S)
-                self._evidence_deadline_s = deadline_s
-                if now_s < deadline_s:
+                if self._evidence_timeout.should_retry():
                     raise
             self.subtotals_without_evidence.append(entry)
             return b""

@@ -10,10 +10,12 @@ result.json      the ElectionResult, whose version is also the version of this l
 
 import asyncio
 import io
+import time
 import zipfile
 from collections import deque
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from contextlib import ExitStack, aclosing
+from math import inf
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -35,6 +37,7 @@ LEDGER_FILE = "ledger.jsonl"
 EVIDENCE_FILE = "evidence.jsonl"
 RESULT_FILE = "result.json"
 RECORD_FILES = (MANIFEST_FILE, ROLL_FILE, CHECKPOINT_FILE, LEDGER_FILE, EVIDENCE_FILE, RESULT_FILE)
+MISSING_EVIDENCE_WAIT_S = 30.0
 _ROLL_CHUNK_BYTES = 1 << 20
 _ENTRIES_PER_READ = 1000
 _MAX_PENDING_FETCHES = 64
@@ -55,7 +58,20 @@ class RecordSource(Protocol):
         """Return 1 to `limit` committed (payload, verdict) pairs from `first_index` on."""
 
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
-        """Return the evidence of `entry`, or raise RuveraError. Calls overlap."""
+        """Return the evidence of `entry`, empty if lost, or raise RuveraError. Calls overlap."""
+
+
+class MissingEvidenceTimeout:
+    """Gives holders MISSING_EVIDENCE_WAIT_S to return, once for a whole record."""
+
+    def __init__(self) -> None:
+        self._deadline_s = inf
+
+    def should_retry(self) -> bool:
+        """Return False once missing evidence counts as lost. The first call starts the timeout."""
+        now_s = time.monotonic()
+        self._deadline_s = min(self._deadline_s, now_s + MISSING_EVIDENCE_WAIT_S)
+        return now_s < self._deadline_s
 
 
 async def generate_record(

@@ -7,7 +7,9 @@ from collections.abc import AsyncGenerator, Sequence
 from aiohttp import web
 
 from ruvera.election.entries import SubtotalCommitted
+from ruvera.election.record import MissingEvidenceTimeout
 from ruvera.node.node import TallyNode
+from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.responses import ApiError
 
@@ -17,16 +19,12 @@ MAX_EVIDENCE_FETCHES = 512
 CHUNK_BYTES = 256 * 2**10
 
 
-class NodeRecordSource:
-    """Awaitable access to a node's ledger and evidence."""
+class EvidenceReader:
+    """Awaitable access to evidence, with one limit on the searches of all requests."""
 
     def __init__(self, node: TallyNode) -> None:
         self._node = node
         self._fetch_slots = asyncio.Semaphore(MAX_EVIDENCE_FETCHES)
-
-    async def read_entries(self, first_index: int, limit: int) -> Sequence[tuple[bytes, bytes]]:
-        """Return up to `limit` committed (payload, verdict) pairs from `first_index` on."""
-        return self._node.context.replica.read_entries(first_index, limit)
 
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
         """Return the evidence of `entry` from this server or a holder, or raise ApiError."""
@@ -45,6 +43,32 @@ class NodeRecordSource:
             logger.warning("%s", message)
             raise ApiError(503, "evidence_unreachable", message)
         return evidence
+
+
+class NodeRecordSource:
+    """The RecordSource of one download."""
+
+    def __init__(self, node: TallyNode, evidence_reader: EvidenceReader) -> None:
+        self._replica = node.context.replica
+        self._evidence_reader = evidence_reader
+        self._evidence_timeout = MissingEvidenceTimeout()
+
+    async def read_entries(self, first_index: int, limit: int) -> Sequence[tuple[bytes, bytes]]:
+        """Return up to `limit` committed (payload, verdict) pairs from `first_index` on."""
+        return self._replica.read_entries(first_index, limit)
+
+    async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
+        """Return the evidence of `entry`, which is empty if it is lost, or raise ApiError."""
+        while True:
+            try:
+                return await self._evidence_reader.fetch_evidence(entry)
+            except ApiError:
+                # Without a quorum, this server may be the one that is partitioned.
+                if not self._replica.is_live:
+                    raise
+                if not self._evidence_timeout.should_retry():
+                    return b""
+            await asyncio.sleep(PEER_TIMEOUT_S)
 
 
 class Download(web.StreamResponse):

@@ -27,7 +27,12 @@ from ruvera.server.api_types import (
     ResultResponse,
     RollMembership,
 )
-from ruvera.server.downloads import Download, NodeRecordSource, create_range_download
+from ruvera.server.downloads import (
+    Download,
+    EvidenceReader,
+    NodeRecordSource,
+    create_range_download,
+)
 from ruvera.server.officer_api import OfficerHandlers
 from ruvera.server.reader_budget import ReaderBudget
 from ruvera.server.responses import (
@@ -89,7 +94,7 @@ class _Handlers:
         self._manifest = node.context.manifest
         self._manifest_json = encode_manifest(self._manifest)
         self._roll = node.context.roll
-        self._source = NodeRecordSource(node)
+        self._evidence_reader = EvidenceReader(node)
         self._status_builder = status_builder
         self._refresh_schedule = RefreshSchedule()
         self._record_slots = asyncio.Semaphore(MAX_RECORD_DOWNLOADS)
@@ -160,7 +165,7 @@ class _Handlers:
         entry = None if end_index is None else views.read_subtotal_entry(context, end_index)
         if entry is None:
             raise ApiError(404, "no_subtotal", f"no subtotal is stored for cluster {cluster_id}")
-        evidence = await self._source.fetch_evidence(entry)
+        evidence = await self._evidence_reader.fetch_evidence(entry)
         return web.Response(body=evidence, content_type=_BINARY_CONTENT_TYPE)
 
     async def get_receipt(self, request: web.Request) -> web.Response:
@@ -183,7 +188,8 @@ class _Handlers:
         counts, checkpoint = self._get_counts(), self._get_checkpoint()
         if self._record_slots.locked():
             raise ApiError(503, "busy", f"{MAX_RECORD_DOWNLOADS} downloads are already running")
-        record = generate_record(self._manifest, self._roll, checkpoint, counts, self._source)
+        source = NodeRecordSource(self._node, self._evidence_reader)
+        record = generate_record(self._manifest, self._roll, checkpoint, counts, source)
         chunks = self._hold_record_slot(generate_archive(record))
         return Download("record.zip", "application/zip", chunks)
 
