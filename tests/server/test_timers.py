@@ -9,7 +9,9 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from ruvera.runtime import ConditionalTimer, call_periodically
+from ruvera.node.timing import TICK_INTERVAL_S
+from ruvera.runtime import ConditionalTimer, call_periodically, compute_tick_delay_s
+from ruvera.server import loop_runtime
 from ruvera.server.loop_runtime import LoopRuntime
 
 
@@ -109,3 +111,25 @@ def test_callbacks_run_once_and_never_early_until_the_runtime_closes():
     lateness_s = uvloop.run(measure_lateness())
     assert len(lateness_s) == 6
     assert min(lateness_s) >= 0
+
+
+async def test_due_times_on_both_sides_of_a_tick_share_one_timer(monkeypatch):
+    runtime, due_times_ms = LoopRuntime(SimpleNamespace(server_index=0)), []
+    monkeypatch.setattr(loop_runtime, "time", SimpleNamespace(monotonic=lambda: 1000.0))
+    monkeypatch.setattr(runtime, "_schedule_timer", due_times_ms.append)
+    for error_s in (-0.0002, 0.0002):
+        runtime.call_later(0.1 + error_s, lambda: None)
+    assert len(due_times_ms) == 1
+
+
+async def test_every_periodic_timer_of_a_server_is_on_the_shared_tick(deployment, monkeypatch):
+    tick_counts = set()
+
+    def record_interval(runtime, interval_s):
+        tick_counts.add(round(interval_s / TICK_INTERVAL_S, 6))
+        return compute_tick_delay_s(runtime, interval_s)
+
+    monkeypatch.setattr("ruvera.runtime.compute_tick_delay_s", record_interval)
+    await deployment.open_election()
+    assert tick_counts
+    assert all(tick_count.is_integer() for tick_count in tick_counts), tick_counts

@@ -7,7 +7,6 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import reduce
-from math import ceil
 from random import Random, SystemRandom
 from typing import Any
 
@@ -52,7 +51,8 @@ class LoopRuntime:
         if delay_s <= 0:
             self._loop.call_soon(self._run_callbacks, (callback,))
             return
-        due_ms = ceil(1000 * (time.monotonic() + delay_s))
+        # Ticks are on whole milliseconds, where `ceil` would split them between two timers.
+        due_ms = round(1000 * (time.monotonic() + delay_s)) + 1
         if due_ms not in self._callbacks_by_due_ms:
             self._schedule_timer(due_ms)
         self._callbacks_by_due_ms[due_ms].append(callback)

@@ -15,7 +15,7 @@ from ruvera.node.lifecycle.majority_time import MajorityTime
 from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.runtime import Put, Table, call_periodically
 
-TICK_INTERVAL_S = timing.PEER_TIMEOUT_S / 4
+TICK_INTERVAL_S = timing.PEER_TIMEOUT_S / 5
 # A change of leader is shorter, and costs no reports.
 MIN_DOWNTIME_S = 2 * timing.PEER_TIMEOUT_S
 # The value is a big-endian Unix time in seconds. The suffix is its format version.

@@ -17,7 +17,7 @@ from ruvera.runtime import call_periodically
 from ruvera.serialization import Bytes32, Record, Signature
 
 RESEND_INTERVAL_S = timing.PEER_TIMEOUT_S
-TICK_INTERVAL_S = RESEND_INTERVAL_S / 4
+TICK_INTERVAL_S = RESEND_INTERVAL_S / 5
 # A statement expires unless repeated, so those that were made at different times do not add up.
 STATEMENT_TIMEOUT_S = 5 * RESEND_INTERVAL_S
 MAX_REQUEST_INTERVAL_S = timing.ROUND_TIMEOUT_S
