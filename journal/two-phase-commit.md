@@ -49,6 +49,24 @@ A veto that a checkpoint proved used to last for ever. Now a cold start waits 60
 If more servers are stale than the table in `docs/ledger.md` allows, and the only server with a commit answers
 pre-votes but cannot win in 60 s, that commit is dropped and the server halts.
 
+## Cost
+
+`benchmarks/ledger_messages.py`: 200 replicas in virtual time, from an entry's submission to its commit. At 530
+entries a second it models saturated machines, with 20 to 80 ms for each hop inside a region.
+
+| | 60 entries a second: p50, p99 | Messages of a mean server | 530 a second: p50, p99 |
+| --- | --- | --- | --- |
+| 0.3.0, two seeds | 125, 181 ms | 34 to 35 a second | 712 to 719, 953 to 971 ms |
+| Two phases, one seed | 188, 240 ms | 31 | 1,779, 2,021 ms |
+| With the pacing and the timeout below | 188, 240 ms | 31 | 1,362, 1,816 ms |
+
+Under saturation the first version paced its rounds from their sending, so the wait for the endorsers came on top
+of every interval. Its fixed timeout of 0.15 s would also have made all 200 servers verify each round exactly when
+they were overloaded. The interval now runs from the start of a round, and the timeout grows with the batch.
+
+`benchmarks/ledger_trust.py` gives, for a ballot at peak: endorsers 0.75 ms, the followers' checks of endorsements
+0.73, signed rounds 0.27, the safety rules 0.21, and the leader's checks 0.10.
+
 ## Wrong guesses
 
 - A new leader picked its endorsers by the lowest lag, and a server that had never answered had lag 0. After the loss

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ruvera.consensus import follower
 from ruvera.consensus.authentication import compute_content_digest
 from ruvera.consensus.endorsement import ENDORSEMENT_TIMEOUT_S
-from ruvera.consensus.messages import Endorsement, EndorsementRequest
+from ruvera.consensus.messages import Append, Endorsement, EndorsementRequest
 from ruvera.election.checkpoint import ServerSignature, pack_signatures
 from tests.consensus.test_false_messages import build_round
 from tests.support.replicas import INADMISSIBLE_PREFIX, start_cluster
@@ -43,6 +43,24 @@ def test_followers_verify_for_themselves_after_a_timeout(cluster, verifications)
     cluster.commit_payloads(timeout_s=2 * ENDORSEMENT_TIMEOUT_S + 0.3)
     cluster.wait_until_converged()
     assert len(verifications) == 2 * len(cluster.list_followers())
+
+
+def test_large_batch_waits_longer_for_its_endorsers_and_heartbeats_continue(cluster, verifications):
+    leader, term = cluster.find_leader(), cluster.get_replica(0).term
+    for _ in range(200):
+        cluster.get_replica(leader).submit(cluster.create_payload())
+    requests, rounds = cluster.record_messages(EndorsementRequest), cluster.record_messages(Append)
+    cluster.world.run_until(lambda: requests, 1, poll_interval_s=1e-5)
+    endorsers = [cluster.hosts[receiver] for _, receiver, _ in requests]
+    for host in endorsers:
+        host.pause()
+    cluster.world.run_for(0.7)
+    assert rounds and not any(append.payloads for _, _, append in rounds)
+    for host in endorsers:
+        host.resume()
+    cluster.world.run_for(1)
+    cluster.wait_until_converged(timeout_s=0)
+    assert verifications == [] and cluster.get_replica(leader).term == term
 
 
 @pytest.mark.parametrize("fault", [None, "too_few", "leader", "other_content"])

@@ -23,8 +23,11 @@ from ruvera.election.checkpoint import (
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 
-# Several times what a busy endorser needs for a full batch. The round then leaves unendorsed.
+# The round then leaves unendorsed.
 ENDORSEMENT_TIMEOUT_S = 0.15
+# A large batch shows a load under which endorsers lag, and which 200 verifications would worsen.
+ENDORSEMENT_TIMEOUT_PER_ENTRY_S = 0.005
+MAX_ENDORSEMENT_TIMEOUT_S = 0.75
 
 
 def uses_endorsers(manifest: Manifest) -> bool:
@@ -84,7 +87,10 @@ class EndorsementCollector:
             signatures = self._signatures
             self._on_finished = on_finished
             runtime.broadcast(endorsers, EndorsementRequest(certificate, payloads))
-            runtime.call_later(ENDORSEMENT_TIMEOUT_S, lambda: self._expire_request(signatures))
+            timeout_s = ENDORSEMENT_TIMEOUT_S + ENDORSEMENT_TIMEOUT_PER_ENTRY_S * len(payloads)
+            runtime.call_later(
+                min(timeout_s, MAX_ENDORSEMENT_TIMEOUT_S), lambda: self._expire_request(signatures)
+            )
 
     def handle_endorsement(self, sender: int, message: Endorsement) -> None:
         """Count `message` if it answers the outstanding request."""

@@ -125,7 +125,7 @@ class Leader:
         context.live_servers = self._detector.list_live_servers(now_s)
         context.lagging_servers = self._detector.list_lagging_servers(context.live_servers, now_s)
         self._silent_servers = frozenset(self._detector.list_silent_servers(now_s))
-        is_idle = self._round_timer_s == inf and not self._is_round_starting
+        is_idle = self._round_timer_s == inf
         is_due = is_idle and now_s - context.last_append_s >= HEARTBEAT_INTERVAL_S
         if is_due or context.live_servers != previous_live_servers:
             heartbeat = self._build_heartbeat()
@@ -244,7 +244,7 @@ class Leader:
         if payloads:
             interval_s = BATCH_INTERVAL_S + BATCH_INTERVAL_PER_ENTRY_S * len(payloads)
             self._next_batch_s = now_s + min(interval_s, MAX_BATCH_INTERVAL_S)
-        self._round_timer_s, self._is_round_starting = inf, True
+        self._last_round_s, self._round_timer_s, self._is_round_starting = now_s, inf, True
         certificate = self._certificate
         self.endorsements.request_endorsements(
             certificate,
@@ -262,7 +262,7 @@ class Leader:
         if self._is_stopped:
             return
         context = self._context
-        self._last_round_s = now_s = context.clock.get_time_s()
+        now_s = context.clock.get_time_s()
         # If a certificate is overdue, the fastest servers may have failed.
         is_steady = certificate is not self._announced_certificate and not self._rounds
         if is_steady and now_s < self._next_full_round_s:
