@@ -28,6 +28,7 @@ from ruvera.simulator.workload import TraceRow
 from tests.simulation.device_socket import DeviceSocket, Frame
 from tests.simulation.event_loop import VirtualEventLoop
 from tests.simulation.ledger_monitor import LedgerMonitor
+from tests.simulation.outcome_monitor import OutcomeMonitor
 from tests.simulation.privacy_monitor import PrivacyMonitor
 from tests.simulation.violations import ViolationError
 from tests.simulation.world import START_WALL_TIME_S, Host, World
@@ -66,7 +67,9 @@ class SimulatedDevice:
 
 
 @cache
-def _create_configuration(server_count: int, option_count: int, grace_s: float) -> TestElection:
+def _create_configuration(
+    server_count: int, option_count: int, grace_s: float, fault_limit: int | None
+) -> TestElection:
     return create_test_election(
         server_count,
         ROLL_SIZE,
@@ -74,6 +77,7 @@ def _create_configuration(server_count: int, option_count: int, grace_s: float) 
         opens_at_s=START_WALL_TIME_S - OPENED_BEFORE_START_S,
         closes_at_s=START_WALL_TIME_S + VOTING_PERIOD_S,
         grace_s=grace_s,
+        fault_limit=fault_limit,
     )
 
 
@@ -83,9 +87,14 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     malicious_servers: frozenset[int] = frozenset()
 
     def __init__(
-        self, seed: int, server_count: int, option_count: int = 2, grace_s: float = DEFAULT_GRACE_S
+        self,
+        seed: int,
+        server_count: int,
+        option_count: int = 2,
+        grace_s: float = DEFAULT_GRACE_S,
+        fault_limit: int | None = None,
     ) -> None:
-        self.configuration = _create_configuration(server_count, option_count, grace_s)
+        self.configuration = _create_configuration(server_count, option_count, grace_s, fault_limit)
         self.manifest = self.configuration.manifest
         self.rng = Random(f"election/{seed}")
         self.world = World(
@@ -93,7 +102,9 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         )
         self.ledger = self._create_ledger_monitor()
         self.privacy = PrivacyMonitor(self.manifest)
-        self.frame_observers = [self.ledger.check_frame, self.privacy.check_frame]
+        self.outcomes = OutcomeMonitor(self.world)
+        monitors = (self.ledger, self.privacy, self.outcomes)
+        self.frame_observers = [monitor.check_frame for monitor in monitors]
         # A key directory survives the loss of its data directory.
         self.closing_stores = [MemoryClosingStore() for _ in range(server_count)]
         self.devices: list[SimulatedDevice] = []
@@ -335,6 +346,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                     await client.open()
                     await asyncio.sleep(row.arrival_s - world.now_s)
                 device.result = await client.cast(choice)
+                self.outcomes.record_result(row.voter_index, device.store, device.result)
             except DeviceVanishedError:
                 device.has_vanished, device.return_s = True, None
             finally:

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from msgspec.structs import replace
+
 from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted
 from ruvera.node.evidence.store import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
@@ -71,8 +73,11 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
         election.schedule_close()
     results = _wait_for_results(election, election.manifest.grace_s + timeout_s)
     election.wait_for_devices(election.devices)
+    exempt_voters = list_voters_at_risk(election)
+    election.outcomes.check_denials(election.ledger.subtotals, exempt_voters)
+    histories = [_build_history(index, device) for index, device in enumerate(election.devices)]
     violations = check_history(
-        [_build_history(index, device) for index, device in enumerate(election.devices)],
+        [_erase_outcome(item) if item.voter_index in exempt_voters else item for item in histories],
         [_build_stored_subtotal(entry) for entry in election.ledger.subtotals],
         results,
         election.close_s - MAX_CLOCK_ERROR_S,
@@ -88,10 +93,28 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
     election.privacy.check_disks(disks, tables)
 
 
+def list_voters_at_risk(election: SimulatedElection) -> set[int]:
+    """Return the voters whose outcome a recovery may have reversed. The count stays exact."""
+    return {
+        deal.voter_index
+        for recovery in election.ledger.recoveries
+        for deal in election.outcomes.deals
+        if deal.time_s < recovery.end_s and deal.cluster_id not in recovery.kept_clusters
+    }
+
+
+def _erase_outcome(history: DeviceHistory) -> DeviceHistory:
+    is_final = history.outcome in ("receipt", "already_voted", "closed")
+    return replace(history, outcome="vote_again") if is_final else history
+
+
 def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> None:
     """Wait until every holder of `entry` stores its evidence, and verify each distinct copy."""
     key = (entry.subtotal.cluster_id, entry.subtotal.draft_digest, entry.completion_digest)
     hosts = [host for host in election.list_honest_hosts() if host.index in entry.holders]
+    has_copy = any(read_evidence(host.disk, *key).is_complete for host in hosts)
+    if election.ledger.recoveries and not has_copy:
+        return  # The loss that requires a recovery may include every copy.
     election.wait_until(
         lambda: all(read_evidence(host.disk, *key).is_complete for host in hosts),
         EVIDENCE_REPAIR_TIMEOUT_S,

@@ -1,6 +1,8 @@
 """Safety invariants of the ledger, checked at each event against every server's durable disk."""
 
 import logging
+from dataclasses import dataclass
+from math import inf
 
 from ruvera.consensus.messages import AcknowledgementBatch, Append, Submit, VoteReply
 from ruvera.consensus.store import LedgerStore
@@ -46,6 +48,17 @@ def _describe_entry(entry: Entry) -> str:
     return f"{type(entry).__name__} {getattr(subject, 'cluster_id', b'')[:3].hex()} {fields}"
 
 
+@dataclass
+class Recovery:
+    """From the operators' consent until all honest servers have rejoined, commits may be dropped.
+
+    `kept_clusters` had ended before it, in entries that were never dropped.
+    """
+
+    kept_clusters: set[bytes]
+    end_s: float = inf
+
+
 class LedgerMonitor:
     """Builds the one committed ledger from all servers' commits, and raises ViolationError."""
 
@@ -53,6 +66,7 @@ class LedgerMonitor:
         self.entries: list[tuple[float, Entry, Verdict]] = []  # with the time of the first commit
         self.subtotals: list[SubtotalCommitted] = []
         self.is_closed = False
+        self.recoveries: list[Recovery] = []
         self._world = world
         self._manifest = manifest
         self._majority = len(world.hosts) // 2 + 1

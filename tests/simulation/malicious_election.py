@@ -11,8 +11,9 @@ from tests.simulation.election import SimulatedElection
 from tests.simulation.trust_monitor import TrustMonitor
 from tests.simulation.world import Disk
 from tests.support.closing import MemoryClosingStore
+from tests.support.malicious_coalition import Coalition
 from tests.support.malicious_replica import Attack
-from tests.support.malicious_server import Coalition, MaliciousServer, ServerAttack
+from tests.support.malicious_server import MaliciousServer, ServerAttack
 
 
 class MaliciousElection(SimulatedElection):
@@ -25,11 +26,14 @@ class MaliciousElection(SimulatedElection):
         malicious_servers: Collection[int],
         attacks: Iterable[Attack | ServerAttack],
         grace_s: float = DEFAULT_GRACE_S,
+        fault_limit: int | None = None,
     ) -> None:
         self.malicious_servers = frozenset(malicious_servers)
         self.attacks = set(attacks)
         self.coalition = Coalition({}, self.attacks)
-        super().__init__(seed, server_count, grace_s=grace_s)
+        # The latest process of each malicious server.
+        self.attackers: dict[int, MaliciousServer] = {}
+        super().__init__(seed, server_count, grace_s=grace_s, fault_limit=fault_limit)
 
     def duplicate_process(self, index: int, peers: set[int], disk: Disk) -> Callable[[], None]:
         """Start a second process of server `index` on `disk`. `peers` stay linked to the first.
@@ -91,4 +95,5 @@ class MaliciousElection(SimulatedElection):
             return create_node(runtime)
         self.coalition.signing_keys[index] = self.configuration.identities[index].signing_key
         self.closing_stores[index] = MemoryClosingStore()
-        return MaliciousServer(runtime, self.coalition, create_node).node
+        self.attackers[index] = MaliciousServer(runtime, self.coalition, create_node)
+        return self.attackers[index].node

@@ -3,19 +3,24 @@
 import logging
 from random import Random
 
+from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.faults import FaultInjector, Revert
 from tests.simulation.final_checks import finish_election
 from tests.simulation.ledger_monitor import PROMISED_HOLDER_COUNT
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.operators import Operators
 from tests.simulation.random_election import LATE_BURST_SIZE, add_mixed_devices
 from tests.simulation.world import Host
-from tests.support.malicious_server import ALL_ATTACKS
+from tests.support.malicious_server import ALL_ATTACKS, ServerAttack
 
 logger = logging.getLogger(__name__)
 
 # Each server count with its f and its weight. A seed's cost grows with the count.
-SIZES = ((5, 1, 70), (6, 1, 8), (9, 2, 20), (17, 4, 2))
+# Endorsers are used at 10 and at 14 servers.
+SIZES = ((5, 1, 60), (6, 1, 8), (8, 1, 5), (9, 2, 15), (10, 1, 8), (14, 2, 3), (17, 4, 1))
+# These have many variants, so more seeds use them.
+FREQUENT_ATTACKS = (ServerAttack.REUSE, ServerAttack.BRANCH, ServerAttack.LIE_TO_DEVICES)
 GRACE_S = 30
 # Each malicious server may delay as the leader, as a lobby and as a coordinator in turn.
 PROGRESS_TIMEOUT_S = 900
@@ -30,14 +35,18 @@ class DuplicateInjector(FaultInjector):
         super().__init__(election)
         # One honest holder must keep its copy of the evidence.
         honest_holder_count = PROMISED_HOLDER_COUNT - len(election.malicious_servers)
-        self._max_stale_count = min(self._max_stale_count, honest_holder_count - 1)
+        # A commit's signers and a cold start's voters must share an honest server with its data.
+        manifest = election.manifest
+        cold_start_quorum = count_required_signers(manifest, QuorumKind.COLD_START)
+        shared_count = manifest.quorum + cold_start_quorum - manifest.server_count
+        honest_shared_count = shared_count - len(election.malicious_servers)
+        self._max_stale_count = min(
+            self._max_stale_count, honest_holder_count - 1, honest_shared_count - 1
+        )
 
     def _list_actions(self) -> list:
         actions = [*super()._list_actions(), self._duplicate_process]
-        if self._election.malicious_servers:
-            # After an empty disk, a cold start needs the malicious votes or `ruvera recover`.
-            actions[actions.index(self._wipe_disks)] = self.fork_ledger
-        return actions
+        return [*actions, self.fork_ledger] if self._election.malicious_servers else actions
 
     def fork_ledger(self, _hosts: list[Host] | None = None) -> Revert:
         election = self._election
@@ -73,7 +82,9 @@ def create_election(seed: int) -> MaliciousElection:
     [malicious_count] = rng.choices([0, 1, fault_limit], [1, 2, 9])
     probability = rng.choice([0.15, 0.3, 0.6])
     attacks = [attack for attack in ALL_ATTACKS if rng.random() < probability]
-    return MaliciousElection(seed, server_count, servers[:malicious_count], attacks, GRACE_S)
+    attacks += [attack for attack in FREQUENT_ATTACKS if rng.random() < 0.4]
+    malicious_servers = servers[:malicious_count]
+    return MaliciousElection(seed, server_count, malicious_servers, attacks, GRACE_S, fault_limit)
 
 
 def run_election(election: MaliciousElection) -> None:
@@ -84,7 +95,7 @@ def run_election(election: MaliciousElection) -> None:
     election.fault_names += names if election.malicious_servers else []
     world.conditions.remote_delay_s = rng.uniform(0.005, 0.045)
     world.conditions.max_fsync_s = rng.choice([0.002, 0.02, 0.1])
-    injector = DuplicateInjector(election)
+    injector, operators = DuplicateInjector(election), Operators(election)
     if rng.random() < 0.6:  # Otherwise the faults start during key generation.
         election.wait_until(election.fetch_election_key, PROGRESS_TIMEOUT_S, "election key")
     injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
@@ -93,6 +104,8 @@ def run_election(election: MaliciousElection) -> None:
     injector.heal_faults()
     election.wait_until(election.fetch_election_key, PROGRESS_TIMEOUT_S, "election key")
     _wait_for_unexposed_voters(election)
+    if rng.random() < 0.2:
+        _vote_across_recovery(election, operators)
 
     election.schedule_close(5)
     heal_fork = injector.fork_ledger() if rng.random() < 0.15 else None
@@ -102,10 +115,29 @@ def run_election(election: MaliciousElection) -> None:
     injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
     world.run_for(rng.uniform(4, 14))
     injector.heal_faults()
+    if rng.random() < 0.5:
+        operators.restore_key_directories()
     if heal_fork:
         world.run_for(max(election.close_s + 2 * GRACE_S - world.now_s, 0))
         heal_fork()
     finish_election(election, PROGRESS_TIMEOUT_S)
+    election.ledger.check_certificates(election.coalition.archive.branches)
+    if rng.random() < 0.1 and operators.has_backups:
+        # The close may be lost, and with it the result. The monitor still permits only one total.
+        operators.restore_key_directories()
+        operators.lose_disks()
+        world.run_for(3 * GRACE_S)
+
+
+def _vote_across_recovery(election: MaliciousElection, operators: Operators) -> None:
+    """Lose disks while clusters are open, and require that voting resumes."""
+    rng, ledger = election.rng, election.ledger
+    election.wait_until(lambda: operators.has_backups, PROGRESS_TIMEOUT_S, "backup")
+    add_mixed_devices(election, rng.randint(20, 30), rng.choice([0.2, 6]), may_vote_again=True)
+    election.world.run_for(rng.uniform(0, 8))
+    operators.lose_disks()
+    election.wait_until(lambda: not ledger.is_recovering, PROGRESS_TIMEOUT_S, "recovery")
+    _wait_for_unexposed_voters(election)
 
 
 def _wait_for_unexposed_voters(election: MaliciousElection) -> None:

@@ -14,6 +14,8 @@ from typing import NamedTuple
 
 from tests.simulation import random_attacks, random_election
 from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import list_voters_at_risk
+from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
 from tests.simulation.tracing import enable_tracing
@@ -59,6 +61,11 @@ def _collect_statistics(election: SimulatedElection) -> Counter[str]:
     )
     statistics[f"servers.{len(election.world.hosts)}"] = 1
     statistics.update(f"fault.{name}" for name in election.fault_names)
+    statistics.update({f"uncounted.{key}": n for key, n in election.lost_voter_counts.items()})
+    statistics["seeds_with_uncounted_voters"] = int(bool(election.lost_voter_counts))
+    statistics["receipts_at_risk_in_recovery"] = len(list_voters_at_risk(election))
+    if isinstance(election, MaliciousElection):
+        statistics["malicious_certificates"] = election.coalition.certified_round_count
     for device in election.devices:
         statistics[f"device.{device.result.reason if device.result else 'vanished'}"] += 1
     for _, entry, verdict in election.ledger.entries:

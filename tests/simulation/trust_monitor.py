@@ -2,7 +2,9 @@
 
 import logging
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
+from hashlib import sha256
+from math import inf
 
 from ruvera.consensus.messages import AcknowledgementBatch, Append, VoteReply
 from ruvera.election import entries
@@ -11,9 +13,10 @@ from ruvera.election.manifest import Manifest
 from ruvera.node.node import TallyNode
 from ruvera.serialization import Record
 from tests.simulation.device_socket import DeviceSocket, Frame
-from tests.simulation.ledger_monitor import LedgerMonitor, _describe_entry, has_evidence
+from tests.simulation.ledger_monitor import LedgerMonitor, Recovery, _describe_entry, has_evidence
 from tests.simulation.violations import ViolationError
 from tests.simulation.world import World
+from tests.support.malicious_archive import CertifiedBranch
 
 logger = logging.getLogger(__name__)
 
@@ -29,30 +32,32 @@ class TrustMonitor(LedgerMonitor):
     ) -> None:
         super().__init__(world, manifest)
         self._malicious_servers = set(malicious_servers)
-        self._judged_entries: set[tuple[int, bytes, bytes]] = set()
+        # The digest of each log whose last verdict an honest server has computed.
+        self._judged_logs: set[bytes] = set()
         self._voters_by_term: defaultdict[int, set[int]] = defaultdict(set)
         self._commit_times_s: dict[tuple[int, bytes], float] = {}
         self._opening_times_s: dict[bytes, float] = {}
-        # The index and content of each cluster's first committed ClusterOpened entry.
         self._closing_roots: set[bytes] = set()
+        self._final_size = 0  # of the ledger at the end of the last recovery
 
     def attach_node(self, node: TallyNode) -> None:
         context = node.context
         if context.runtime.server_index in self._malicious_servers:
             return
         append_payload, submit_payload = context.machine.append, context.replica.submit
+        log_digests = [b""]
 
         def check_append(
             payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
         ) -> bytes:
-            index, verdict = (
-                context.machine.size,
-                append_payload(payload, known_verdict, is_vouched),
-            )
+            index = context.machine.size
+            verdict = append_payload(payload, known_verdict, is_vouched)
+            log_digests[index + 1 :] = [sha256(log_digests[index] + payload + verdict).digest()]
             if known_verdict is None:
-                self._judged_entries.add((index, payload, verdict))
-            elif (index, payload, verdict) not in self._judged_entries:
-                raise ViolationError("verdicts", f"no honest server computed verdict {index}")
+                self._judged_logs.add(log_digests[-1])
+            elif log_digests[-1] not in self._judged_logs:
+                description = f"no honest server computed verdict {index} after the same entries"
+                raise ViolationError("verdicts", description)
             return verdict
 
         def check_submission(payload: bytes) -> None:
@@ -67,6 +72,53 @@ class TrustMonitor(LedgerMonitor):
         is_honest = socket.host.index not in self._malicious_servers
         if is_honest and socket.runtime is socket.host.runtime:
             super().check_frame(socket, frame)
+
+    @property
+    def is_recovering(self) -> bool:
+        """Whether commits may be dropped."""
+        return bool(self.recoveries) and self.recoveries[-1].end_s == inf
+
+    def start_recovery(self) -> None:
+        """Follow the log of whichever honest server committed last, until `finish_recovery`."""
+        if not self.is_recovering:
+            self.recoveries.append(Recovery(self._list_ended_clusters()))
+
+    def finish_recovery(self, node: TallyNode) -> None:
+        """Require from now on that the commits of `node` are final."""
+        self._follow_log(node, node.context.state.size)
+        self.recoveries[-1].end_s = self._world.now_s
+        self._final_size, self._latest_commit_term = len(self._pairs), 0
+
+    def check_certificates(self, branches: Iterable[CertifiedBranch]) -> None:
+        """Require that no certificate, withheld or not, commits other entries than the ledger's."""
+        for certificate, branch in branches:
+            size = min(certificate.size, len(self._pairs))
+            follows_recovery = branch.pairs[: self._final_size] == self._pairs[: self._final_size]
+            is_binding = follows_recovery and not self.is_recovering
+            if is_binding and branch.pairs[:size] != self._pairs[:size]:
+                raise ViolationError("P1", f"a commit of term {certificate.term} was dropped")
+
+    def _list_ended_clusters(self) -> set[bytes]:
+        aborts = {
+            entry.cluster_id
+            for _, entry, verdict in self.entries
+            if isinstance(entry, entries.ClusterAborted) and verdict.is_accepted
+        }
+        return aborts | {entry.subtotal.cluster_id for entry in self.subtotals}
+
+    def _follow_log(self, node: TallyNode, size: int) -> None:
+        self._pairs = node.context.replica.read_entries(0, size)
+        self.entries, self.subtotals = [], []
+        for index, (payload, verdict) in enumerate(self._pairs):
+            self._record_entry(index, payload, entries.decode_verdict(verdict))
+        self.is_closed = node.context.state.closed_index is not None
+        self._sizes_at_start = [0] * self._manifest.server_count
+        for recovery in self.recoveries:
+            recovery.kept_clusters &= self._list_ended_clusters()
+
+    def _check_caught_up(self, server: int, action: str) -> None:
+        if not self.is_recovering:
+            super()._check_caught_up(server, action)
 
     def _record_entry(self, index: int, payload: bytes, verdict: Verdict) -> None:
         time_s = self._commit_times_s.setdefault((index, payload), self._world.now_s)
@@ -87,7 +139,9 @@ class TrustMonitor(LedgerMonitor):
                 self._latest_commit_term = node.context.replica.term
                 self._record_entry(pair_index, pair[0], entries.decode_verdict(pair[1]))
             elif pair != self._pairs[pair_index]:
-                raise ViolationError("P1", f"committed entry {pair_index} was replaced")
+                if not self.is_recovering:
+                    raise ViolationError("P1", f"committed entry {pair_index} was replaced")
+                self._follow_log(node, pair_index + 1)
         if verdict.is_accepted:
             self._check_accepted_entry(node, entry)
 
@@ -140,6 +194,8 @@ class TrustMonitor(LedgerMonitor):
         if host.get_wall_time_s() >= self._manifest.closes_at_s:
             self._servers_past_close.add(sender)
         match message:
+            case Append() if self.is_recovering:
+                return True
             case Append() if message.previous_size < host.program.context.machine.size:
                 return True  # A leader relays its own earlier round if a peer replays the request.
             case VoteReply() if message.vote is not None:

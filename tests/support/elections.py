@@ -57,6 +57,7 @@ def create_test_election(
     ports: Sequence[tuple[int, int]] | None = None,
     rules: Rules | None = None,
     grace_s: float = DEFAULT_GRACE_S,
+    fault_limit: int | None = None,
 ) -> TestElection:
     """Return an election that depends only on the arguments. Server i is in region i mod 4.
 
@@ -86,5 +87,6 @@ def create_test_election(
         officer_key=OFFICER_KEY.public_key,
         region_names=REGION_NAMES[:server_count],
         servers=servers,
+        malicious_server_count=fault_limit,
     )
     return TestElection(manifest, roll, identities, credentials)

@@ -1,9 +1,8 @@
 """A whole malicious server: the production node on a `Runtime` that lies for it in every role."""
 
-from collections import Counter
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
 from enum import Enum, auto
+from functools import partial
 from random import Random
 from typing import Any, get_args
 
@@ -11,9 +10,8 @@ from msgspec.structs import replace
 
 from ruvera.consensus import messages
 from ruvera.consensus.authentication import sign_append
-from ruvera.crypto.signing import SigningKey
 from ruvera.election import entries
-from ruvera.election.checkpoint import QuorumKind, ServerSignature
+from ruvera.election.checkpoint import QuorumKind
 from ruvera.election.entries import Verdict, encode_entry, encode_verdict
 from ruvera.node.coordinator.finishing import Attesting, Dissolving
 from ruvera.node.coordinator.messages import ForwardReply
@@ -27,11 +25,16 @@ from ruvera.runtime import Runtime, call_periodically
 from ruvera.serialization import Record, encode
 from tests.support.forgery import Forger
 from tests.support.ledgers import corrupt_key_share, create_dissolve_proof, create_subtotal
+from tests.support.malicious_branches import BranchAttack
+from tests.support.malicious_coalition import Coalition
+from tests.support.malicious_gateway import LyingSession
+from tests.support.malicious_leader import MaliciousLeader
 from tests.support.malicious_replica import Attack, MaliciousRuntime, forge_view
 
 MESSAGE_INTERVAL_S = 0.2
 ENTRY_INTERVAL_S = 2.0
 INVENTED_CLUSTER_SIZE = 20
+SUBSTITUTION_PROBABILITY = 0.03
 
 
 class ServerAttack(Enum):
@@ -49,23 +52,12 @@ class ServerAttack(Enum):
     STALL_CLUSTERS = auto()  # as a coordinator, obtains the sum and withholds it
     DROP_TICKETS = auto()  # as a lobby
     SEAT_TWICE = auto()  # as a lobby, gives each roster to two coordinators
+    REUSE = auto()  # sends and submits archived records, and puts their fields into other records
+    BRANCH = auto()  # as the leader, certifies, withholds, drops and splices branches
+    LIE_TO_DEVICES = auto()  # as a gateway
 
 
 ALL_ATTACKS = (*Attack, *ServerAttack)
-
-
-@dataclass
-class Coalition:
-    """The malicious servers' keys and `attacks`, which may change during a run."""
-
-    signing_keys: dict[int, SigningKey]
-    attacks: set[Attack | ServerAttack]
-    # How often each attack was applied to each message or entry type.
-    counts: Counter[tuple[Attack, type]] = field(default_factory=Counter)
-
-    def sign_digest(self, digest: bytes) -> tuple[ServerSignature, ...]:
-        keys = sorted(self.signing_keys.items())
-        return tuple(ServerSignature(index, key.sign(digest)) for index, key in keys)
 
 
 class MaliciousServer:
@@ -83,6 +75,7 @@ class MaliciousServer:
         self._rng = Random(runtime.rng.getrandbits(64))
         self._message_types: list[type] = []
         self._withheld: set[tuple[type, int]] = set()
+        self._archive = coalition.archive
         self.node = create_node(self)
         self._context = context = self.node.context
         self._peers = context.replica._context.peers
@@ -92,6 +85,10 @@ class MaliciousServer:
         self._context.machine.append = lambda payload, verdict, _: append_payload(payload, verdict)
         self._submit_payload, context.replica.submit = context.replica.submit, self._filter_payload
         self._runtime.attach_replica(context.replica)
+        self.leader = MaliciousLeader(runtime, context.replica, coalition)
+        self._branch_attack = BranchAttack(runtime, self.leader, context, coalition)
+        gateway = self.node.gateway
+        gateway.open_session = partial(self._open_session, gateway.open_session)
         context.machine.subscribe(self._handle_entry)
         call_periodically(runtime, MESSAGE_INTERVAL_S, self._send_false_messages)
         call_periodically(runtime, ENTRY_INTERVAL_S, self._submit_false_entries)
@@ -99,6 +96,11 @@ class MaliciousServer:
     def subscribe(self, message_type: type, handler: Callable[[int, Any], None]) -> None:
         def handle_message(sender: int, message: Record) -> None:
             self._forger.add_record(message)
+            self._archive_message(sender, message)
+            if ServerAttack.BRANCH in self._attacks:
+                self._branch_attack.handle_message(message)
+            if self.leader.handle_message(sender, message):
+                return
             if message_type is ForwardReply:
                 self._sabotage_rounds()
             if message_type is not SubmitTickets or ServerAttack.DROP_TICKETS not in self._attacks:
@@ -118,7 +120,15 @@ class MaliciousServer:
             return
         if isinstance(message, StartCluster) and ServerAttack.SEAT_TWICE in attacks:
             self._runtime.send(rng.choice(self._peers), replace(message, nonce=rng.randbytes(32)))
-        if type(message).__module__ == messages.__name__:
+        is_ledger_message = type(message).__module__ == messages.__name__
+        if is_ledger_message and self.leader.is_active:
+            return
+        self._archive.add_record(message)
+        if ServerAttack.REUSE in attacks and rng.random() < SUBSTITUTION_PROBABILITY:
+            receiver_indexes = list(receiver_indexes)
+            peers = [index for index in receiver_indexes if index in self._peers]
+            self._runtime.broadcast(peers, self._substitute_field(message))
+        if is_ledger_message:
             self._runtime.broadcast(receiver_indexes, message)
             return
         for receiver in receiver_indexes:
@@ -128,6 +138,34 @@ class MaliciousServer:
             self._runtime.send(
                 receiver, self._forger.mutate_record(message) if is_forged else message
             )
+
+    def _open_session(self, open_session: Callable, connection: Any) -> Any:
+        if ServerAttack.LIE_TO_DEVICES not in self._attacks:
+            return open_session(connection)
+        return LyingSession(self._context, self._archive, connection, open_session)
+
+    def _archive_message(self, sender: int, message: Record) -> None:
+        self._archive.add_record(message)
+        if isinstance(message, StatementBatch):
+            for item in message.statements:
+                self._archive.statements[item.digest][sender] = item.signature
+        elif isinstance(message, messages.Submit) and (
+            entry := entries.try_decode_entry(message.payload)
+        ):
+            self._archive.add_record(entry)
+
+    def _substitute_field(self, record: Record) -> Record:
+        record = self._archive.substitute_field(self._rng, record)
+        is_signed_again = isinstance(record, messages.Append) or self._rng.random() < 0.5
+        return self._sign_record(record) if is_signed_again else record
+
+    def _select_reused_record(self, record_types: Iterable[type]) -> Record | None:
+        """Return an archived record of one of `record_types`, usually with a field of another."""
+        record = self._archive.select_record(self._rng, record_types)
+        if ServerAttack.REUSE not in self._attacks or record is None:
+            return None
+        self._coalition.counts[ServerAttack.REUSE, type(record)] += 1
+        return self._substitute_field(record) if self._rng.random() < 0.7 else record
 
     def _sample_peers(self) -> list[int]:
         return self._rng.sample(self._peers, self._rng.randint(1, len(self._peers)))
@@ -153,7 +191,8 @@ class MaliciousServer:
             return sign_entry(context, record)
         if isinstance(record, entries.JointEntry):
             digest = entries.compute_statement_digest(manifest.digest, record)
-            return replace(record, statements=self._coalition.sign_digest(digest))
+            statements = self._coalition.sign_digest(digest, self._archive.statements.get(digest))
+            return replace(record, statements=statements)
         match record:
             case entries.KeyDealt(dealer, dealing):
                 digest = entries.compute_dealing_digest(manifest.digest, dealer, dealing)
@@ -173,8 +212,9 @@ class MaliciousServer:
         elif self._rng.random() < 0.02:
             types = [item for item in self._message_types if self._rng.random() < 0.3]
             self._withheld = {(item, peer) for item in types for peer in self._sample_peers()}
-        if (message := self._select_false_record(self._message_types)) is not None:
-            self._runtime._runtime.broadcast(self._sample_peers(), message)
+        for select_record in (self._select_false_record, self._select_reused_record):
+            if (message := select_record(self._message_types)) is not None:
+                self._runtime._runtime.broadcast(self._sample_peers(), message)
 
     def _submit_entry(self, entry: Record) -> None:
         """Submit `entry`, without the checks of the production code."""
@@ -204,6 +244,8 @@ class MaliciousServer:
             self._submit_payload(payload)
 
     def _handle_entry(self, _index: int, entry: entries.Entry, verdict: Verdict) -> None:
+        self._archive.add_record(entry)
+        self.leader.archive_lock()
         if not verdict.is_accepted:
             return
         self._forger.add_record(entry)
@@ -229,8 +271,9 @@ class MaliciousServer:
     def _submit_false_entries(self) -> None:
         if not self._context.replica.is_live:
             return
-        if (entry := self._select_false_record(get_args(entries.Entry))) is not None:
-            self._submit_entry(entry)
+        for select_record in (self._select_false_record, self._select_reused_record):
+            if (entry := select_record(get_args(entries.Entry))) is not None:
+                self._submit_entry(entry)
         actions = [
             action
             for attack, action in (
@@ -239,11 +282,18 @@ class MaliciousServer:
                 (ServerAttack.FORGE_SUBTOTALS, self._forge_subtotal),
                 (ServerAttack.FORGE_TRANSITIONS, self._forge_close),
                 (ServerAttack.INVENT_CLUSTERS, self._invent_cluster),
+                (ServerAttack.REUSE, self._prove_other_commit),
             )
             if attack in self._attacks
         ]
         if actions and self._context.state.election_key is not None:
             self._rng.choice(actions)()
+
+    def _prove_other_commit(self) -> None:
+        """Try to halt servers with the certificate of any branch."""
+        certified = self._archive.select_branch(self._rng)
+        index = min(certified.branch.size, self._context.replica.committed_size) - 1
+        self._runtime.broadcast(self._sample_peers(), certified.prove_commit(index))
 
     def _forge_verdict(self) -> None:
         replica, state = self._context.replica, self._context.state

@@ -1,0 +1,134 @@
+"""Random sequences of a malicious leader's steps: certify, withhold, drop and reuse branches."""
+
+from collections.abc import Sequence
+from random import Random
+
+from ruvera.consensus import messages
+from ruvera.election import entries
+from ruvera.election.checkpoint import QuorumKind
+from ruvera.node.context import NodeContext
+from ruvera.node.submission import sign_entry
+from ruvera.runtime import Runtime
+from ruvera.serialization import Record
+from tests.support.malicious_coalition import Coalition
+from tests.support.malicious_leader import MaliciousLeader, Proposer, Steps
+
+MALFORMED_VERDICT = entries.encode_verdict(entries.Verdict(entries.Rejection.MALFORMED))
+MAX_TERM_COUNT = 3
+MAX_PADDING_COUNT = 12
+MAX_SLICE_SIZE = 4
+
+
+class BranchAttack:
+    """Takes over from the production replica at a submission, or during a view change."""
+
+    def __init__(
+        self, runtime: Runtime, leader: MaliciousLeader, context: NodeContext, coalition: Coalition
+    ) -> None:
+        self._runtime, self._leader, self._context = runtime, leader, context
+        self._coalition, self._archive = coalition, coalition.archive
+        self._peers = context.replica._context.peers
+        self._rng = Random(runtime.rng.getrandbits(64))
+        self._start_probability = self._rng.choice([0.05, 0.2, 0.5])
+        self._withheld_payloads: list[bytes] = []
+        self._has_seen_consent = False
+
+    def handle_message(self, message: Record) -> None:
+        """Withhold a submission, and start an attack with some probability."""
+        leader, replica = self._leader, self._context.replica
+        if isinstance(message, messages.PreVoteRequest):
+            self._has_seen_consent = message.status.has_recovery_consent
+        elif not isinstance(message, messages.Submit):
+            return
+        is_possible = replica.is_leader or isinstance(message, messages.PreVoteRequest)
+        is_idle = not leader.is_active and not replica.is_replaying
+        if is_idle and is_possible and self._rng.random() < self._start_probability:
+            self._withheld_payloads = []
+            self._run_steps(self._lead_terms(leader.take_over()))
+        if isinstance(message, messages.Submit) and leader.is_active:
+            self._withheld_payloads.append(message.payload)
+
+    def _run_steps(self, steps: Steps[None]) -> None:
+        def run_step() -> None:
+            if (delay_s := next(steps, None)) is not None:
+                self._runtime.call_later(delay_s, run_step)
+
+        self._runtime.call_later(0.0, run_step)
+
+    def _lead_terms(self, proposer: Proposer | None) -> Steps[None]:
+        rng = self._rng
+        for _ in range(rng.randint(1, MAX_TERM_COUNT) if self._archive.branches else 0):
+            proposer = proposer or (yield from self._start_term())
+            receivers = rng.sample(self._peers, len(self._peers))
+            if rng.random() < 0.3:
+                split_index = rng.choice([1, len(receivers) // 2])
+                self._run_steps(self._lead_branch(proposer.create_copy(), receivers[:split_index]))
+                receivers = receivers[rng.choice([0, split_index, split_index]) :]
+            if not (yield from self._lead_branch(proposer, receivers)):
+                break
+            proposer = None
+        self._leader.hand_back()
+
+    def _start_term(self) -> Steps[Proposer]:
+        """Start on one of the highest certificates, whether or not it commits anything."""
+        rng = self._rng
+        bases = sorted(self._archive.branches, key=lambda item: item.lock.rank)
+        base = rng.choice(bases[-rng.choice([1, 2, 2, 4, len(bases)]) :])
+        weights = [4, 2, 1, 20 * self._has_seen_consent]
+        kinds = [QuorumKind.MEMBERS, QuorumKind.COLD_START, QuorumKind.FULL_START]
+        [kind] = rng.choices([*kinds, QuorumKind.RECOVERY], weights)
+        return (yield from self._leader.start_term(base, kind))
+
+    def _lead_branch(self, proposer: Proposer, receivers: Sequence[int]) -> Steps[bool]:
+        """Run one to three rounds, and so withhold a lock, a commit or neither.
+
+        Return whether the first round was certified.
+        """
+        rng, outcomes = self._rng, []
+        if rng.random() < 0.5 or not (yield from self._splice_branch(proposer, receivers)):
+            padding = self._create_padding(rng.randint(0, MAX_PADDING_COUNT))
+            payloads = [*padding, *self._select_payloads()]
+            proposer.branch.append_payloads(self._context.manifest, payloads)
+        for _ in range(rng.choice([1, 1, 2, 3])):
+            outcomes.append((yield from self._leader.run_round(proposer, receivers)))
+            if not outcomes[-1] and rng.random() < 0.6:
+                break
+            if rng.random() < 0.3:
+                receivers = rng.sample(receivers, rng.randint(1, len(receivers)))
+        self._coalition.certified_round_count += sum(outcomes)
+        return outcomes[0]
+
+    def _splice_branch(self, proposer: Proposer, receivers: Sequence[int]) -> Steps[bool]:
+        """Append a slice of a longer branch, with its verdicts, which the followers must fetch."""
+        rng, branch = self._rng, proposer.branch
+        donors = [item.branch for item in self._archive.branches if item.branch.size > branch.size]
+        if not donors:
+            return False
+        donor = rng.choice(donors)
+        first_index = rng.randrange(max(branch.size, donor.size - MAX_SLICE_SIZE), donor.size)
+        gap_size = first_index - branch.size
+        payloads = [*self._select_payloads(), *self._create_padding(gap_size)]
+        branch.append_payloads(self._context.manifest, payloads[:gap_size])
+        yield from self._leader.send_round(proposer, receivers)
+        branch.append_pairs(donor.pairs[first_index:])
+        proposer.sent_size = branch.size
+        branch.append_pairs((payload, MALFORMED_VERDICT) for payload in self._create_padding(1))
+        return True
+
+    def _create_padding(self, count: int) -> list[bytes]:
+        return [b"padding %d" % self._rng.getrandbits(32) for _ in range(count)]
+
+    def _select_payloads(self) -> list[bytes]:
+        """Return some of the withheld entries, of the leader's own and of all earlier ones."""
+        rng, context = self._rng, self._context
+        own_entries = [
+            sign_entry(context, entries.ClusterReassigned(cluster_id, rng.choice(self._peers), 1))
+            for cluster_id in context.state.open_clusters
+        ]
+        old_pairs = self._archive.select_branch(rng).branch.pairs
+        payloads = [
+            *(payload for payload in dict.fromkeys(self._withheld_payloads) if rng.random() < 0.8),
+            *(entries.encode_entry(entry) for entry in own_entries if rng.random() < 0.3),
+            *(payload for payload, _ in rng.choices(old_pairs, k=rng.choice([0, 0, 2]))),
+        ]
+        return rng.sample(payloads, len(payloads))
