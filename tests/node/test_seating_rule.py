@@ -49,6 +49,14 @@ def test_short_grace_caps_the_hold(arrived_s, expected_s):
     assert rule.hold_until_s == expected_s
 
 
+@pytest.mark.parametrize(("closes_at_s", "expected_s"), [(1000, 500), (110, 185)])
+def test_hold_ends_in_the_grace_after_a_clock_step(closes_at_s, expected_s):
+    rule = create_rule()
+    rule.record_ticket(100, 200)
+    rule.set_close_times(100, closes_at_s, closes_at_s + 300)
+    assert rule.hold_until_s == expected_s
+
+
 @pytest.mark.parametrize(
     ("now_s", "voter_count", "is_cluster_open", "expected"),
     [

@@ -118,9 +118,9 @@ class Lobby:
             self._rule.record_fault(now_s)
 
     def _update_close_times(self, now_s: float) -> None:
-        rule = self._rule
-        rule.closes_at_s = now_s + self._clock.get_time_until_close_s()
-        rule.grace_ends_at_s = max(now_s, rule.closes_at_s) + self._clock.get_remaining_grace_s()
+        closes_at_s = now_s + self._clock.get_time_until_close_s()
+        grace_ends_at_s = max(now_s, closes_at_s) + self._clock.get_remaining_grace_s()
+        self._rule.set_close_times(now_s, closes_at_s, grace_ends_at_s)
 
     def _seat_voters(self, now_s: float) -> None:
         self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS

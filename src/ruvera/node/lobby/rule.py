@@ -36,11 +36,16 @@ class LobbyWaitReason(Enum):
 
 @dataclass(slots=True)
 class SeatingRule:
-    """All times are monotonic. The caller keeps `closes_at_s` and `grace_ends_at_s` current."""
+    """All times are monotonic. The caller keeps the close current with `set_close_times`."""
 
     hold_until_s: float = -inf
     closes_at_s: float = inf
     grace_ends_at_s: float = inf
+
+    def set_close_times(self, now_s: float, closes_at_s: float, grace_ends_at_s: float) -> None:
+        """Move the close. A corrected clock may make it earlier than the hold allowed for."""
+        self.closes_at_s, self.grace_ends_at_s = closes_at_s, grace_ends_at_s
+        self.hold_until_s = min(self.hold_until_s, self._compute_hold_limit_s(now_s))
 
     def compute_reserve_count(self, companion_count: int) -> int:
         """Line 1: return how many voters must stay when the oldest ROSTER_SIZE are seated."""
@@ -79,13 +84,15 @@ class SeatingRule:
 
     def raise_hold(self, now_s: float, until_s: float) -> None:
         """Raise the hold to `until_s`, but by at most a share of the grace left at `now_s`."""
-        start_s = max(now_s, self.closes_at_s)
-        limit_s = (1 - MAX_GRACE_SHARE) * start_s + MAX_GRACE_SHARE * self.grace_ends_at_s
-        self.hold_until_s = max(self.hold_until_s, min(until_s, limit_s))
+        self.hold_until_s = max(self.hold_until_s, min(until_s, self._compute_hold_limit_s(now_s)))
 
     def can_wait(self, now_s: float) -> bool:
         """Return whether a roster that forms after `now_s` can still open in the grace."""
         return self.grace_ends_at_s - now_s > ROSTER_TIMEOUT_S
+
+    def _compute_hold_limit_s(self, now_s: float) -> float:
+        start_s = max(now_s, self.closes_at_s)
+        return (1 - MAX_GRACE_SHARE) * start_s + MAX_GRACE_SHARE * self.grace_ends_at_s
 
 
 def _compute_hold_s(longest_wait_s: float) -> float:
