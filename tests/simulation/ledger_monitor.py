@@ -70,6 +70,8 @@ class LedgerMonitor:
         self._world = world
         self._manifest = manifest
         self._majority = len(world.hosts) // 2 + 1
+        self._quorum = (len(world.hosts) + manifest.fault_limit) // 2 + 1
+        self._malicious_servers: set[int] = set()
         self._pairs: list[tuple[bytes, bytes]] = []
         self._counted_voters: set[int] = set()
         self._sizes_at_start = [0] * len(world.hosts)
@@ -135,7 +137,8 @@ class LedgerMonitor:
             for host in self._world.hosts
             if any(_has_entry(disk, index, pair) for disk in host.list_disks())
         ]
-        if len(servers) < self._majority:
+        # A malicious server may sign an entry without storing it.
+        if len(self._malicious_servers.union(servers)) < self._quorum:
             raise ViolationError("P1", f"entry {index} is durable only on servers {servers}")
 
     def _check_caught_up(self, server: int, action: str) -> None:

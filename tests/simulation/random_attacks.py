@@ -163,7 +163,7 @@ def _wait_for_unexposed_voters(election: MaliciousElection) -> None:
             return True
         if world.now_s >= next_burst_s:
             next_burst_s += BURST_INTERVAL_S
-            election.add_devices(LATE_BURST_SIZE, spread_s=0.5)
+            election.add_devices(LATE_BURST_SIZE, spread_s=0.5, vote_again_after_s=5)
         return False
 
     election.wait_until(is_served, PROGRESS_TIMEOUT_S, "receipt for every unexposed voter")

@@ -1,5 +1,6 @@
 """Random sequences of a malicious leader's steps: certify, withhold, drop and reuse branches."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from random import Random
 
@@ -29,9 +30,12 @@ class BranchAttack:
         self._coalition, self._archive = coalition, coalition.archive
         self._peers = context.replica._context.peers
         self._rng = Random(runtime.rng.getrandbits(64))
-        self._start_probability = self._rng.choice([0.05, 0.2, 0.5])
+        # By entry type, so that frequent entries do not use up the leader's turn in every run.
+        self._start_probabilities = defaultdict(lambda: self._rng.choice([0, 0.1, 0.9]))
         self._withheld_payloads: list[bytes] = []
         self._has_seen_consent = False
+        # The archive's later branches are from the current attack.
+        self._public_branch_count = 0
 
     def handle_message(self, message: Record) -> None:
         """Withhold a submission, and start an attack with some probability."""
@@ -42,7 +46,8 @@ class BranchAttack:
             return
         is_possible = replica.is_leader or isinstance(message, messages.PreVoteRequest)
         is_idle = not leader.is_active and not replica.is_replaying
-        if is_idle and is_possible and self._rng.random() < self._start_probability:
+        entry_type = type(entries.try_decode_entry(getattr(message, "payload", b"")))
+        if is_idle and is_possible and self._rng.random() < self._start_probabilities[entry_type]:
             self._withheld_payloads = []
             self._run_steps(self._lead_terms(leader.take_over()))
         if isinstance(message, messages.Submit) and leader.is_active:
@@ -56,8 +61,8 @@ class BranchAttack:
         self._runtime.call_later(0.0, run_step)
 
     def _lead_terms(self, proposer: Proposer | None) -> Steps[None]:
-        rng = self._rng
-        for _ in range(rng.randint(1, MAX_TERM_COUNT) if self._archive.branches else 0):
+        rng, self._public_branch_count = self._rng, len(self._archive.branches)
+        for _ in range(rng.randint(2, MAX_TERM_COUNT) if self._archive.branches else 0):
             proposer = proposer or (yield from self._start_term())
             receivers = rng.sample(self._peers, len(self._peers))
             if rng.random() < 0.3:
@@ -70,11 +75,12 @@ class BranchAttack:
         self._leader.hand_back()
 
     def _start_term(self) -> Steps[Proposer]:
-        """Start on one of the highest certificates, whether or not it commits anything."""
+        """Start on one of the highest certificates, and usually drop those that were withheld."""
         rng = self._rng
-        bases = sorted(self._archive.branches, key=lambda item: item.lock.rank)
-        base = rng.choice(bases[-rng.choice([1, 2, 2, 4, len(bases)]) :])
-        weights = [4, 2, 1, 20 * self._has_seen_consent]
+        bases = self._archive.branches[: rng.choice([None, *[self._public_branch_count] * 2])]
+        bases.sort(key=lambda item: item.lock.rank)
+        base = rng.choice(bases[-rng.choice([1, 1, 1, 2, 4, len(bases)]) :])
+        weights = [8, 3, 1, 40 * self._has_seen_consent]
         kinds = [QuorumKind.MEMBERS, QuorumKind.COLD_START, QuorumKind.FULL_START]
         [kind] = rng.choices([*kinds, QuorumKind.RECOVERY], weights)
         return (yield from self._leader.start_term(base, kind))
@@ -85,11 +91,12 @@ class BranchAttack:
         Return whether the first round was certified.
         """
         rng, outcomes = self._rng, []
-        if rng.random() < 0.5 or not (yield from self._splice_branch(proposer, receivers)):
+        is_spliced = rng.random() < 0.7 and (yield from self._splice_branch(proposer, receivers))
+        if not is_spliced:
             padding = self._create_padding(rng.randint(0, MAX_PADDING_COUNT))
             payloads = [*padding, *self._select_payloads()]
             proposer.branch.append_payloads(self._context.manifest, payloads)
-        for _ in range(rng.choice([1, 1, 2, 3])):
+        for _ in range(3 if is_spliced else rng.choice([1, 1, 1, 2, 3])):
             outcomes.append((yield from self._leader.run_round(proposer, receivers)))
             if not outcomes[-1] and rng.random() < 0.6:
                 break
@@ -104,7 +111,7 @@ class BranchAttack:
         donors = [item.branch for item in self._archive.branches if item.branch.size > branch.size]
         if not donors:
             return False
-        donor = rng.choice(donors)
+        donor = rng.choice([donors[-1], rng.choice(donors)])
         first_index = rng.randrange(max(branch.size, donor.size - MAX_SLICE_SIZE), donor.size)
         gap_size = first_index - branch.size
         payloads = [*self._select_payloads(), *self._create_padding(gap_size)]
@@ -128,7 +135,7 @@ class BranchAttack:
         old_pairs = self._archive.select_branch(rng).branch.pairs
         payloads = [
             *(payload for payload in dict.fromkeys(self._withheld_payloads) if rng.random() < 0.8),
-            *(entries.encode_entry(entry) for entry in own_entries if rng.random() < 0.3),
+            *(entries.encode_entry(entry) for entry in own_entries if rng.random() < 0.5),
             *(payload for payload, _ in rng.choices(old_pairs, k=rng.choice([0, 0, 2]))),
         ]
         return rng.sample(payloads, len(payloads))

@@ -1,0 +1,282 @@
+"""Whole elections under the attacks that broke release 0.3.0, each with its scripted adversary."""
+
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election import entries
+from ruvera.election.amendments import AmendmentKind
+from ruvera.election.checkpoint import QuorumKind
+from ruvera.election.credentials import generate_credential
+from ruvera.node.submission import sign_entry
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.observers import list_entries
+from tests.simulation.operators import Operators
+from tests.simulation.test_amendment_scenarios import submit_amendment
+from tests.simulation.test_malicious_servers import FIRST_LEADER, GRACE_S
+from tests.simulation.violations import ViolationError
+from tests.support.ledgers import corrupt_key_share
+from tests.support.malicious_branches import MALFORMED_VERDICT
+
+ACCEPTED_VERDICT = entries.encode_verdict(entries.Verdict())
+RESULT_TIMEOUT_S = 300
+
+
+class ScriptedElection(MaliciousElection):
+    """FIRST_LEADER leads first. The malicious servers follow the protocol until a test acts."""
+
+    def __init__(self, server_count=5, malicious_servers=(FIRST_LEADER,)):
+        super().__init__(0, server_count, malicious_servers, (), GRACE_S)
+
+        def filter_campaign(sender, _receiver, message):
+            is_campaign = message.__struct_config__.tag == "ledger.pre_vote"
+            return not is_campaign or sender == FIRST_LEADER or bool(self.ledger.entries)
+
+        self.world.message_filters.append(filter_campaign)
+        self.world.run_until(lambda: self.ledger.entries, 10, poll_interval_s=0.001)
+        self.attacker = self.attackers[FIRST_LEADER]
+        self.leader, self.context = self.attacker.leader, self.attacker.node.context
+        self.peers = [index for index in range(server_count) if index != FIRST_LEADER]
+        self.branches = self.coalition.archive.branches
+
+    def withhold_entries(self, *entry_types):
+        """Let the production leader ignore `entry_types`. Return their first payloads, by type."""
+        leader, payloads = self.context.replica._leader, {}
+        enqueue_payload = leader.enqueue_payload
+
+        def filter_payload(sender, payload):
+            entry = entries.try_decode_entry(payload)
+            if isinstance(entry, entry_types):
+                payloads.setdefault(type(entry), payload)
+            else:
+                enqueue_payload(sender, payload)
+
+        leader.enqueue_payload = filter_payload
+        return payloads
+
+    def withhold_subtotal(self, **columns):
+        """Return the first cluster's subtotal, which the leader has kept out of the ledger."""
+        payloads = self.withhold_entries(entries.SubtotalCommitted)
+        self.add_devices(22, region=3, **columns)
+        self.world.run_until(lambda: payloads, 60)
+        return payloads[entries.SubtotalCommitted]
+
+    def run_steps(self, steps):
+        """Run one step of the malicious leader, and return its result."""
+        while True:
+            try:
+                self.world.run_for(next(steps))
+            except StopIteration as stop:
+                return stop.value
+
+    def run_round(self, proposer, payloads=(), receivers=None):
+        proposer.branch.append_payloads(self.manifest, payloads)
+        return self.run_steps(self.leader.run_round(proposer, receivers or self.peers))
+
+    def splice_pairs(self, proposer, pairs, receivers=None):
+        """Append `pairs` so that followers must fetch them. Return whether a quorum signs."""
+        proposer.branch.append_pairs(pairs)
+        proposer.sent_size = proposer.branch.size
+        proposer.branch.append_pairs([(b"after the splice", MALFORMED_VERDICT)])
+        return self.run_steps(self.leader.run_round(proposer, receivers or self.peers))
+
+    def sign_reassignment(self, subtotal):
+        cluster_id = entries.decode_entry(subtotal).subtotal.cluster_id
+        entry = entries.ClusterReassigned(cluster_id, FIRST_LEADER, 1)
+        return entries.encode_entry(sign_entry(self.context, entry))
+
+    def finish_voting(self):
+        """Let more voters cast, and require one exact result of the devices' own choices."""
+        self.leader.hand_back()
+        self.add_devices(30, region=2, choice=0, vote_again_after_s=5)
+        self.world.run_for(60)
+        finish_election(self, RESULT_TIMEOUT_S)
+        self.ledger.check_certificates(self.branches)
+        assert self.get_state().ballot_count >= 30
+
+
+def create_padding(count):
+    return [b"padding %d" % index for index in range(count)]
+
+
+def splice_counted_subtotal(election, receivers=None):
+    """Certify a subtotal at a later index, count it in the next term, and splice the first copy."""
+    election.wait_until_open()
+    subtotal = election.withhold_subtotal(choice=1)
+    proposer = election.leader.take_over()
+    base, payloads = election.branches[-1], [election.sign_reassignment(subtotal), subtotal]
+    assert election.run_round(proposer, [*create_padding(6), *payloads])
+    dropped_pairs = proposer.branch.pairs
+    assert [verdict for _, verdict in dropped_pairs[-2:]] == [ACCEPTED_VERDICT] * 2
+
+    proposer = election.run_steps(election.leader.start_term(base))
+    gap_size = len(dropped_pairs) - 2 - proposer.branch.size
+    assert election.run_round(proposer, [subtotal, *create_padding(gap_size - 1)])
+    is_signed = election.splice_pairs(proposer, dropped_pairs[-2:], receivers)
+    election.run_round(proposer)
+    election.run_round(proposer)
+    return is_signed
+
+
+def run_double_count():
+    with ScriptedElection() as election:
+        assert not splice_counted_subtotal(election)
+        election.finish_voting()
+
+
+def test_verdicts_of_a_dropped_branch_count_no_subtotal_twice():
+    run_double_count()
+
+
+def test_double_count_succeeds_if_verdict_proofs_are_not_checked():
+    with (
+        patch("ruvera.consensus.catch_up.CatchUp._verify_records", lambda *_: True),
+        pytest.raises(ViolationError, match=r"^verdicts: .* after the same entries"),
+    ):
+        run_double_count()
+
+
+def test_close_after_another_prefix_decrypts_no_second_total():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24, region=3))
+        [subtotal] = map(entries.encode_entry, list_entries(election, entries.SubtotalCommitted))
+        payloads = election.withhold_entries(entries.ElectionClosed)
+        election.schedule_close()
+        election.world.run_until(lambda: payloads, 2 * GRACE_S)
+        first_proposer = election.leader.take_over()
+        second_proposer, closing = first_proposer.create_copy(), payloads[entries.ElectionClosed]
+        # The close commits for three servers. The fourth gets it after a second subtotal.
+        assert election.run_round(first_proposer, [*create_padding(2), closing], [0, 2, 4])
+        assert election.run_round(first_proposer, receivers=[0, 2, 4])
+        election.run_round(first_proposer, receivers=[0, 4])
+        forged_payloads = [election.sign_reassignment(subtotal), subtotal, closing]
+        pairs = [(payload, ACCEPTED_VERDICT) for payload in forged_payloads]
+        assert not election.splice_pairs(second_proposer, pairs, [2, 3])
+        election.run_round(second_proposer, receivers=[2, 3])
+        election.run_round(second_proposer, receivers=[2, 3])
+        election.leader.hand_back()
+        finish_election(election, RESULT_TIMEOUT_S)
+        assert len({store.record.decrypted_root for store in election.closing_stores} - {None}) == 1
+
+
+def test_partition_during_key_generation_commits_one_election_key():
+    with ScriptedElection() as election:
+        key_generation = election.attacker.node.lifecycle.key_generation
+        create_dealing = key_generation._create_dealing
+
+        # The dealing is invalid only for the dealer, which can so replace itself at any time.
+        def create_revocable_dealing():
+            dealing = corrupt_key_share(create_dealing().dealing, FIRST_LEADER)
+            return election.attacker._sign_record(entries.KeyDealt(FIRST_LEADER, dealing, b""))
+
+        key_generation._create_dealing = create_revocable_dealing
+        payloads = election.withhold_entries(entries.DealerAccused, entries.ElectionOpened)
+        election.world.run_until(lambda: len(payloads) == 2, 30)
+        opened_proposer = election.leader.take_over()
+        accused_proposer = opened_proposer.create_copy()
+        for proposer, entry_type, side in (
+            (opened_proposer, entries.ElectionOpened, [2, 3]),
+            (accused_proposer, entries.DealerAccused, [0, 4]),
+        ):
+            assert not election.run_round(proposer, [payloads[entry_type]], side)
+            assert proposer.branch.pairs[-1][1] == ACCEPTED_VERDICT
+            for _ in range(2):
+                election.run_steps(election.leader.send_round(proposer, side))
+        election.world.run_for(0.3)
+        assert all(node.context.state.election_key is None for node in election.list_honest_nodes())
+        election.finish_voting()
+
+
+def test_subtotal_of_a_dropped_branch_counts_no_replaced_code():
+    with ScriptedElection() as election:
+        operators = Operators(election)
+        election.wait_until_open()
+        election.world.run_for(1)
+        snapshots = {host: host.disk.create_snapshot() for host in election.list_honest_hosts()}
+        base, subtotal = election.branches[-1], election.withhold_subtotal()
+        [opening] = list_entries(election, entries.ClusterOpened)
+        election.leader.take_over()
+        election.silence_devices(election.devices)
+        # Only a recovery can drop the opening, which reserves the voter against an amendment.
+        for host, snapshot in snapshots.items():
+            host.restore_disk(snapshot)
+        operators.recover_ledger()
+        election.world.run_for(0.1)
+        proposer = election.run_steps(election.leader.start_term(base, QuorumKind.RECOVERY))
+        assert all(election.run_round(proposer) for _ in range(2))
+        election.run_round(proposer)
+        election.crash_server(FIRST_LEADER)
+        election.world.run_for(10)
+
+        voter_index = opening.voter_indexes[0]
+        key = generate_credential(voter_index, election.rng).derive_signing_key().public_key
+        submit_amendment(election, AmendmentKind.REISSUE, voter_index=voter_index, public_key=key)
+        for payload in (entries.encode_entry(opening), subtotal):
+            election.world.run_for(1)
+            election.list_honest_nodes()[0].context.replica.submit(payload)
+        election.world.run_for(1)
+        assert list_entries(election, entries.ClusterOpened) == [opening]
+        assert election.ledger.entries[-1][1] == entries.decode_entry(subtotal)
+        wait_for_receipts(election, election.add_devices(24))
+        finish_election(election, RESULT_TIMEOUT_S)
+        assert election.get_state().get_receipt_index(voter_index) is None
+
+
+def test_certificate_without_a_quorum_binds_no_server_to_a_closing_root():
+    with ScriptedElection(9, (FIRST_LEADER, 2)) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24, region=3))
+        election.schedule_close(1)
+        payloads = election.withhold_entries(entries.GraceEnded)
+        election.world.run_until(lambda: payloads, 2 * GRACE_S)
+        proposer = election.leader.take_over()
+        # Three honest servers and the two malicious ones are one short of a quorum.
+        assert not election.run_round(proposer, payloads.values(), [0, 3, 4])
+        statement = proposer.certificate
+        proposer.certificate = replace(
+            statement, size=statement.next_size, root=statement.next_root
+        )
+        election.run_steps(election.leader.send_round(proposer, election.peers))
+        election.world.run_for(0.2)
+        assert not any(store.record.root for store in election.closing_stores)
+        for index in election.malicious_servers:
+            election.crash_server(index)
+        finish_election(election, RESULT_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("sides", [([0, 2], [3, 4]), ([0, 2, 3], [2, 3, 4])])
+def test_two_recoveries_by_one_leader_yield_one_total(sides):
+    with ScriptedElection() as election:
+        operators = Operators(election)
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24, region=3))
+        election.world.run_for(5)
+        election.leader.take_over()
+        base = election.branches[-1]
+        operators.recover_ledger()
+        election.world.run_for(0.1)
+        is_committed = []
+        for side in sides:
+            proposer = election.run_steps(election.leader.start_term(base, QuorumKind.RECOVERY))
+            run_round = partial(election.run_round, proposer, receivers=side)
+            is_committed.append(run_round() and run_round())
+            election.run_steps(election.leader.send_round(proposer, side[:1]))
+        assert is_committed == [len(sides[0]) + 1 >= election.manifest.quorum, False]
+        election.finish_voting()
+
+
+def test_entries_after_an_honest_servers_term_started_are_charged_to_their_leader():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        election.world.run_for(1)
+        election.leader.take_over()
+        proposer = election.run_steps(election.leader.start_term(election.branches[-1]))
+        proposer.branch = proposer.branch.copy_prefix(proposer.sent_size)
+        honest_start = entries.TermStarted(proposer.view.term - 1, FIRST_LEADER - 1)
+        assert not election.run_round(proposer, [entries.encode_entry(honest_start), b"forgery"])
+        election.finish_voting()
+        assert honest_start not in list_entries(election, entries.TermStarted)
