@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ruvera.consensus.leader import Leader
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.credentials import generate_credential
 from ruvera.election.entries import SubtotalCommitted, try_decode_entry
@@ -67,16 +68,13 @@ def test_second_device_after_the_close_is_not_told_not_saved_while_the_first_wai
 
 
 @pytest.mark.parametrize("grace_s", [10])
-def test_page_learns_the_outcome_of_a_cluster_that_outlasts_the_grace(election):
-    def withhold_subtotals(_sender, _receiver, message):
-        payloads = getattr(message, "payloads", ()) or [getattr(message, "payload", b"")]
-        is_subtotal = any(
-            isinstance(try_decode_entry(item), SubtotalCommitted) for item in payloads
-        )
-        return bool(pages) or not is_subtotal
+def test_page_learns_the_outcome_of_a_cluster_that_outlasts_the_grace(election, monkeypatch):
+    def withhold_subtotals(leader, sender, payload):
+        if pages or not isinstance(try_decode_entry(payload), SubtotalCommitted):
+            enqueue_payload(leader, sender, payload)
 
-    pages = []
-    election.world.message_filters.append(withhold_subtotals)
+    pages, enqueue_payload = [], Leader.enqueue_payload
+    monkeypatch.setattr(Leader, "enqueue_payload", withhold_subtotals)
     election.add_devices(20, rtt_ms=70)
     election.wait_until(lambda: election.get_state().open_clusters, 30, "cluster")
     election.schedule_close()

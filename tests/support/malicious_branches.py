@@ -17,7 +17,7 @@ from tests.support.malicious_leader import MaliciousLeader, Proposer, Steps
 MALFORMED_VERDICT = entries.encode_verdict(entries.Verdict(entries.Rejection.MALFORMED))
 MAX_TERM_COUNT = 3
 MAX_PADDING_COUNT = 12
-MAX_SLICE_SIZE = 4
+MAX_GAP_SIZE = 16
 
 
 class BranchAttack:
@@ -112,7 +112,7 @@ class BranchAttack:
         if not donors:
             return False
         donor = rng.choice([donors[-1], rng.choice(donors)])
-        first_index = rng.randrange(max(branch.size, donor.size - MAX_SLICE_SIZE), donor.size)
+        first_index = rng.randrange(branch.size, min(donor.size, branch.size + MAX_GAP_SIZE))
         gap_size = first_index - branch.size
         payloads = [*self._select_payloads(), *self._create_padding(gap_size)]
         branch.append_payloads(self._context.manifest, payloads[:gap_size])
@@ -134,8 +134,8 @@ class BranchAttack:
         ]
         old_pairs = self._archive.select_branch(rng).branch.pairs
         payloads = [
-            *(payload for payload in dict.fromkeys(self._withheld_payloads) if rng.random() < 0.8),
-            *(entries.encode_entry(entry) for entry in own_entries if rng.random() < 0.5),
+            *(entries.encode_entry(entry) for entry in own_entries if rng.random() < 0.7),
+            *(payload for payload in dict.fromkeys(self._withheld_payloads) if rng.random() < 0.9),
             *(payload for payload, _ in rng.choices(old_pairs, k=rng.choice([0, 0, 2]))),
         ]
-        return rng.sample(payloads, len(payloads))
+        return rng.choice([payloads, rng.sample(payloads, len(payloads))])
