@@ -136,10 +136,11 @@ def test_restarted_server_does_not_follow_a_replayed_term():
         {"live_servers": (1, 1, 1)},
         {"lagging_servers": (2, 1)},
         {"payloads": (b"entry", *[bytes(MAX_PAYLOAD_BYTES)] * 4)},
+        {"payloads": (b"entry", bytes(MAX_PAYLOAD_BYTES + 1))},
         {"payloads": (b"entry",) * 20_000},
         {"payloads": (b"entry", encode_entry(TermStarted(2**30, 0)))},
     ],
-    ids=["unknown", "repeated", "unsorted", "bytes", "entries", "later_term"],
+    ids=["unknown", "repeated", "unsorted", "bytes", "entry_size", "entries", "later_term"],
 )
 def test_malformed_round_of_the_leader_is_dropped(fields):
     cluster = start_cluster(5)

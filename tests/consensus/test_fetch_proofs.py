@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus.catch_up import MIN_PROVED_VERDICTS
 from ruvera.consensus.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
+from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.consensus.tree import LogTree
 from tests.support.malicious_replica import sign_statement
 from tests.support.replicas import Server, start_cluster
@@ -154,3 +155,15 @@ def test_fetched_checkpoint_of_another_branch_commits_nothing():
     )
     wipe_follower(cluster)
     cluster.wait_until_converged()
+
+
+def test_entry_over_the_size_limit_is_not_fetched():
+    """No frame, receipt or record could hold it."""
+    cluster = start_cluster(5)
+    context, payload = cluster.get_context(cluster.find_leader()), bytes(MAX_PAYLOAD_BYTES + 1)
+    followers, replies = cluster.list_followers(), cluster.record_messages(FetchReply)
+    context.log.append_records([LogRecord(context.term, payload, b"accepted")])
+    context.matched_size = context.log.size
+    cluster.world.run_for(1)
+    assert any(reply.records for _, _, reply in replies)
+    assert not any(payload in cluster.hosts[index].program.accepted for index in followers)

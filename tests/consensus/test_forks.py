@@ -1,5 +1,7 @@
 """A malicious leader cannot fork the ledger, and cannot make an honest server halt."""
 
+from itertools import product
+
 import pytest
 from msgspec.structs import replace
 
@@ -125,6 +127,7 @@ def list_commit_proofs(log, checkpoint):
 def test_only_a_valid_and_contradicting_commit_of_a_later_term_halts_a_server():
     cluster, other_cluster = start_cluster(5), start_cluster(5, seed=1)
     victim = cluster.list_followers()[0]
+    peers = cluster.get_context(victim).peers
     cluster.world.isolate_servers([victim])
     cluster.get_context(cluster.find_leader()).enter_term(20)
     cluster.world.run_for(5)
@@ -138,10 +141,13 @@ def test_only_a_valid_and_contradicting_commit_of_a_later_term_halts_a_server():
         (other_log, other_log.checkpoint),
         (other_log, replace(other_log.checkpoint, term=99)),
     ]:
-        for proof in list_commit_proofs(log, checkpoint):
-            cluster.deliver_message(0, victim, proof)
+        for proof, sender in product(list_commit_proofs(log, checkpoint), peers):
+            cluster.deliver_message(sender, victim, proof)
     other_cluster.restart_servers(other_cluster.indexes)
     other_cluster.wait_until_converged()
     other_log = other_cluster.get_context(0).log
+    proof = list_commit_proofs(other_log, other_log.checkpoint)[2]
+    for sender in peers[1:] * 2:
+        cluster.deliver_message(sender, victim, proof)
     with pytest.raises(ForkError):
-        cluster.deliver_message(0, victim, list_commit_proofs(other_log, other_log.checkpoint)[2])
+        cluster.deliver_message(peers[0], victim, proof)

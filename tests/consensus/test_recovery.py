@@ -11,6 +11,7 @@ from ruvera.consensus.store import LedgerStore
 from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
 from ruvera.election.checkpoint import verify_server_signatures
 from ruvera.election.entries import Recovered, compute_recovery_digest
+from tests.consensus.test_forks import list_commit_proofs
 from tests.consensus.test_store import write_record
 from tests.support.replicas import start_cluster
 
@@ -126,6 +127,31 @@ def test_server_that_returns_with_a_dropped_commit_halts_and_keeps_it():
         host.wipe_disk()
     cluster.start_servers(lost)
     cluster.wait_until_converged()
+
+
+def test_dropped_commit_of_a_later_term_does_not_halt_the_recovered_servers():
+    """Backups hold an earlier term than the lost disks, and a malicious server keeps its data."""
+    cluster = start_cluster(8)
+    lost, survivors = [5, 6, 7], SURVIVORS
+    size, backups = (
+        len(cluster.committed),
+        [cluster.hosts[i].disk.create_snapshot() for i in survivors],
+    )
+    cluster.get_context(cluster.find_leader()).enter_term(100)
+    cluster.world.run_for(10)
+    dropped_log = cluster.get_context(lost[0]).log
+    proof = list_commit_proofs(dropped_log, dropped_log.checkpoint)[size]
+    cluster.crash_servers(cluster.indexes)
+    del cluster.committed[size:]
+    for index, backup in zip(survivors, backups, strict=True):
+        cluster.hosts[index].restore_disk(backup)
+    cluster.recover_servers(survivors)
+    cluster.wait_until_converged(timeout_s=20)
+    for index in survivors:
+        assert cluster.get_replica(index).checkpoint.term < proof.checkpoint.term
+        for sender in lost:
+            cluster.deliver_message(sender, index, proof)
+    cluster.commit_payloads()
 
 
 def test_server_that_signed_a_close_consents_only_to_a_log_with_it():

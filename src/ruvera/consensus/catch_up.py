@@ -10,6 +10,7 @@ from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.follower import Follower
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
+from ruvera.consensus.payloads import verify_payload_sizes
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf, verify_checkpoint
 from ruvera.errors import VerificationError
 
@@ -118,6 +119,7 @@ class CatchUp:
         """Verify both proofs of a slice, and return whether it connects to this log."""
         tree, request = self._context.log.tree, reply.request
         first_index = request.first_index
+        verify_payload_sizes(record.payload for record in reply.records)
         leaves = [hash_ledger_leaf(record.payload, record.verdict) for record in reply.records]
         shared_size = tree.verify_slice(
             first_index, leaves, request.end_index, reply.proof, request.end_root

@@ -18,13 +18,34 @@ def handle_proof_request(context: ReplicaContext, sender: int, request: CommitPr
         context.runtime.send(sender, reply)
 
 
-def handle_commit_proof(context: ReplicaContext, _sender: int, message: CommitProof) -> None:
-    """Raise ForkError if `message` proves that a later term has committed other entries."""
-    log, other, index = context.log, message.checkpoint, message.index
-    if log.checkpoint is None or other.term <= log.checkpoint.term or index >= log.committed_size:
-        return
-    leaves = [message.leaf_hash]
-    shared_size = log.tree.verify_slice(index, leaves, other.size, message.proof, other.root)
-    if shared_size < index or log.tree.get_leaf(index) != message.leaf_hash:
+class ForkDetector:
+    """Halts only on a quorum's proofs.
+
+    A recovery from backups can reuse terms, so a dropped commit may have the later term. Neither
+    the servers that still hold it nor the malicious ones may halt the recovered ledger.
+    """
+
+    def __init__(self, context: ReplicaContext) -> None:
+        self._context = context
+        # By server: the term of the contradicting commit that it has proved.
+        self._proved_terms: dict[int, int] = {}
+
+    def handle_commit_proof(self, sender: int, message: CommitProof) -> None:
+        """Raise ForkError once a quorum has proved that a later term committed other entries."""
+        context, log = self._context, self._context.log
+        other, index = message.checkpoint, message.index
+        own_term = log.checkpoint.term if log.checkpoint else 0
+        if other.term <= own_term or index >= log.committed_size:
+            return
+        leaves = [message.leaf_hash]
+        shared_size = log.tree.verify_slice(index, leaves, other.size, message.proof, other.root)
+        if shared_size == index and log.tree.get_leaf(index) == message.leaf_hash:
+            return
         verify_checkpoint(context.manifest, other)
-        raise ForkError(log.committed_size, other.term)
+        self._proved_terms[sender] = other.term
+        provers = {server for server, term in self._proved_terms.items() if term > own_term}
+        if len(provers) >= context.manifest.quorum:
+            raise ForkError(log.committed_size, other.term)
+        if sender == context.term_owner:
+            receivers = [peer for peer in context.peers if peer not in provers]
+            context.runtime.broadcast(receivers, CommitProofRequest(log.committed_size))

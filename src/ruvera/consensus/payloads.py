@@ -1,5 +1,7 @@
 """What consensus must know of payloads: their limits, and the entries that it creates itself."""
 
+from collections.abc import Iterable
+
 from ruvera.election.entries import Entry, Recovered, Rejoined, TermStarted, try_decode_entry
 from ruvera.errors import VerificationError
 from ruvera.serialization import encode
@@ -34,18 +36,24 @@ def is_submittable(payload: bytes) -> bool:
     return len(payload) <= MAX_PAYLOAD_BYTES and not is_consensus_entry
 
 
+def verify_payload_sizes(payloads: Iterable[bytes]) -> None:
+    """Require that each of `payloads` fits the frames and files that must later hold it."""
+    if (size := max(map(len, payloads), default=0)) > MAX_PAYLOAD_BYTES:
+        raise VerificationError(
+            f"ledger entry of {size} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}"
+        )
+
+
 def verify_submission(payload: bytes) -> None:
     """Require that a server may submit `payload`."""
-    if len(payload) > MAX_PAYLOAD_BYTES:
-        raise VerificationError(
-            f"ledger entry of {len(payload)} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}"
-        )
+    verify_payload_sizes([payload])
     if not is_submittable(payload):
         raise VerificationError("TermStarted, Rejoined and Recovered entries cannot be submitted")
 
 
 def verify_round_size(payloads: tuple[bytes, ...]) -> None:
     """Require that `payloads` are at most a full batch and the consensus entries of all servers."""
+    verify_payload_sizes(payloads)
     byte_count = sum(map(len, payloads))
     if len(payloads) > 2 * MAX_BATCH_ENTRIES or byte_count > 4 * MAX_BATCH_BYTES:
         raise VerificationError(

@@ -11,7 +11,7 @@ from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.endorsement import endorse_content
 from ruvera.consensus.follower import Follower
-from ruvera.consensus.forks import handle_commit_proof, handle_proof_request
+from ruvera.consensus.forks import ForkDetector, handle_proof_request
 from ruvera.consensus.leader import Leader
 from ruvera.consensus.liveness import LIVE_TIMEOUT_S
 from ruvera.consensus.log import StateMachine
@@ -105,7 +105,7 @@ class Replica:
         self._subscribe(BarrierRequest, self._barrier.handle_request)
         self._subscribe(BarrierReply, self._barrier.handle_reply)
         self._subscribe(CommitProofRequest, partial(handle_proof_request, context))
-        self._subscribe(CommitProof, partial(handle_commit_proof, context))
+        self._subscribe(CommitProof, ForkDetector(context).handle_commit_proof)
 
     @property
     def is_replaying(self) -> bool:

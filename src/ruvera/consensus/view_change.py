@@ -125,7 +125,7 @@ class ViewChange:
     def handle_pre_vote_request(self, sender: int, request: PreVoteRequest) -> None:
         """Report this server's status, and defer to a better candidate."""
         context = self._context
-        self._terms.record_term(sender, request.status.term)
+        self._terms.record_status(sender, request.status)
         if sender == context.term_owner and request.status.term >= context.term:
             context.has_leader = False  # The leader stepped down or restarted.
         reply = VoteReply(request.request_id, self._policy.build_status())
@@ -147,7 +147,7 @@ class ViewChange:
         has_leader = self._policy.has_recent_leader()
         if campaign is None or reply.request_id != campaign.request_id or has_leader:
             return
-        self._terms.record_term(sender, reply.status.term)
+        self._terms.record_status(sender, reply.status)
         status = self._demote_superseded(sender, reply.status, campaign.status)
         campaign.add_reply(context.manifest, sender, replace(reply, status=status))
         if len(campaign.replies) < context.manifest.quorum:
