@@ -189,6 +189,17 @@ def test_unproven_refusal_needs_more_servers_than_may_lie(reason, server_count, 
     assert device.handle_frame(refusal).result.reason == reason
 
 
+def test_refusal_from_before_the_deal_does_not_confirm_a_later_one(ledger):
+    """An honest server refused a code that was then granted, so the seat may be counted."""
+    voters = start_voters(ledger, range(10))
+    device, refusal = voters[0].load_device(), frames.Refused(frames.RefusalReason.WRONG_CODE)
+    for name, frame in [("honest", refusal), ("any", ScriptedCluster(voters).roster)]:
+        device.gateway_name = name
+        device.handle_frame(encode(frame))
+    device.gateway_name = "malicious"
+    assert (device.stage, device.handle_frame(encode(refusal)).result) == (Stage.DEALT, None)
+
+
 def expose_voter(voter, first_index):
     """Abort a cluster of `voter` and nine new voters without a dissolve proof."""
     others = start_voters(voter.ledger, range(first_index, first_index + 9))

@@ -1,11 +1,16 @@
 """What a recovery can and cannot do to an election's amendments and total. Times are virtual."""
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.election.credentials import generate_credential
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
+from ruvera.protocol.frames import Refused, Welcome
+from ruvera.protocol.join import sign_header
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.observers import list_entries
 from tests.support.ledgers import create_resumption
 
@@ -38,3 +43,22 @@ def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(electio
     wait_for_receipts(election, devices, timeout_s=60)
     assert not list_entries(election, ClusterAborted)
     assert {len(device.commitment_digests) for device in devices} == {1}
+
+
+@pytest.mark.parametrize("first_frame", ["open", "hello"])
+def test_code_whose_grant_may_be_dropped_is_not_refused_before_the_officer_resumes(
+    election, first_frame
+):
+    signing_key = generate_credential(0, election.rng).derive_signing_key()
+    hello = election.create_hello(0)
+    header = sign_header(election.manifest, hello.join.header, signing_key)
+    frame = {
+        "open": replace(create_open(election, 0), voter_key=signing_key.public_key),
+        "hello": replace(hello, join=replace(hello.join, header=header)),
+    }[first_frame]
+    recover_quorum(election)
+    election.world.run_for(5)
+    device = RawDevice(election, 0, frame)
+    election.world.run_for(4)
+    assert not any(isinstance(item, Refused | Welcome) for item in device.received)
+    assert device.is_redirected

@@ -362,6 +362,7 @@ class Device:
         )
         attempt.seat, attempt.encrypted_secrets = Seat(cluster, position, pair_keys, deal), b""
         self._dealt_at_s = self.wall_clock()
+        self._refusing_servers.clear()  # An earlier refusal says nothing about this seat.
         return Step(encode(self._state), (encode(deal),))
 
     def _split_ballot(

@@ -387,6 +387,7 @@ export class Device {
     attempt.seat = await createSeat(election, attempt, secrets, roster, cluster);
     attempt.encryptedSecrets = EMPTY_BYTES;
     this.#dealtAtMs = Date.now();
+    this.#refusingServers.clear(); // An earlier refusal says nothing about this seat.
     return { state: encodeDeviceState(this.#state), frame: attempt.seat.deal };
   }
 

@@ -53,6 +53,12 @@ def _verify_election(context: NodeContext, frame: Open | Hello) -> None:
         raise RefusalError(RefusalReason.WRONG_ELECTION)
 
 
+def _verify_amendments_are_complete(context: NodeContext) -> None:
+    """Raise UndecidedError while the officer may restore amendments that a recovery dropped."""
+    if context.state.unconfirmed_recovery is not None:
+        raise UndecidedError
+
+
 def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
     """Verify that the voter's current key signed the join, and return the join ID."""
     _verify_election(context, hello)
@@ -64,6 +70,7 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
         voter_key = context.electorate.get_public_key(header.voter_index)
         return verify_header(context.manifest, header, voter_key)
     except VerificationError as error:
+        _verify_amendments_are_complete(context)
         raise RefusalError(RefusalReason.WRONG_CODE) from error
 
 
@@ -83,6 +90,8 @@ def verify_open(context: NodeContext, clock: ElectionClock, frame: Open) -> None
     is_unproven = clock.period is Period.GRACE and context.state.grace_started_index is None
     if is_unproven or not context.replica.is_live:
         raise UndecidedError
+    if may_welcome_refuse(context, clock, frame):
+        _verify_amendments_are_complete(context)
 
 
 def may_welcome_refuse(context: NodeContext, clock: ElectionClock, frame: Open) -> bool:
