@@ -182,7 +182,7 @@ class ReplicaContext:
         statement = None
         if append.round_number:
             prefix = Prefix(append.size, self.log.get_root(append.size))
-            statement = self.safety.sign_round(append.term, prefix, append.certificate, self.log)
+            statement = self.safety.sign_round(prefix, append.certificate, self.log)
         self.call_when_durable(lambda: self._send_acknowledgement(receiver, append, statement))
 
     def _become_ready(self) -> None:

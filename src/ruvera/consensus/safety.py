@@ -17,7 +17,7 @@ FIRST_LOCK = Lock(term=0, size=0, root=EMPTY_ROOT, certificate=None)
 
 
 class LogView(Protocol):
-    """What the rules read of this server's log."""
+    """What the rules read of this server's log, which never drops an entry under `checkpoint`."""
 
     def has_prefix(self, size: int, root: bytes) -> bool:
         """Return whether the first `size` entries exist and have the Merkle root `root`."""
@@ -44,14 +44,14 @@ def is_valid_rejoin(nonces: Sequence[bytes], nonce: bytes, previous_nonce: bytes
 
 
 def is_valid_view(manifest: Manifest, view: View) -> bool:
-    """Return whether the votes of `view` support its base. `may_sign` checks their nonces."""
+    """Return whether the votes of `view` support its base. `sign_round` checks their nonces."""
     base, votes = view.base, view.votes
     has_quorum = len({vote.server for vote in votes}) >= count_required_signers(manifest, view.kind)
     is_base_highest = all(vote.rank <= base.rank for vote in votes)
     has_enough_data = view.kind is not QuorumKind.FULL_START or (
         sum(not vote.has_data for vote in votes) < manifest.majority
     )
-    is_base_proved = _is_proved(manifest, base, view.kind) and base.term < view.term
+    is_base_proved = _is_proved(manifest, base, view.kind)
     return has_quorum and is_base_highest and has_enough_data and is_base_proved
 
 
@@ -104,7 +104,7 @@ class Safety:
         self.checkpoint: Checkpoint | None = None
         self.is_member = False
         self.view: View | None = None
-        # The longest log that this process has signed or committed in `term`.
+        # The longest log that this process has signed in `term`.
         self.signed_prefix: Prefix | None = None
 
     def enter_term(self, term: int) -> None:
@@ -143,14 +143,14 @@ class Safety:
 
     def may_rejoin(self, previous_nonce: bytes) -> bool:
         """Return whether this process may sign that it replaces `previous_nonce`."""
-        return not self.is_member and previous_nonce != self.nonce
+        return previous_nonce != self.nonce
 
     def accept_view(self, view: View) -> bool:
         """Enter the term of `view`, and return whether to follow its leader."""
         if view.term < self.term or not is_valid_view(self.manifest, view):
             return False
         self.enter_term(view.term)
-        self.view = self.view or view
+        self.view = view
         return True
 
     def adopt_certificate(self, certificate: Checkpoint, log: LogView) -> None:
@@ -163,28 +163,24 @@ class Safety:
         if committed.size <= committed_size or not log.has_prefix(*committed):
             return
         self.checkpoint = certificate
-        # An earlier process of this server may have signed anything up to this commit.
-        self.enter_term(certificate.term)
-        if certificate.term == self.term and not self._has_signed(committed.size):
-            self.signed_prefix = committed
         if log.get_nonce(self.server, committed.size) == self.nonce:
             self.is_member = self.has_data = True
             self.has_recovery_consent = False
 
     def sign_round(
-        self, term: int, prefix: Prefix, prepared: Checkpoint | None, log: LogView
+        self, prefix: Prefix, prepared: Checkpoint | None, log: LogView
     ) -> Checkpoint | None:
         """Return the certificate to sign, without signatures, or None if that is unsafe.
 
         It prepares `prefix`, and commits what the adopted certificate `prepared` has prepared.
         """
         view = self.view
-        if view is None or term != self.term or not log.has_prefix(*prefix):
+        if view is None or not log.has_prefix(*prefix):
             return None
         statement = build_statement(view, prefix, prepared)
         is_locked = prepared is None or (
-            prepared.term == term
-            and self.lock.rank >= (term, statement.size)
+            prepared.term == view.term
+            and self.lock.rank >= (view.term, statement.size)
             and _extends(log, prefix, Prefix(statement.size, statement.root))
         )
         is_growing = (
@@ -202,9 +198,6 @@ class Safety:
             return statement
         return None
 
-    def _has_signed(self, size: int) -> bool:
-        return self.signed_prefix is not None and self.signed_prefix.size >= size
-
     def _extends_base(self, view: View, prefix: Prefix, log: LogView) -> bool:
         base = view.base
         has_base = log.has_prefix(base.size, base.root)
@@ -215,12 +208,9 @@ class Safety:
         return has_base and is_beyond_base and are_voters_latest
 
     def _is_entitled(self, view: View, kind: QuorumKind | None) -> bool:
-        if kind is not QuorumKind.MEMBERS:
-            return any(
-                (vote.server, vote.nonce) == (self.server, self.nonce) for vote in view.votes
-            )
-        has_term_commit = self.checkpoint is not None and self.checkpoint.term == self.term
-        return self.is_member and (view.kind is QuorumKind.MEMBERS or has_term_commit)
+        if kind is QuorumKind.MEMBERS:
+            return self.is_member
+        return any(vote.server == self.server and vote.nonce == self.nonce for vote in view.votes)
 
 
 def build_statement(view: View, prefix: Prefix, prepared: Checkpoint | None) -> Checkpoint:
