@@ -1,0 +1,178 @@
+"""What the rules promise besides finality. Each function takes the module or a mutant of it."""
+
+from ruvera.consensus.messages import Lock, View, Vote
+from ruvera.election.checkpoint import Checkpoint
+from tests.consensus.model.cluster import parse_step
+from tests.consensus.model.scenario import MEMBERS, RECOVERY, parse_scenario
+from tests.consensus.model.upgrade import create_cluster
+
+_FIRST_START = """
+vote 1 COLD_START @ 0.0 1.0 2.0
+round 1:COLD_START:0:/ /T1/*/ - @ 0.0 1.0 2.0
+round 1:COLD_START:0:/ /T1/*/ 1:COLD_START:0:/T1/*/ @ 0.0 1.0 2.0
+catch_up 1:COLD_START:2:/T1/*/ /T1/*/ @ 0.0 1.0 2.0
+"""
+_UPGRADE = """
+old_election 1 1.0 @ 0.0
+old_append 1 /T1/x/ @ 0.0 1.0
+lead 2 COLD_START @ 0.0
+vote 2 COLD_START @ 1.0 2.0
+round 2:COLD_START:1:/T1/x/ /T1/x/T2/*/ - @ 0.0 1.0 2.0
+round 2:COLD_START:1:/T1/x/ /T1/x/T2/*/ 2:COLD_START:0:/T1/x/T2/*/ @ 0.0 1.0 2.0
+adopt 2:COLD_START:4:/T1/x/T2/*/ @ 0.0 1.0 2.0
+"""
+
+
+def run_schedule(rules, scenario, text):
+    """Require that each step in `text` has an effect on all its processes."""
+    cluster = create_cluster(rules, parse_scenario(scenario))
+    for step in map(parse_step, filter(str.strip, text.splitlines())):
+        assert cluster.apply_step(step) == len(step.process_names), f"refused: {step}"
+    return cluster
+
+
+def verify_progress(rules):
+    """Honest leaders commit in every kind of term. A mutant that refuses more fails here."""
+    cluster = run_schedule(
+        rules,
+        "cold:4:0",
+        _FIRST_START
+        + """
+        catch_up 1:COLD_START:2:/T1/*/ /T1/*/ @ 3.0
+        round 1:COLD_START:0:/ /T1/*/x/ 1:COLD_START:2:/T1/*/ @ 1.0 2.0 3.0
+        vote 2 MEMBERS @ 0.0 1.0 2.0
+        round 2:MEMBERS:1:/T1/*/x/ /T1/*/x/T2/ - @ 1.0 2.0 3.0
+        round 2:MEMBERS:1:/T1/*/x/ /T1/*/x/T2/ 2:MEMBERS:0:/T1/*/x/T2/ @ 1.0 2.0 3.0
+        restart 1 empty @ 0.0
+        rejoin 0 @ 0.1
+        vote 3 FULL_START @ 0.1 1.0 2.0 3.0
+        round 3:FULL_START:2:/T1/*/x/T2/ /T1/*/x/T2/T3/0.1<0/ - @ 0.1 1.0 2.0 3.0
+        round 3:FULL_START:2:/T1/*/x/T2/ /T1/*/x/T2/T3/0.1<0/ 3:FULL_START:0:/T1/*/x/T2/T3/0.1<0/ @ 0.1 1.0 2.0 3.0
+        adopt 3:FULL_START:6:/T1/*/x/T2/T3/0.1<0/ @ 0.1
+        vote 4 COLD_START @ 0.1
+        vote 5 MEMBERS @ 0.1
+        """,  # noqa: E501
+    )
+    assert cluster.committed_log == "/T1/*/x/T2/T3/0.1<0/"
+    cluster = run_schedule(
+        rules,
+        "close:3:0",
+        _FIRST_START
+        + """
+        close /T1/*/ @ 0.0 1.0
+        restart 1 empty consent @ 0.0 1.0
+        rejoin 0 @ 0.1 1.1
+        vote 2 RECOVERY @ 0.1 1.1
+        round 2:RECOVERY:1:/T1/*/ /T1/*/T2/R2/0.1<0/1.1<0/ - @ 0.1 1.1
+        """,
+    )
+    assert "2:RECOVERY:0:/T1/*/T2/R2/0.1<0/1.1<0/" in cluster.certificates
+    cluster.apply_step(parse_step("vote 3 MEMBERS @ 2.0"))
+    assert not cluster.apply_step(parse_step("round 3:MEMBERS:1:/T1/*/ /T1/*/T3/ - view @ 2.0"))
+    assert run_schedule(rules, "upgrade:3:0", _UPGRADE).committed_log == "/T1/x/T2/*/"
+
+
+def prevents_progress(rules):
+    try:
+        verify_progress(rules)
+    except (AssertionError, AttributeError, IndexError):
+        return True
+    return False
+
+
+def verify_one_vote_per_term(rules):
+    """A leader that restarts with an old disk cannot lead a term twice, and contradict itself."""
+    process = run_schedule(rules, "cold:3:0", _FIRST_START).processes["0.0"]
+    votes = [process.safety.cast_vote(term, MEMBERS, process.log.get_end()) for term in (3, 3, 2)]
+    assert [vote is not None for vote in votes] == [True, False, False]
+
+
+def verify_lock_has_entries(rules):
+    """A server holds the entries under its lock, so the one with the highest lock can lead."""
+    schedule = """
+        round 1:COLD_START:0:/ /T1/*/x/ 1:COLD_START:2:/T1/*/ @ 0.0 1.0
+        adopt 1:MEMBERS:2:/T1/*/x/ @ 1.0 2.0
+    """
+    processes = run_schedule(rules, "cold:3:0", _FIRST_START + schedule).processes
+    assert [processes[name].safety.lock.root for name in ("1.0", "2.0")] == ["/T1/*/x/", "/T1/*/"]
+
+
+def verify_statement_is_one_log(rules):
+    """A signature never commits more than it prepares, so it vouches for the stored entries."""
+    schedule = "round 1:COLD_START:0:/ /T1/*/x/ 1:COLD_START:2:/T1/*/ @ 0.0 1.0"
+    cluster = run_schedule(rules, "cold:3:0", _FIRST_START + schedule)
+    counts = [
+        cluster.apply_step(parse_step(line))
+        for line in (
+            "append /T1/*/x/ @ 2.0",
+            "round 1:COLD_START:0:/ /T1/*/ 1:MEMBERS:2:/T1/*/x/ @ 2.0",
+            "round 1:COLD_START:0:/ /T1/*/x/ 1:MEMBERS:2:/T1/*/x/ @ 2.0",
+        )
+    ]
+    assert counts == [1, 0, 1]
+
+
+def verify_checkpoint_grows(rules):
+    """A replayed certificate takes no commit back."""
+    schedule = """
+        round 1:COLD_START:0:/ /T1/*/x/ 1:COLD_START:2:/T1/*/ @ 0.0 1.0
+        round 1:COLD_START:0:/ /T1/*/x/ 1:MEMBERS:2:/T1/*/x/ @ 0.0 1.0
+        adopt 1:MEMBERS:3:/T1/*/x/ @ 0.0
+        adopt 1:MEMBERS:2:/T1/*/x/ @ 0.0
+    """
+    process = run_schedule(rules, "cold:3:0", _FIRST_START + schedule).processes["0.0"]
+    assert process.committed_log == "/T1/*/x/"
+
+
+def verify_no_needless_rejoin(rules):
+    """A cold start gets no Rejoined entry from a voter whose nonce is already the latest."""
+    safety = run_schedule(rules, "cold:3:0", _FIRST_START).processes["0.0"].safety
+    assert not safety.may_rejoin(safety.nonce)
+
+
+def verify_consent_lapses(rules):
+    """An operator's consent is for one recovery."""
+    schedule = """
+        restart 1 current consent @ 0.0
+        rejoin 0 @ 0.1
+        round 1:COLD_START:0:/ /T1/*/0.1<0/ 1:COLD_START:2:/T1/*/ @ 1.0 2.0
+        round 1:COLD_START:0:/ /T1/*/0.1<0/ 1:MEMBERS:2:/T1/*/0.1<0/ @ 1.0 2.0
+    """
+    cluster = run_schedule(rules, "consent:3:0", _FIRST_START + schedule)
+    assert cluster.processes["0.1"].safety.may_vote(RECOVERY)
+    cluster.apply_step(parse_step("catch_up 1:MEMBERS:3:/T1/*/0.1<0/ /T1/*/0.1<0/ @ 0.1"))
+    assert not cluster.processes["0.1"].safety.may_vote(RECOVERY)
+
+
+def verify_upgrade_ends(rules):
+    """After its first two-phase commit, an older election's view changes use only locks."""
+    cluster = run_schedule(rules, "upgrade:3:0", _UPGRADE + "append /T1/x/T2/*/y/ @ 0.0")
+    process = cluster.processes["0.0"]
+    assert process.safety.get_base(process.log.get_end()).root == "/T1/x/T2/*/"
+    votes = tuple(Vote(server, b"0", 2, 4, True) for server in range(3))
+    assert not process.safety.accept_view(View(3, MEMBERS, process.log.get_end(), votes))
+
+
+def verify_single_phase_is_no_lock(rules):
+    """A checkpoint of release 0.3.0 may belong to a fork, so it proves no base."""
+    manifest = parse_scenario("upgrade:3:0").build_manifest()
+    base = Lock(1, 2, "/T1/x/", Checkpoint(1, 2, "/T1/x/", b""))
+    votes = tuple(Vote(server, b"0", 0, 0, True) for server in range(3))
+    assert not rules.is_valid_view(manifest, View(2, MEMBERS, base, votes))
+
+
+# By mutant: the promise that it breaks, if it neither breaks finality nor prevents progress.
+OTHER_PROMISES = {
+    "cast_vote: without term <= self.term": verify_one_vote_per_term,
+    "adopt_certificate: without log.has_prefix(lock.size, lock.root)": verify_lock_has_entries,
+    "sign_round: without _extends(log, prefix, Prefix(statement.size, statement.root))": (
+        verify_statement_is_one_log
+    ),
+    "adopt_certificate: without committed.size <= committed_size": verify_checkpoint_grows,
+    "adopt_certificate: False for self.checkpoint": verify_checkpoint_grows,
+    "may_rejoin: True for previous_nonce != self.nonce": verify_no_needless_rejoin,
+    "adopt_certificate: without self.has_recovery_consent = False": verify_consent_lapses,
+    "is_upgrading: without checkpoint is None or checkpoint.kind is None": verify_upgrade_ends,
+    "_is_proved: without kind is not QuorumKind.MEMBERS": verify_upgrade_ends,
+    "_list_locks: without certificate.kind is not None": verify_single_phase_is_no_lock,
+}
