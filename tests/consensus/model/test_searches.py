@@ -15,7 +15,7 @@ from tests.consensus.model.scenario import parse_scenario
 @pytest.mark.parametrize("text", SCENARIOS)
 def test_random_schedules_break_no_promise(text):
     scenario, totals = parse_scenario(text), Counter()
-    for seed in range(max(2, 150 // scenario.server_count)):
+    for seed in range(min(30, 500 // scenario.server_count)):
         adversary = create_adversary(safety, scenario, seed)
         assert adversary.find_violation() is None, f"seed {seed}"
         totals += adversary.cluster.count_events()
