@@ -6,12 +6,14 @@ One server process on loopback gets all voters and all readers, so no voter can 
 import asyncio
 import json
 import random
+import re
 import socket
 import statistics
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
@@ -35,6 +37,8 @@ STATUS_PAGE_COUNT = 16_000
 STALLED_READER_COUNT = 1000
 POLLER_COUNT = 200
 
+page_counts = Counter()
+
 
 async def cast_ballots(manifest, key, credentials, ballots_per_s):
     """Return each voter's latency. A voter without a receipt counts as 300 s."""
@@ -50,19 +54,31 @@ async def cast_ballots(manifest, key, credentials, ballots_per_s):
     return await asyncio.gather(*tasks[:-50])
 
 
-async def poll_status(session, server):
-    """Request what an open status page does, with its backoff."""
+async def fetch_body(reader, writer, path):
+    writer.write(f"GET {path} HTTP/1.1\r\nHost: server\r\n\r\n".encode())
+    headers = await reader.readuntil(b"\r\n\r\n")
+    return await reader.readexactly(int(re.search(rb"Content-Length: (\d+)", headers)[1]))
+
+
+async def poll_status(_session, server):
+    """Request what an open status page does, with its backoff.
+
+    aiohttp's client cannot open connections at this rate.
+    """
     await asyncio.sleep(random.uniform(0, RAMP_S))
-    backoff_s = 5.0
+    context, backoff_s = get_pinned_context(server.certificate), 5.0
     while True:
+        page_counts["connections"] += 1
         try:
-            async with session.get(build_url(server, "/v1/status")) as response:
-                delay_s = json.loads(await response.read()).get("refresh_after_s", 5.0)
-            async with session.get(build_url(server, "/v1/turnout")) as response:
-                await response.read()
-            backoff_s = 5.0
-        except (aiohttp.ClientError, OSError):
+            reader, writer = await asyncio.open_connection(server.host, server.port, ssl=context)
+            with closing(writer):
+                status = json.loads(await fetch_body(reader, writer, "/v1/status"))
+                await fetch_body(reader, writer, "/v1/turnout")
+            page_counts["refreshes"] += 1
+            delay_s, backoff_s = status["refresh_after_s"], 5.0
+        except (EOFError, OSError):
             delay_s, backoff_s = backoff_s * random.uniform(1, 2), min(2 * backoff_s, 120.0)
+        reader = writer = None  # Releases the TLS buffers.
         await asyncio.sleep(delay_s)
 
 
@@ -94,16 +110,13 @@ async def stall_ledger_request(_session, server):
 async def run_readers(server, run_reader, reader_count):
     # uvloop would log every handshake that the server closes.
     asyncio.get_running_loop().set_exception_handler(lambda *_: None)
-    sessions = [
-        aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=get_pinned_context(server.certificate))
-        )
-        for _ in range(reader_count)
-    ]
-    with suppress(TimeoutError):
-        async with asyncio.timeout(RAMP_S + DURATION_S):
-            await asyncio.gather(*(run_reader(session, server) for session in sessions))
-    await asyncio.gather(*(session.close() for session in sessions))
+    page_counts.clear()
+    connector = aiohttp.TCPConnector(ssl=get_pinned_context(server.certificate), limit=0)
+    async with aiohttp.ClientSession(connector=connector) as session:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(RAMP_S + DURATION_S):
+                await asyncio.gather(*(run_reader(session, server) for _ in range(reader_count)))
+    return page_counts
 
 
 def run_coroutine(function, *arguments):
@@ -122,10 +135,10 @@ SCENARIOS = {
 }
 
 
-async def fetch_peak_rss_bytes(manifest):
+async def fetch_metric(manifest, name):
     async with ApiClient(manifest) as api:
         families = text_string_to_metric_families((await api.get_bytes("/metrics")).decode())
-    return next(item.samples[0].value for item in families if item.name == "ruvera_peak_rss_bytes")
+    return next(item.samples[0].value for item in families if item.name == name)
 
 
 async def run_scenarios(cluster, pool, names):
@@ -145,18 +158,22 @@ async def run_scenarios(cluster, pool, names):
     await asyncio.gather(*(start_voters(INITIAL_BALLOT_COUNT // 3, 55) for _ in range(3)))
     for name in names:
         run_reader, count = SCENARIOS[name]
+        start_cpu_s = await fetch_metric(manifest, "process_cpu_seconds")
         readers = [
             start_process(run_readers, manifest.servers[0], run_reader, count // 2)
             for _ in range(2)
         ]
         await asyncio.sleep(RAMP_S / 2 if count else 0)
         latencies_s = await start_voters(BALLOTS_PER_S * DURATION_S, BALLOTS_PER_S)
-        await asyncio.gather(*readers, asyncio.sleep(3))
+        counts = sum(await asyncio.gather(*readers), Counter())
+        await asyncio.sleep(3)
         percentiles_s = statistics.quantiles(latencies_s, n=100)
+        cpu_s = await fetch_metric(manifest, "process_cpu_seconds") - start_cpu_s
         click.echo(
             f"{name}: p50 {percentiles_s[49]:.2f} s, p99 {percentiles_s[98]:.2f} s, "
-            f"maximum {max(latencies_s):.2f} s, "
-            f"peak memory {await fetch_peak_rss_bytes(manifest) / 1e6:.0f} MB"
+            f"maximum {max(latencies_s):.2f} s, server CPU {cpu_s:.1f} s, "
+            f"peak memory {await fetch_metric(manifest, 'ruvera_peak_rss_bytes') / 1e6:.0f} MB"
+            + "".join(f", {count} {label}" for label, count in counts.items())
         )
 
 

@@ -15,7 +15,7 @@ from ruvera.server import cpu_scheduler, reader_budget, views
 from ruvera.server.api_types import MIN_REFRESH_INTERVAL_S
 from ruvera.server.cpu_scheduler import CpuScheduler
 from ruvera.server.status import MAX_REFRESHES_PER_S, RefreshSchedule
-from tests.server.support import wait_until
+from tests.server.support import TIMEOUT_S, wait_until
 
 # Above the kernel's buffers, so that a reader that stalls leaves most of it in the server.
 PAGE_BYTES = 16 * 2**20
@@ -169,3 +169,38 @@ async def test_roll_download_can_resume(deployment):
     for value in (f"bytes={len(data)}-", "bytes=5-2", "pages=1", "bytes=" + "9" * 5000 + "-"):
         async with deployment.session.get(url, headers={"Range": value}) as response:
             assert (response.status, (await response.json())["error"]) == (416, "bad_range")
+
+
+@pytest.mark.parametrize(
+    ("queued_count", "paths", "expected_count"),
+    [
+        (2, ["/v1/status", "/v1/turnout", "/v1/status"], 2),
+        (2, ["/v1/ledger"], 0),
+        (1, ["/v1/status"], 0),
+    ],
+)
+async def test_only_the_first_requests_of_a_status_page_skip_a_long_queue(
+    deployment, monkeypatch, queued_count, paths, expected_count
+):
+    await deployment.open_election()
+    waiters = []
+
+    async def wait_forever(*_):
+        waiters.append(asyncio.Future())
+        await waiters[-1]
+
+    monkeypatch.setattr(CpuScheduler, "wait_for_turn", wait_forever)
+    monkeypatch.setattr(reader_budget, "LONG_QUEUE_LENGTH", 2)
+    streams = [await deployment.open_stream() for _ in range(queued_count + 1)]
+    for _, writer in streams[1:]:
+        writer.write(LEDGER_REQUEST)
+    await wait_until(lambda: len(waiters) == queued_count)
+    reader, writer = streams[0]
+    writer.write("".join(f"GET {path} HTTP/1.1\r\nHost: s\r\n\r\n" for path in paths).encode())
+    await wait_until(lambda: len(waiters) == queued_count + 1)
+    for _ in range(expected_count):
+        await asyncio.wait_for(reader.readuntil(b"HTTP/1.1 200"), TIMEOUT_S)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(reader.readuntil(b"HTTP/1.1 "), 0.1)
+    for _, writer in streams:
+        writer.transport.abort()

@@ -1,13 +1,14 @@
 """The one budget of CPU time and memory that all HTTP requests share, so that voters keep the rest.
 
-It is a middleware, so no route can be outside it. See journal/api-readers.md.
+It is a middleware, so it covers every route. Only a status page's first two requests can skip a
+long queue. See journal/api-readers.md.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 from functools import partial
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -22,6 +23,10 @@ MAX_UNSENT_BYTES = 24 * 2**20
 HANDSHAKE_COST_S = 1e-3
 REQUEST_COST_S = 1e-4
 SEND_COST_S_PER_BYTE = 4e-9
+# Half the HTTP connections. A longer queue would soon lose connections, and each page would return
+# with another handshake, which costs more than its two responses.
+LONG_QUEUE_LENGTH = 256
+STATUS_PAGE_ROUTES = ("/v1/status", "/v1/turnout")
 
 
 class ReaderBudget:
@@ -32,7 +37,8 @@ class ReaderBudget:
 
     def __init__(self, is_limited: Callable[[], bool]) -> None:
         self._scheduler = CpuScheduler(is_limited)
-        self._known_transports: WeakSet[asyncio.Transport] = WeakSet()
+        self._routes_by_transport = WeakKeyDictionary[asyncio.Transport, set[str]]()
+        self._waiting_count = 0
         self._unsent_sizes: dict[asyncio.Transport, int] = {}
 
     @web.middleware
@@ -42,11 +48,17 @@ class ReaderBudget:
         route = "unknown" if resource is None else resource.canonical
         response = web.StreamResponse()
         try:
-            transport = await self._wait_for_turn(request, route)
-            self._scheduler.charge_cpu(route, REQUEST_COST_S)
-            if transport not in self._known_transports:
-                self._known_transports.add(transport)
-                self._scheduler.charge_cpu(route, HANDSHAKE_COST_S)
+            routes = self._routes_by_transport.setdefault(_get_transport(request), set())
+            is_new_page = route in STATUS_PAGE_ROUTES and route not in routes
+            handshake_cost_s = 0.0 if routes else HANDSHAKE_COST_S
+            routes.add(route)
+            if is_new_page and self._waiting_count >= LONG_QUEUE_LENGTH:
+                response = await handler(request)
+                await response.prepare(request)
+                await response.write_eof()
+                return response
+            await self._wait_for_turn(request, route)
+            self._scheduler.charge_cpu(route, REQUEST_COST_S + handshake_cost_s)
             response = await self._scheduler.run_metered(route, handler(request))
             await self._scheduler.run_metered(route, self._send_response(request, route, response))
         except (ApiError, ConnectionError):
@@ -58,9 +70,13 @@ class ReaderBudget:
                 response.body = None  # aiohttp keeps a response until the connection's next one.
         return response
 
-    async def _wait_for_turn(self, request: web.Request, route: str) -> asyncio.Transport:
-        await self._scheduler.wait_for_turn(route)
-        return _get_transport(request)
+    async def _wait_for_turn(self, request: web.Request, route: str) -> None:
+        self._waiting_count += 1
+        try:
+            await self._scheduler.wait_for_turn(route)
+        finally:
+            self._waiting_count -= 1
+        _get_transport(request)
 
     async def _send_response(
         self, request: web.Request, route: str, response: web.StreamResponse
