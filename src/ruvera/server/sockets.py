@@ -23,7 +23,7 @@ CONNECT_TIMEOUT_S = 1.5
 HANDSHAKE_TIMEOUT_S = 20.0
 LISTEN_BACKLOG = 4096
 # A handshake takes about 1 ms, so a burst of connections cannot delay peer messages for long.
-MAX_HANDSHAKES_PER_ITERATION = 16
+MAX_HANDSHAKES_PER_ITERATION = 8
 MAX_ACCEPTS_PER_ITERATION = 256
 ACCEPT_RETRY_DELAY_S = 0.1
 # One TLS record. The default of 256 KiB each way is too much for thousands of connections.
