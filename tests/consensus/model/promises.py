@@ -6,7 +6,7 @@ from tests.consensus.model.cluster import parse_step
 from tests.consensus.model.scenario import MEMBERS, RECOVERY, parse_scenario
 from tests.consensus.model.upgrade import create_cluster
 
-_FIRST_START = """
+FIRST_START = """
 vote 1 COLD_START @ 0.0 1.0 2.0
 round 1:COLD_START:0:/ /T1/*/ - @ 0.0 1.0 2.0
 round 1:COLD_START:0:/ /T1/*/ 1:COLD_START:0:/T1/*/ @ 0.0 1.0 2.0
@@ -36,7 +36,7 @@ def verify_progress(rules):
     cluster = run_schedule(
         rules,
         "cold:4:0",
-        _FIRST_START
+        FIRST_START
         + """
         catch_up 1:COLD_START:2:/T1/*/ /T1/*/ @ 3.0
         round 1:COLD_START:0:/ /T1/*/x/ 1:COLD_START:2:/T1/*/ @ 1.0 2.0 3.0
@@ -57,7 +57,7 @@ def verify_progress(rules):
     cluster = run_schedule(
         rules,
         "close:3:0",
-        _FIRST_START
+        FIRST_START
         + """
         close /T1/*/ @ 0.0 1.0
         restart 1 empty consent @ 0.0 1.0
@@ -82,7 +82,7 @@ def prevents_progress(rules):
 
 def verify_one_vote_per_term(rules):
     """A leader that restarts with an old disk cannot lead a term twice, and contradict itself."""
-    process = run_schedule(rules, "cold:3:0", _FIRST_START).processes["0.0"]
+    process = run_schedule(rules, "cold:3:0", FIRST_START).processes["0.0"]
     votes = [process.safety.cast_vote(term, MEMBERS, process.log.get_end()) for term in (3, 3, 2)]
     assert [vote is not None for vote in votes] == [True, False, False]
 
@@ -93,14 +93,14 @@ def verify_lock_has_entries(rules):
         round 1:COLD_START:0:/ /T1/*/x/ 1:COLD_START:2:/T1/*/ @ 0.0 1.0
         adopt 1:MEMBERS:2:/T1/*/x/ @ 1.0 2.0
     """
-    processes = run_schedule(rules, "cold:3:0", _FIRST_START + schedule).processes
+    processes = run_schedule(rules, "cold:3:0", FIRST_START + schedule).processes
     assert [processes[name].safety.lock.root for name in ("1.0", "2.0")] == ["/T1/*/x/", "/T1/*/"]
 
 
 def verify_statement_is_one_log(rules):
     """A signature never commits more than it prepares, so it vouches for the stored entries."""
     schedule = "round 1:COLD_START:0:/ /T1/*/x/ 1:COLD_START:2:/T1/*/ @ 0.0 1.0"
-    cluster = run_schedule(rules, "cold:3:0", _FIRST_START + schedule)
+    cluster = run_schedule(rules, "cold:3:0", FIRST_START + schedule)
     counts = [
         cluster.apply_step(parse_step(line))
         for line in (
@@ -120,13 +120,13 @@ def verify_checkpoint_grows(rules):
         adopt 1:MEMBERS:3:/T1/*/x/ @ 0.0
         adopt 1:MEMBERS:2:/T1/*/x/ @ 0.0
     """
-    process = run_schedule(rules, "cold:3:0", _FIRST_START + schedule).processes["0.0"]
+    process = run_schedule(rules, "cold:3:0", FIRST_START + schedule).processes["0.0"]
     assert process.committed_log == "/T1/*/x/"
 
 
 def verify_no_needless_rejoin(rules):
     """A cold start gets no Rejoined entry from a voter whose nonce is already the latest."""
-    safety = run_schedule(rules, "cold:3:0", _FIRST_START).processes["0.0"].safety
+    safety = run_schedule(rules, "cold:3:0", FIRST_START).processes["0.0"].safety
     assert not safety.may_rejoin(safety.nonce)
 
 
@@ -138,7 +138,7 @@ def verify_consent_lapses(rules):
         round 1:COLD_START:0:/ /T1/*/0.1<0/ 1:COLD_START:2:/T1/*/ @ 1.0 2.0
         round 1:COLD_START:0:/ /T1/*/0.1<0/ 1:MEMBERS:2:/T1/*/0.1<0/ @ 1.0 2.0
     """
-    cluster = run_schedule(rules, "consent:3:0", _FIRST_START + schedule)
+    cluster = run_schedule(rules, "consent:3:0", FIRST_START + schedule)
     assert cluster.processes["0.1"].safety.may_vote(RECOVERY)
     cluster.apply_step(parse_step("catch_up 1:MEMBERS:3:/T1/*/0.1<0/ /T1/*/0.1<0/ @ 0.1"))
     assert not cluster.processes["0.1"].safety.may_vote(RECOVERY)
