@@ -2,7 +2,7 @@
 
 The caller verifies the signatures of each view and certificate that it passes in. It releases a
 vote or a signature only once the log, `term` and `lock` are durable. docs/ledger.md has the
-argument, and tests/consensus/model has a counterexample for the removal of each condition.
+argument. For each condition, tests/consensus/model shows what breaks without it.
 """
 
 from collections.abc import Sequence
