@@ -24,6 +24,7 @@ from ruvera.server.connection_pool import ConnectionPool
 from tests.server.support import wait_for_disconnect, wait_until
 from tests.support.elections import HOST
 
+TLS_HANDSHAKE_TYPE = b"\x16"
 UPGRADE_REQUEST = (
     b"GET /v1/vote HTTP/1.1\r\nHost: test\r\nUpgrade: websocket\r\n"
     b"Connection: keep-alive, Upgrade\r\nSec-WebSocket-Version: 13\r\n"
@@ -243,9 +244,26 @@ async def test_full_process_refuses_new_connections_and_keeps_sessions(deploymen
     assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_DEFER_ACCEPT")
+async def test_connection_is_accepted_with_its_first_data(deployment, sessions, monkeypatch):
+    first_bytes = []
+
+    def read_first_byte(tcp_socket):
+        first_bytes.append(tcp_socket.recv(1, socket.MSG_DONTWAIT))
+        return inf
+
+    monkeypatch.setattr(admission, "get_accept_delay_s", read_first_byte)
+    with socket.create_connection((HOST, deployment.manifest.servers[0].port)) as tcp_socket:
+        await asyncio.sleep(0.01)
+        tcp_socket.send(TLS_HANDSHAKE_TYPE)
+        await wait_until(lambda: first_bytes)
+    assert first_bytes == [TLS_HANDSHAKE_TYPE]
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
 async def test_connection_that_waited_in_the_accept_queue_gets_no_handshake(deployment, sessions):
     tcp_socket = socket.create_connection((HOST, deployment.manifest.servers[0].port))
+    tcp_socket.send(TLS_HANDSHAKE_TYPE)
     time.sleep(admission.MAX_ACCEPT_DELAY_S + 0.05)  # Blocks the server's event loop.
     await wait_for_disconnect(*await asyncio.open_connection(sock=tcp_socket))
     assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body

@@ -19,7 +19,7 @@ from ruvera.server.admission import AdmissionControl
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.device_socket import create_device_protocol
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
-from ruvera.tcp_options import coalesce_writes
+from ruvera.tcp_options import coalesce_writes, defer_accept
 
 IDLE_TIMEOUT_S = 30.0
 UNACKNOWLEDGED_TIMEOUT_MS = 60_000
@@ -138,6 +138,7 @@ async def serve_public_port(
     if runner.server is None:
         raise InvariantError("the HTTP runner has no server after setup")
     set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
+    defer_accept(listening_socket)
     create_router = partial(RequestRouter, gateway, runner.server, unrouted, readers)
     listener = TlsListener(
         listening_socket,
