@@ -30,7 +30,7 @@ class Operators:
         self._restored_servers = [
             item.index for item in self._rng.sample(self._hosts, restored_count)
         ]
-        self._last_live_s = 0.0
+        self._last_complete_s = 0.0  # the last time at which no honest disk was empty
         self._world.expected_exits += (ForkError,)
         self._world.schedule(TICK_INTERVAL_S, self._handle_tick)
 
@@ -74,7 +74,7 @@ class Operators:
         logger.info("the operators consent to a recovery")
         self._election.fault_names.append("recover_ledger")
         self._election.ledger.start_recovery()
-        self._last_live_s = self._world.now_s
+        self._last_complete_s = self._world.now_s
         for host in self._hosts:
             self._election.crash_server(host.index)
             record_recovery_consent(host.disk, self._election.manifest)
@@ -89,7 +89,7 @@ class Operators:
                 self._replace_halted_server(host)
         live_hosts = [h for h in self._hosts if h.is_running and h.program.context.replica.is_live]
         for host in live_hosts:
-            self._last_live_s, context = self._world.now_s, host.program.context
+            context = host.program.context
             if context.state.election_key is not None:
                 self._backups[host].append(host.disk.create_snapshot())
             if context.state.unconfirmed_recovery is not None:
@@ -98,8 +98,9 @@ class Operators:
             logger.info("the recovery is finished")
             ledger.finish_recovery(max(nodes, key=lambda node: node.context.state.size))
         # With an empty disk, a cold start needs the votes of the malicious servers.
-        has_empty_disk = not all(n.context.replica._context.safety.has_data for n in nodes)
-        if has_empty_disk and self._world.now_s - self._last_live_s > RECOVERY_DELAY_S:
+        if all(node.context.replica._context.safety.has_data for node in nodes):
+            self._last_complete_s = self._world.now_s
+        elif self._world.now_s - self._last_complete_s > RECOVERY_DELAY_S:
             self.recover_ledger()
 
     def _replace_halted_server(self, host: Host) -> None:
