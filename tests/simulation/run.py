@@ -7,7 +7,7 @@ import sys
 import time
 import traceback
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
@@ -23,6 +23,7 @@ from tests.simulation.tracing import enable_tracing
 ALL_BUGS = PLANTED_BUGS | PLANTED_TRUST_BUGS
 # The other seeds have malicious servers or duplicate processes.
 HONEST_SEED_INTERVAL = 12
+PROGRESS_INTERVAL = 100
 
 
 class SeedReport(NamedTuple):
@@ -57,7 +58,9 @@ def run_seed(seed: int, planted_bug: str | None = None, is_traced: bool = False)
 
 def _collect_statistics(election: SimulatedElection) -> Counter[str]:
     statistics = Counter(
-        virtual_s=round(election.world.now_s), messages=election.world.message_counts.total()
+        seeds=1,
+        virtual_s=round(election.world.now_s),
+        messages=election.world.message_counts.total(),
     )
     statistics[f"servers.{len(election.world.hosts)}"] = 1
     statistics.update(f"fault.{name}" for name in election.fault_names)
@@ -93,12 +96,16 @@ def main() -> int:
     totals: Counter[str] = Counter()
     failure_count = checksum = 0
     with ProcessPoolExecutor(options.processes) as executor:
-        for report in executor.map(run, seeds):
+        # One slow seed does not delay the others' failures.
+        for future in as_completed([executor.submit(run, seed) for seed in seeds]):
+            report = future.result()
             totals += report.statistics
             checksum ^= report.trace_checksum
             if report.failure is not None:
                 failure_count += 1
                 print(f"seed {report.seed} failed {report.failure}", flush=True)
+            if totals["seeds"] % PROGRESS_INTERVAL == 0:
+                print(f"{totals['seeds']} seeds have run", file=sys.stderr, flush=True)
     print(json.dumps(totals, sort_keys=True))
     print(f"{failure_count} of {len(seeds)} seeds failed; trace checksum {checksum:08x}")
     return int(failure_count > 0)
