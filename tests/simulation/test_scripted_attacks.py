@@ -280,3 +280,31 @@ def test_entries_after_an_honest_servers_term_started_are_charged_to_their_leade
         assert not election.run_round(proposer, [entries.encode_entry(honest_start), b"forgery"])
         election.finish_voting()
         assert honest_start not in list_entries(election, entries.TermStarted)
+
+
+def test_dropped_commit_of_a_higher_term_halts_no_recovered_server():
+    with ScriptedElection() as election:
+        operators = Operators(election)
+        election.wait_until_open()
+        election.world.run_for(1)
+        snapshots = {host: host.disk.create_snapshot() for host in election.list_honest_hosts()}
+        election.leader.take_over()
+        election.leader._term = 50
+        proposer = election.run_steps(election.leader.start_term(election.branches[-1]))
+        assert all(election.run_round(proposer) for _ in range(2))
+        dropped = election.branches[-1]
+        # The restored servers have forgotten those terms, and the recovery uses a lower one.
+        for host, snapshot in snapshots.items():
+            host.restore_disk(snapshot)
+        election.crash_server(FIRST_LEADER)
+        operators.recover_ledger()
+        election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
+        wait_for_receipts(election, election.add_devices(24))
+        replicas = [node.context.replica for node in election.list_honest_nodes()]
+        assert all(replica.checkpoint.term < dropped.certificate.term for replica in replicas)
+        election.world.hosts[FIRST_LEADER].start()
+        proof = dropped.prove_commit(dropped.certificate.size - 1)
+        election.world.hosts[FIRST_LEADER].runtime.broadcast(election.peers, proof)
+        election.world.run_for(1)
+        assert not any(host.exit_errors for host in election.list_honest_hosts())
+        finish_election(election, RESULT_TIMEOUT_S)
