@@ -32,7 +32,7 @@ EMPTY = replace(RESTARTED, has_data=False)
             QuorumKind.RECOVERY,
             5,
             ["has_recovery_consent", "has_cold_start_delay_elapsed"],
-            ["has_recovery_consent", "has_data"],
+            ["has_recovery_consent"],
         ),
     ],
 )
@@ -44,6 +44,12 @@ def test_smallest_quorum_needs_every_condition(kind, voter_count, voter_fields, 
         assert not can_win(manifest, kind, MEMBER, [*others, replace(MEMBER, **change)])
     for name in candidate_fields:
         assert not can_win(manifest, kind, replace(MEMBER, **{name: False}), [*others, MEMBER])
+
+
+def test_recovery_needs_data_but_is_led_by_the_highest_lock_even_on_a_replaced_disk():
+    manifest, candidate = get_election(8).manifest, replace(EMPTY, lock_term=2)
+    assert can_win(manifest, QuorumKind.RECOVERY, candidate, [candidate, *[EMPTY] * 3, RESTARTED])
+    assert not can_win(manifest, QuorumKind.RECOVERY, candidate, [candidate, *[EMPTY] * 4])
 
 
 @pytest.mark.parametrize(

@@ -24,8 +24,10 @@ def can_win(
             vote_count = sum(voter.has_data for voter in (supporters if is_unanimous else delayed))
         case QuorumKind.FULL_START:
             return is_unanimous and sum(not item.has_data for item in voters) < manifest.majority
-        case QuorumKind.RECOVERY if candidate.has_recovery_consent and candidate.has_data:
-            vote_count = sum(voter.has_recovery_consent for voter in delayed)
+        case QuorumKind.RECOVERY if candidate.has_recovery_consent:
+            # A server that began with an empty disk may have fetched the highest lock since.
+            consenting = [voter for voter in delayed if voter.has_recovery_consent]
+            vote_count = len(consenting) if any(voter.has_data for voter in consenting) else 0
         case _:
             return False
     return vote_count >= count_required_signers(manifest, kind)
