@@ -281,7 +281,9 @@ async def test_idle_connections_evict_each_other_and_no_device(
 ):
     async def open_idle_connection():
         if stage == "handshake":
-            return await asyncio.open_connection(HOST, deployment.manifest.servers[0].port)
+            streams = await asyncio.open_connection(HOST, deployment.manifest.servers[0].port)
+            streams[1].write(TLS_HANDSHAKE_TYPE)
+            return streams
         reader, writer = await deployment.open_stream()
         if stage == "reader":
             writer.write(b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
@@ -301,6 +303,19 @@ async def test_idle_connections_evict_each_other_and_no_device(
     assert (await deployment.send_request("/healthz")).status == 200
     assert [session.is_disconnected for session in sessions] == [False, False]
     for writer in (device_writer, second_writer, *(writer for _, writer in streams)):
+        writer.transport.abort()
+
+
+async def test_connections_without_data_evict_each_other(small_pools, deployment, sessions):
+    _, device_writer = await open_raw_websocket(deployment)
+    port = deployment.manifest.servers[0].port
+    streams = [await asyncio.open_connection(HOST, port) for _ in range(8)]
+    # The kernel defers them, and then reports them in any order.
+    async with asyncio.timeout(public_port.REQUEST_TIMEOUT_S / 2):
+        await wait_until(lambda: sum(reader.at_eof() for reader, _ in streams) == 5)
+    assert (await deployment.send_request("/healthz")).status == 200
+    assert not sessions[0].is_disconnected
+    for writer in (device_writer, *(writer for _, writer in streams)):
         writer.transport.abort()
 
 
