@@ -99,3 +99,28 @@ another. Voters' p99 beside 16,000 status pages that open within 20 s:
 
 The host's load varied too much to rank them, so the last rule was not kept. A separate port or process
 for readers would remove the cause.
+
+## New status pages behind a long queue
+
+Counting connections settled what latencies could not. The budget served about 25 pages a second, and
+the full pool evicted the others, each of which returned with another handshake. Now, while 256 requests
+wait, a connection's first status and turnout requests skip the queue. Its later ones wait, so a poller
+gains nothing, and fewer than 256 readers that reconnect stay within the budget.
+
+The benchmark had understated the load: aiohttp's client could not open 800 connections a second on the
+busy host. The pages now use plain streams, so these figures do not compare with those above. Both builds
+ran at the same time, three times, for 40 s, on an empty ledger and at a load of 40 to 50. Without readers
+p99 was 1.3 s.
+
+| Pages within 20 s | Build | Connections, thousands | Refreshes, thousands | Server CPU, s | Voters' p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 4,000 | Before | 10.7, 9.7, 9.7 | 0.8, 0.7, 0.9 | 25, 26, 29 | 3.3, 3.0, 1.3 |
+| 4,000 | After | 5.0, 4.0, 4.0 | 5.0, 4.0, 4.0 | 18, 15, 18 | 2.7, 3.1, 1.2 |
+| 16,000 | Before | 39, 38, 40 | 1.0, 1.1, 0.3 | 32, 28, 36 | 8.8, 16.0, 15.7 |
+| 16,000 | After | 35, 31, 26 | 7.2, 7.0, 13.5 | 33, 29, 32 | 13.2, 21.1, 10.8 |
+
+So the budget did multiply handshakes and CPU time, and that is fixed. **Voters' p99 is no better.** A
+page costs about 2 ms on this host, so 800 a second fill the core in either build. With 8,000 pages, p99
+was 3.8 s before, 4.7 and 2.8 s after, and 3.9 s without any budget. Refusing status with a 503 instead
+gave 29 s in one run with 16,000. Only a separate port or name lets a server refuse readers before the
+handshake.
