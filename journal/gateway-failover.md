@@ -56,3 +56,7 @@ A false failover costs a handshake and shows in no percentile. Under overload it
 gateway announces 2.6 s instead. A device with a round trip over 0.15 s starts a connection at each cast, and
 abandons it before TLS. What remains of the p99 is 0.15 s and three round trips of a slow device, before a
 normal cast; only a second open connection would remove two of them.
+
+Abandoned connections advance the order of servers too. In one run that led a device with a round trip of
+1.3 s from a cut-off gateway to another of the same region, so the Python client now skips that region. The
+page's order has the same fault only with an odd number of regions, and is unchanged.

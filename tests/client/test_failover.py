@@ -187,6 +187,20 @@ def test_failed_region_costs_a_bounded_time(network, faulty_connection, expected
     assert network.clock.now_s == pytest.approx(3 * 0.07 + expected_cost_s)
 
 
+@pytest.mark.parametrize("late_frame_count", range(5))
+def test_abandoned_failovers_do_not_lead_back_to_the_failed_region(network, late_frame_count):
+    def create_connection(server):
+        if not network.connections:
+            return MockConnection([frames.Waiting(0, False)] * (1 + late_frame_count), 3)
+        return MockConnection([network.counted] if server.region else [], 3)
+
+    client = network.create_client(create_connection)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("ruvera.client.failover.HEDGE_DELAY_S", NEVER_S)
+        assert network.run_coroutine(client.cast(0)).receipt
+    assert sum(bool(connection.sent) for connection in network.connections) == 2
+
+
 def test_slow_device_keeps_its_first_connection(network):
     assert network.cast_ballot(lambda _: MockConnection([network.counted], 3.0)).receipt
     assert network.clock.now_s == pytest.approx(9.0)

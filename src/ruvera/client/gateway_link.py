@@ -46,7 +46,8 @@ class GatewayLink:
         self._preferred_servers: list[ServerInfo] = []
         self._was_referred = self._was_queued = False
         self._progress_s = self._progress_deadline_s = inf
-        self._servers = servers
+        self._servers, self._next_server = servers, next(servers)
+        self._last_region: int | None = None
         self._connector = connector
         self._loop = asyncio.get_running_loop()
         self._frame_slack_s = FRAME_SLACK_S
@@ -110,6 +111,7 @@ class GatewayLink:
             if self._connect_task is not None and self._connect_task.done():
                 await self._close_gateway("no frame arrived in time")
                 self.gateway, self._connect_task = self._connect_task.result(), None
+                self._last_region = self.gateway.server.region
                 return None
             if self._interrupt.done():
                 self._interrupt = self._loop.create_future()
@@ -131,12 +133,24 @@ class GatewayLink:
 
     def _start_connect(self) -> asyncio.Task[Gateway]:
         if self._connect_task is None:
-            servers = chain(self._preferred_servers, self._servers)
+            servers = chain(self._preferred_servers, self._iterate_candidates())
             self._was_referred, self._preferred_servers = bool(self._preferred_servers), []
             self._connect_task = asyncio.create_task(
                 run_hedged(servers, self._connect, _close_unused, self.backoff.record_connect_error)
             )
         return self._connect_task
+
+    def _iterate_candidates(self) -> Iterator[ServerInfo]:
+        """Yield the next servers, the first from another region than the last gateway's.
+
+        Abandoned failovers advance the order too, and may have brought it back to that region.
+        """
+        avoided_region = self._last_region
+        while True:
+            server, self._next_server = self._next_server, next(self._servers)
+            if server.region != avoided_region or self._next_server.region == avoided_region:
+                avoided_region = None
+                yield server
 
     async def _wait_for_event(self) -> None:
         if self.gateway is not None and self._receive_task is None:
