@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted, ClusterReassigned
+from ruvera.ledger.state import ElectionState
 from ruvera.node.coordinator.coordinator import Coordinator
 from ruvera.node.coordinator.dealing import compute_deal_timeout_s
 from ruvera.node.coordinator.finishing import Certifying
@@ -188,3 +189,20 @@ def test_busy_cluster_without_a_quorum_of_confirmations_dissolves_early_if_it_sa
     election.wait_until(lambda: election.get_state().open_clusters, 30, "cluster")
     election.world.run_for(5)
     assert len(list_entries(election, ClusterAborted)) == expected_abort_count
+
+
+def test_roster_of_a_coordinator_that_is_suspended_before_its_opening_is_adopted_early(
+    election, monkeypatch
+):
+    suspended_servers = set()
+    monkeypatch.setattr(ElectionState, "suspended_servers", suspended_servers)
+
+    def suspend_coordinator(sender, _receiver, message):
+        if isinstance(message, ForwardRequest) and message.is_roster:
+            suspended_servers.add(sender)
+        return True
+
+    election.world.message_filters.append(suspend_coordinator)
+    election.add_devices(20, rtt_ms=50)
+    election.wait_until(lambda: suspended_servers, 15, "roster")
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 3, "dissolve")

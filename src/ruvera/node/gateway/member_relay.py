@@ -106,7 +106,10 @@ class MemberRelay:
     def _adopt_if_overdue(self, cluster_id: bytes, now_s: float) -> float:
         """Return the time until the next adoption request."""
         context = self._context
-        is_orphan = self.coordinator not in context.replica.live_servers
+        is_orphan = (
+            self.coordinator not in context.replica.live_servers
+            or self.coordinator in context.state.suspended_servers  # The ledger rejects its entry.
+        )
         timeout_s = ORPHAN_ADOPTION_TIMEOUT_S if is_orphan else ADOPTION_TIMEOUT_S
         if now_s - self._unknown_since_s >= timeout_s:
             self._unknown_since_s = now_s
