@@ -1,5 +1,7 @@
 """The waits of a coordinator and of its successor. Times are virtual."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -168,11 +170,11 @@ def test_roster_of_a_failed_coordinator_is_formed_again_before_the_tickets_refre
 ):
     root = election.list_honest_nodes()[0].placement.get_root_lobby()
     coordinator = max({4, 5, 6, 7} - {root, election.find_leader()})
-    monkeypatch.setattr(Placement, "select_coordinator", lambda *_: coordinator)
-    starts = record_messages(election, StartCluster)
+    select_coordinator = Mock(return_value=coordinator)
+    monkeypatch.setattr(Placement, "select_coordinator", select_coordinator)
     election.add_devices(32, rtt_ms=50, region=(coordinator + 1) % 4)
     election.crash_server(coordinator)
-    election.wait_until(lambda: len(starts) == 2, 2.3, "second roster")
+    election.wait_until(lambda: select_coordinator.call_count == 2, 2.3, "second roster")
 
 
 @pytest.mark.parametrize(
