@@ -36,7 +36,8 @@ about once a second, of exponential length. Cells are seeds 1 / 2.
 
 No region was evicted in any of these runs, and nobody was exposed. The last cell's takeovers are
 from a run in which the leader was replaced.
-DET8
+With 8 servers, 1% loss and stalls of 100 ms, one seed gave 2 evictions with the fast option and none
+with regions.
 
 ## Choice
 
@@ -51,13 +52,14 @@ Regions: they are noticed sooner, and no working server was suspected that the s
 ## Faults that end at once
 
 A region that is silent for 0.45 s is now replaced, and then returns. Pauses of 0.45 and 0.8 s and cuts
-of 0.45, 0.6 and 1 s, three seeds each, exposed nobody. They did show three waits of 3 s, each for a
-ticket's refresh:
+of 0.45, 0.6 and 1 s, three seeds each, exposed nobody. They did show these waits, most of them
+3 s for a ticket's refresh:
 
 | Cause | Fix | p99 of the casts after the fault, s |
 | --- | --- | --- |
 | The returning lobby discards its stale tickets, and no gateway knew. | It tells them, `b81138d`. | Pause of 0.45 s: 4.39 / 4.40 / 5.13 became 2.50 / 2.47 / 1.99. |
-| The lobby kept a seat in a dissolved roster that had never opened. | `fc374ba` | SHORTCUT |
+| The lobby kept a seat in a dissolved roster that had never opened. | `fc374ba`, with the next row. | Cut of 0.45 s, seed 1: 5.12 became 2.53. |
+| Four dissolves suspended the returning lobby's server, so the ledger rejected its next roster. Seed 1 met this after the fix above, with 9.87 s. | Gateways adopt such a roster early. | |
 | A ticket is lost in the cut itself. TCP would deliver it; the simulated cut does not. | None. | |
 
 After a pause, a server reads old commits before the round that says it was replaced. Those commits

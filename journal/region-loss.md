@@ -22,8 +22,6 @@ compare equal seeds only.
 
 ## Result
 
-OFFICIAL
-
 The short driver's p99 for seeds 1 / 2, in seconds. The second figures include the
 gateway's and the client's changes, and the two-phase commit.
 
@@ -56,8 +54,10 @@ p99 in seconds on 40 servers at `b81138d`, seeds 1 / 2 / 3, with the one change 
 | No roster without contact to another region | `2bd6773` | During a cut | 2.96 / 2.48 / 2.59 | 2.37 / 2.56 / 2.47 |
 | Adopt an unopened cluster after 0.5 s | `f692a0f` | During a cut | 2.96 / 2.72 / 2.72 | 2.37 / 2.56 / 2.47 |
 | The new gateway polls a member itself | `f692a0f` | Before a kill | 2.78 / 3.08 / 2.65 | 2.67 / 2.96 / 2.57 |
-ABLATION
+| A poll waits 0.7 s, not 0.3 s | `6ab96d2` | Before a pause | 3.19 / 3.60 / 3.56 | 3.19 / 3.59 / 3.33 |
+| Replace a failed holder at once, outside its region | `a49b3c5` | Before a kill | 2.64 / 2.97 / 2.62 | 2.67 / 2.96 / 2.57 |
 
+The holders' change moves only the median of those casts, by 0.01 to 0.03 s. Their clusters are not the slowest.
 The rule on contact also cut the voters who needed a second cluster, from 272 / 217 / 195 to 176 / 178 / 136.
 
 These remove a wait that one cluster in a few runs met. Each has a test, and no figure of its own:
@@ -102,14 +102,14 @@ p50 / p99 in seconds without a fault, on 40 servers with the two-phase commit.
 | --- | --- | --- | --- | --- |
 | The root's tickets come from all regions | 1.064 / 1.97 | 1.049 / 2.19 | 1.060 / 2.04 | 1.065 / 2.23 |
 | From its own region, `5921a3c`: chosen | 1.027 / 1.95 | 1.023 / 2.12 | 1.025 / 1.83 | 1.035 / 2.25 |
-| And the proposal does not wait for the reservation | 1.031 / 1.95 | | 1.021 / 1.80 | |
+| And the proposal does not wait for the reservation | 1.031 / 1.95 | 1.020 / 2.12 | 1.021 / 1.80 | 1.033 / 2.25 |
 | And holders in the three nearest regions | 1.014 / 1.85 | 1.010 / 2.06 | 1.012 / 1.85 | 1.020 / 2.17 |
 | And holders in the two nearest regions | 0.989 / 1.93 | 0.981 / 2.02 | 0.980 / 1.85 | 0.996 / 2.17 |
 
 The last three rows are each a patch on the second, and none was kept.
 
 - The reservation commits in about 0.22 s, and the median cluster waits 0.36 s for its slowest dealer. It
-  already overlaps; only clusters that are faster than the median gain. Two runs of that patch gave no result.
+  already overlaps; only clusters that are faster than the median gain.
 - Two regions would meet a p50 of 1.0 s, as in [the earlier trial](commit-latency.md). But the loss of one
   region would leave two copies of irreplaceable evidence instead of three, and the loss of two, none.
 - Three regions gain 14 ms, and every server would need the distances. Attesters that answer the leader
