@@ -3,45 +3,75 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.messages import PreVoteRequest, VoteRequest
+from ruvera.consensus.messages import PreVoteRequest, TermEcho, VoteRequest
 from ruvera.election.checkpoint import QuorumKind
 from tests.support.replicas import start_cluster
 
+DISTANT_TERM = 2**30
 
-def inflate_terms(cluster, liars, victims, duration_s):
-    """Have `liars` report a high term to `victims`, and request their votes in it."""
+
+def inflate_terms(cluster, liars, victims, duration_s, is_within_limit=False):
+    """Have `liars` claim a distant term, and request the votes of `victims` in high terms."""
     server_count = len(cluster.indexes)
-    for _ in range(2 * duration_s):
+    for _ in range(5 * duration_s):
         for victim in victims:
-            status = cluster.get_replica(victim)._view_change._policy.build_status()
+            view_change = cluster.get_replica(victim)._view_change
+            status = replace(view_change._policy.build_status(), has_leader=False)
+            limit = view_change._terms.compute_vote_limit() if is_within_limit else DISTANT_TERM
             for liar in liars:
-                status = replace(status, term=server_count * 2**20 + liar, has_leader=False)
-                cluster.deliver_message(
-                    liar, victim, PreVoteRequest(7, replace(status, lock_term=0))
-                )
-                cluster.deliver_message(
-                    liar, victim, VoteRequest(7, status, QuorumKind.MEMBERS, b"")
-                )
-        cluster.world.run_for(0.5)
+                term = limit - (limit - liar) % server_count
+                for message in (
+                    PreVoteRequest(7, replace(status, term=DISTANT_TERM, lock_term=0)),
+                    VoteRequest(7, replace(status, term=term), QuorumKind.MEMBERS, b""),
+                ):
+                    cluster.deliver_message(liar, victim, message)
+        cluster.world.run_for(0.2)
 
 
+@pytest.mark.parametrize("is_within_limit", [False, True])
 @pytest.mark.parametrize(("server_count", "victim_count"), [(5, 1), (8, 1), (9, 2)])
-def test_victim_follows_the_leader_again_while_the_requests_continue(server_count, victim_count):
+def test_victim_follows_the_leader_again_while_the_requests_continue(
+    server_count, victim_count, is_within_limit
+):
     cluster = start_cluster(server_count)
     followers = cluster.list_followers()
     liars, victims = followers[: cluster.manifest.fault_limit], followers[-victim_count:]
     cluster.world.isolate_servers(victims)
-    inflate_terms(cluster, liars, victims, duration_s=120)
+    inflate_terms(cluster, liars, victims, 60, is_within_limit)
     cluster.world.heal_partitions()
-    inflate_terms(cluster, liars, victims, duration_s=120)
+    inflate_terms(cluster, liars, victims, 30, is_within_limit)
     cluster.wait_until_converged(timeout_s=0)
 
 
-def test_honest_servers_commit_soon_after_the_requests_end():
-    cluster = start_cluster(5)
-    liar, victim = cluster.find_leader(), cluster.list_followers()[0]
-    cluster.crash_servers([liar])
-    cluster.world.isolate_servers([victim])
-    inflate_terms(cluster, [liar], [victim], duration_s=300)
-    cluster.world.heal_partitions()
-    cluster.wait_until_converged(timeout_s=20)
+@pytest.mark.parametrize("is_within_limit", [False, True])
+@pytest.mark.parametrize(("server_count", "victim_count"), [(5, 1), (5, 2), (9, 1), (9, 3)])
+def test_bare_quorum_of_honest_servers_commits_while_the_requests_continue(
+    server_count, victim_count, is_within_limit
+):
+    cluster = start_cluster(server_count)
+    servers, manifest = [cluster.find_leader(), *cluster.list_followers()], cluster.manifest
+    cluster.crash_servers(servers[: -manifest.quorum])
+    size = len(cluster.committed)
+    liars, victims = servers[: manifest.fault_limit], servers[-victim_count:]
+    inflate_terms(cluster, liars, victims, 15, is_within_limit)
+    assert len(cluster.committed) > size
+
+
+@pytest.mark.parametrize(("sender_count", "echo_count"), [(2, 0), (3, 6)])
+def test_all_servers_echo_a_term_exactly_if_an_honest_one_may_have(sender_count, echo_count):
+    cluster = start_cluster(9)
+    echoes = cluster.record_messages(TermEcho)
+    cluster.crash_servers(range(3))
+    for receiver in range(3, 9):
+        for sender in range(sender_count):
+            cluster.deliver_message(sender, receiver, TermEcho(1000))
+    assert len({sender for sender, _, _ in echoes}) == echo_count
+
+
+def test_ordinary_failover_needs_no_echo():
+    cluster = start_cluster(9)
+    echoes = cluster.record_messages(TermEcho)
+    cluster.crash_servers([cluster.find_leader()])
+    cluster.world.run_for(5)
+    cluster.commit_payloads()
+    assert not echoes

@@ -108,6 +108,12 @@ class VoteReply(Record, frozen=True, tag="ledger.vote_reply"):
     recovery_signature: Signature | None = None
 
 
+class TermEcho(Record, frozen=True, tag="ledger.term_echo"):
+    """A candidate has asked the sender, or an honest peer of it, for the distant `term`."""
+
+    term: Index
+
+
 class ViewRequest(Record, frozen=True, tag="ledger.view"):
     """Asks the leader of `term` for a heartbeat with its View."""
 

@@ -29,6 +29,7 @@ from ruvera.consensus.messages import (
     RejoinRequest,
     RelayRequest,
     Submit,
+    TermEcho,
     ViewRequest,
     VoteReply,
     VoteRequest,
@@ -91,6 +92,7 @@ class Replica:
         self._subscribe(PreVoteRequest, self._view_change.handle_pre_vote_request)
         self._subscribe(VoteRequest, self._view_change.handle_vote_request)
         self._subscribe(VoteReply, self._view_change.handle_vote_reply)
+        self._subscribe(TermEcho, self._view_change.handle_term_echo)
         self._subscribe(Submit, self._handle_submit)
         self._subscribe(IgnoredEntry, self._handle_complaint)
         self._subscribe(ViewRequest, self._handle_view_request)

@@ -1,58 +1,61 @@
-"""Bounds the effect of unproved terms.
+"""Bounds the effect of unproved terms, which have only 31 bits.
 
-A server follows no leader of an earlier term than its own. A malicious candidate that could raise
-one server's term without a bound would therefore exclude that server from every quorum.
+A server follows no leader of an earlier term than its own, so a malicious candidate must not move
+one server far ahead of the others. A large step therefore needs 2f + 1 echoes, as in Bracha's
+broadcast: f + 1 of them are honest, and make every other honest server echo too.
 """
 
 from heapq import nlargest
 
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import VoterStatus
+from ruvera.consensus.messages import TermEcho
 
 # A cycle is one term for each server.
 MAX_STEP_CYCLES = 16
-# The reports of a quorum are up to three steps old while elections fail.
-MAX_LEAD_STEPS = 6
+# Ordinary elections, a few failed ones included, need no echo.
+MAX_UNECHOED_CYCLES = 4
 
 
 class ReportedTerms:
-    """The term that each server last claimed."""
+    """The highest term that each server has entered or echoed, by its own claim."""
 
     def __init__(self, context: ReplicaContext) -> None:
         self._context = context
         self._terms = [0] * context.manifest.server_count
-        self._leaderless_terms = [0] * context.manifest.server_count
         self._max_step = MAX_STEP_CYCLES * context.manifest.server_count
 
     def record_term(self, server: int, term: int) -> None:
-        """Record that `server` claims to be in `term`."""
+        """Record the claim of `server`, and echo a distant term that an honest server claims."""
+        if term <= self._terms[server]:
+            return
         self._terms[server] = term
+        credible_term = self._find_credible_term()
+        if credible_term > max(self._terms[self._context.server_index], self.compute_vote_limit()):
+            self.echo_term(credible_term)
 
-    def record_status(self, server: int, status: VoterStatus) -> None:
-        """Record the term of `status`, which `server` has sent."""
-        self.record_term(server, status.term)
-        if not status.has_leader:
-            self._leaderless_terms[server] = status.term
+    def echo_term(self, term: int) -> None:
+        """Tell all peers that a candidate requests `term`, or as much of it as two steps allow."""
+        context, index = self._context, self._context.server_index
+        limit = self._find_credible_term() + 2 * self._max_step
+        self._terms[index] = max(self._terms[index], min(term, limit))
+        context.runtime.broadcast(context.peers, TermEcho(self._terms[index]))
 
     def choose_next_term(self) -> int:
         """Return a term of this server that exceeds the reported ones, as far as a step allows."""
         context = self._context
-        term = min(self.compute_vote_limit() - self._max_step, max(self._terms))
-        term = max(term, context.term, self._find_credible_term())
+        term = max(context.term, min(self._find_shared_term() + self._max_step, max(self._terms)))
         return term + 1 + (context.server_index - term - 1) % context.manifest.server_count
 
     def compute_vote_limit(self) -> int:
         """Return the highest term in which this server may vote."""
-        context, credible_term = self._context, self._find_credible_term()
-        # While a quorum has a leader, this does not rise on a server that is ahead of it.
-        quorum_term = max(
-            context.base.term, nlargest(context.manifest.quorum, self._leaderless_terms)[-1]
-        )
-        return min(
-            max(context.term, credible_term) + 2 * self._max_step,
-            max(credible_term, quorum_term + MAX_LEAD_STEPS * self._max_step),
-        )
+        return self._find_shared_term() + MAX_UNECHOED_CYCLES * self._context.manifest.server_count
+
+    def _find_shared_term(self) -> int:
+        return self._find_term(2 * self._context.manifest.fault_limit + 1)
 
     def _find_credible_term(self) -> int:
-        """Return a term that an honest server has reached."""
-        return nlargest(self._context.manifest.fault_limit + 1, self._terms)[-1]
+        return self._find_term(self._context.manifest.fault_limit + 1)
+
+    def _find_term(self, server_count: int) -> int:
+        """Return the highest term that a certificate proves, or that `server_count` claim."""
+        return max(self._context.base.term, nlargest(server_count, self._terms)[-1])

@@ -10,6 +10,7 @@ from ruvera.consensus.campaign import Campaign, Mandate
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import (
     PreVoteRequest,
+    TermEcho,
     VoteReply,
     VoteRequest,
     VoterStatus,
@@ -53,6 +54,8 @@ class ViewChange:
         self._campaign: Campaign | None = None
         self._next_campaign_s: float | None = None
         self._deferred_until_s = 0.0
+        # For each candidate: its request whose term lacks echoes, and the time of its arrival.
+        self._pending_requests: dict[int, tuple[VoteRequest, float]] = {}
         # For each peer: the earliest next election on its demand, and the interval after that.
         self._reelection_limits_s: dict[int, tuple[float, float]] = {}
         # What has been tried since the last leader that obtained a checkpoint.
@@ -125,7 +128,7 @@ class ViewChange:
     def handle_pre_vote_request(self, sender: int, request: PreVoteRequest) -> None:
         """Report this server's status, and defer to a better candidate."""
         context = self._context
-        self._terms.record_status(sender, request.status)
+        self._terms.record_term(sender, request.status.term)
         if sender == context.term_owner and request.status.term >= context.term:
             context.has_leader = False  # The leader stepped down or restarted.
         reply = VoteReply(request.request_id, self._policy.build_status())
@@ -136,7 +139,27 @@ class ViewChange:
             self._deferred_until_s = self._compute_next_turn_s()
 
     def handle_vote_request(self, sender: int, request: VoteRequest) -> None:
-        """Vote if possible. Only a candidate's first attempt postpones this server's own."""
+        """Vote if possible, at once or when enough servers have echoed the term."""
+        if self._policy.admit_request(sender, request):
+            self._pending_requests[sender] = request, self._context.clock.get_time_s()
+            self._answer_requests()
+
+    def handle_term_echo(self, sender: int, echo: TermEcho) -> None:
+        """Count `echo`, and answer the requests that waited for it."""
+        self._terms.record_term(sender, echo.term)
+        self._answer_requests()
+
+    def _answer_requests(self) -> None:
+        now_s = self._context.clock.get_time_s()
+        for sender, (request, received_at_s) in list(self._pending_requests.items()):
+            if now_s - received_at_s >= VOTE_TIMEOUT_S:
+                del self._pending_requests[sender]
+            elif request.status.term <= self._terms.compute_vote_limit():
+                del self._pending_requests[sender]
+                self._grant_vote(sender, request)
+
+    def _grant_vote(self, sender: int, request: VoteRequest) -> None:
+        """Only a candidate's first attempt postpones this server's own."""
         if self._policy.grant_vote(sender, request) and sender not in self._supported_candidates:
             self._supported_candidates.add(sender)
             self._next_campaign_s = self._compute_next_turn_s()
@@ -147,7 +170,7 @@ class ViewChange:
         has_leader = self._policy.has_recent_leader()
         if campaign is None or reply.request_id != campaign.request_id or has_leader:
             return
-        self._terms.record_status(sender, reply.status)
+        self._terms.record_term(sender, reply.status.term)
         status = self._demote_superseded(sender, reply.status, campaign.status)
         campaign.add_reply(context.manifest, sender, replace(reply, status=status))
         if len(campaign.replies) < context.manifest.quorum:

@@ -65,15 +65,19 @@ class VotePolicy:
         oldest_s = self._context.clock.get_time_s() - (VOTE_BURST_COUNT - 1) * interval_s
         self._next_vote_s[candidate] = max(self._next_vote_s[candidate], oldest_s) + interval_s
 
-    def grant_vote(self, sender: int, request: VoteRequest) -> bool:
-        """Return whether `sender` gets this server's vote, which is sent once it is durable."""
-        context, term = self._context, request.status.term
-        if not self._may_vote(sender, request):
+    def admit_request(self, sender: int, request: VoteRequest) -> bool:
+        """Return whether `request` may get a vote, and echo its term if that is distant."""
+        if not self._may_vote(sender, request) or not self.has_vote_budget(sender):
             return False
         self.use_vote_budget(sender)
-        # A term that is too far ahead is approached in steps, since its candidate may be honest.
-        if term > (limit := self._terms.compute_vote_limit()):
-            context.enter_term(limit)
+        if request.status.term > self._terms.compute_vote_limit():
+            self._terms.echo_term(request.status.term)
+        return True
+
+    def grant_vote(self, sender: int, request: VoteRequest) -> bool:
+        """Return whether the admitted `request` gets a vote, which is sent once it is durable."""
+        context, term = self._context, request.status.term
+        if not self._may_vote(sender, request):
             return False
         if (vote := context.cast_vote(term, request.kind)) is None:
             return False
@@ -103,5 +107,4 @@ class VotePolicy:
             and (not own.has_leader or sender == context.term_owner)
             and not context.log.is_backlogged
             and not context.suspicions.is_banned(sender)
-            and self.has_vote_budget(sender)
         )
