@@ -112,7 +112,9 @@ SCENARIOS = {
 def test_claims_hold_under_random_attacks(seed):
     with random_attacks.create_election(seed) as election:
         random_attacks.run_election(election)
-        assert election.fault_names and election.get_state().counts
+        assert election.fault_names
+        # After it has checked the result, a run may lose the disks that hold it.
+        assert election.get_state().counts or "lose_disks" in election.fault_names
 
 
 @pytest.mark.parametrize("name", PLANTED_TRUST_BUGS)
@@ -133,8 +135,13 @@ def test_every_message_and_entry_type_is_forged():
         forged_tags = {item.__struct_config__.tag for item in forged_types}
         assert forged_tags >= election.world.hosts[2].runtime._handlers.keys()
         assert forged_types.issuperset(get_args(Entry))
-        rejected_types = {type(item[1]) for item in election.ledger.entries if item[2].rejection}
-        assert rejected_types >= set(get_args(Version3Entry))
+
+        def has_rejected_every_type():
+            rejected = {type(item[1]) for item in election.ledger.entries if item[2].rejection}
+            return rejected >= set(get_args(Version3Entry))
+
+        # Only a replay, which is chosen at random, gets a subtotal past an honest leader.
+        election.wait_until(has_rejected_every_type, 60, "a rejected entry of every type")
 
 
 def test_split_after_the_result_stops_no_server_and_changes_no_result():

@@ -1,0 +1,120 @@
+# Reviews of release 0.4.0
+
+## First review
+
+The reviewer, a model, wrote none of the code, so this is no expert audit. It read the callers of
+`consensus/safety.py`, the ledger rules, the close, the gateway, both devices and the new proofs, and scripted each
+suspicion in the simulation. It found no fork, wrong count or second total. It found seven faults, of which two remain.
+
+| | Fault | Claim | Test that failed before |
+| --- | --- | --- | --- |
+| 1 | A leader commits an entry of up to 8 MiB | The result is obtainable; P4, P8 | `test_entry_over_the_size_limit_is_not_fetched`, `test_malformed_round_of_the_leader_is_dropped` |
+| 2 | One proof halts every recovered server | The result is obtainable | `test_dropped_commit_of_a_later_term_does_not_halt_the_recovered_servers` |
+| 3 | One candidate excludes an honest server | The result is obtainable | `tests/consensus/test_term_inflation.py` |
+| 4 | Honest gateways refuse codes that a recovery dropped | No wrong outcome | `test_code_whose_grant_may_be_dropped_is_not_refused_before_the_officer_resumes` |
+| 5 | A refusal from before the deal confirms a later lie | No wrong outcome | `test_refusal_from_before_the_deal_does_not_confirm_a_later_one`, and a vector for the page |
+| 6 | The officer's confirmation fits a repeated recovery | Voting waits for the officer | Open, and in the threat model |
+| 7 | Terms can run out | The result is obtainable | Open, and in the threat model |
+
+### 1. Entry size
+
+Only submissions were limited to 256 KiB. A round could hold one entry of 1 MiB. A leader could also sign a root over
+an entry that followers then fetched, where the only limit was the peer frame of 8 MiB. The tests show that followers
+appended such entries. The consequences are by reading:
+
+- A `cluster_aborted` with a valid dissolve proof is accepted whatever its `statements` hold. At 1 MiB, its `Excluded` frame
+  exceeds a device's limit. A device resolves its seat first, so it could never vote again.
+- A record line has at most 4 MiB, so `ruvera verify` would fail for good.
+- A fetch reply with such an entry can exceed the frame, so no empty disk could catch up.
+
+Followers now check each payload, in rounds and in fetched slices.
+
+### 2. Halting
+
+A server halted on any valid commit of a later term that contradicted its own. **The design assumed that a recovery has
+the latest term.** After a restore from backups it has not: the lost disks were in term 105, and the recovery chose a lower one.
+A malicious server that kept its data could stop every honest one with one message each, and again after each restart.
+
+`f + 1` proofs would not do, because honest servers that return with the dropped branch also prove it. Those and the malicious
+ones are fewer than `Q`, so a server now halts on the proofs of `Q` servers. If malicious servers withhold theirs, a server
+on a dropped branch stays blocked instead of halting.
+
+### 3. Term inflation
+
+A voter approached a distant term in steps of 32 cycles from its own term. A liar that asked only one leaderless server
+kept it ahead of the leader, which caught up by 16 cycles every 256 s. After ten minutes of this the liar crashed:
+
+| Servers | Victim's term | Others' term | Until every honest server was live |
+| --- | --- | --- | --- |
+| 5 | 41,921 | 851 | 433 s, without any commit |
+| 8 | 67,073 | 1,361 | Over 900 s; about 36 hours by the rate above |
+
+If the liar of five servers stayed and withheld its signatures, nothing committed in 900 s.
+
+We then timed the first commit of a bare quorum of honest servers, at 5, 8 and 9 servers, while the liars keep asking:
+
+| Option | Result |
+| --- | --- |
+| At most 32 cycles beyond the term of `Q` leaderless servers | 4 s to over 300 s. Seed 46 of the malicious simulation never committed, because the servers' reports differed by more than the window. |
+| The same with 96 cycles (3472d0e) | Passes that seed, and ends the exclusion. Still 12 s to over 300 s. |
+| Exponential backoff for each candidate | Not built. A liar has a budget at every voter, and an honest candidate spends its own at all of them. |
+| Signed pre-votes as a transferable proof of a term | Not built. The proof must be stored, and the term chosen before the pre-vote. |
+| **A distant term needs `2f + 1` echoes** | 1 to 26 s in 80 runs. An ordinary failover sends no echo. |
+
+**Wrong guess.** We expected a bound on the lead to suffice. But the liar refills any window as soon as it moves, and a voter
+cannot tell that from an honest server that is ahead. Echoes remove the cause: what moves one honest server far moves all.
+The first version let a candidate start from the term of `f + 1` claims. The liars and its own echo were those, so it ran ahead
+alone and blocked nine servers. It now starts from `2f + 1`.
+
+### 4 and 5. Refusals
+
+A read barrier proves that no commit is unknown, but the officer restores dropped amendments later. Honest gateways told the holder of a
+reissued code that it was wrong. They now send the device on while a recovery awaits the officer.
+
+A device needs `f + 1` refusals, and kept them across its deal. One honest `wrong_code` from before the grant and `f` lies then made
+"not saved" for a ballot that could be counted. Both devices now forget refusals when they deal.
+
+### 6. Repeated recovery
+
+The officer signs the term and index of the `recovered` entry. Three recoveries from one set of backups all had term 8 and
+index 10, so the first confirmation fits each. It names too few amendments if more followed it.
+
+Binding it to the `rejoined` entries is not enough, since a leader can replay those and the confirmation before the new ones. The
+fix is a fresh nonce in each consent, which its signer checks and the officer signs. That changes an entry that release 0.3.0 also reads.
+
+### 7. Term exhaustion
+
+This is computed. Each of `f` candidates gets a vote every `2.4 f` s, which advances by up to 32 cycles. At 200 servers that
+is 2,667 terms a second, so 31 bits last 9.3 days; at 8 servers, 233 days. It needs a visible view change every 2.4 s.
+Terms of 53 bits would end it, but change the checkpoint on both devices.
+
+### Tried without success
+
+By reading, unless a result is given.
+
+| Attempt | Why it fails |
+| --- | --- |
+| A signature or vote before its term, lock or entries are durable | They share one atomic write, and the message waits for it. |
+| Verdicts from another prefix, or a fetch that makes an honest leader suspect | Both proofs must connect to the server's own tree. |
+| `is_vouched` for an inadmissible entry, by `f` servers | The leader may not endorse, so one of the `f + 1` is honest. Admissibility reads no state. |
+| A read barrier that misses a commit | One honest lock of any `Q` is at least that commit. |
+| `SupersededError` from a replayed `rejoined` | It must name this process's nonce, which no earlier process knows. |
+| The dropped branch as a base after a recovery | Members have committed the recovery, and their nonces are not in that base. A server with an empty disk can be led onto it, and must then be emptied again. |
+| Old rules under a version 3 manifest | Entries, certificates, evidence and proofs are all refused by version. A version 1 `term_started` does satisfy consensus while the state machine rejects it. That only leaves the right to reassign with the previous leader. |
+| Two closing roots, or a share for another sum | `Q` signers with one root each; the root covers the key and the ciphertexts. |
+| An attestation under another key or code | `prefix_digest` is fixed at the opening, and reserved keys cannot change. |
+| An entry that Python accepts and the page cannot decode | Unknown fields are refused, and the page ignores the unsigned `wall_time_s`. |
+| `closed` for a seated voter, from an honest gateway | It is sent only for a voter whom no cluster reserves. |
+
+### The new cryptography
+
+- **Soundness.** Two accepted transcripts with different challenges differ in one branch's challenge, since the two XOR to it.
+  `expand_challenge` is injective, because its scalar is a cube root of 1, so that branch yields the opening. One challenge
+  for all bits loses nothing. Proofs for 2, for -1, and for two ones failed. So did all 2,048 single-bit changes of one proof, and every other
+  length. No proof has the length of a version 1 proof.
+- **Zero knowledge.** For either vote, the branch challenge and both responses are uniform. In 1,500 proofs for each vote, the largest difference
+  over 768 bits was 3.4 standard deviations, as chance predicts. The order of the prover's operations does depend on the vote.
+- **Binding.** The challenge hashes the key, the statement and a context with the manifest, the voter and the attempt's key.
+- **16-byte digests.** A false "saved" needs a second preimage of one of the device's own commitments. A collision needs the choice of both
+  inputs, which only a holder of the code, or the registrar, has. The roll's size and hash size come from the manifest, so a proof's shape is fixed.
+- **The pinned key** is verified when the page is built, and adds no trusted party. Under a wrong key, no server accepts a ballot.
