@@ -30,7 +30,7 @@ from ruvera.serialization import Record, encode
 from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
 from tests.simulation.device_socket import DeviceSocket, Frame
-from tests.simulation.election import SimulatedDevice
+from tests.simulation.election import SimulatedDevice, step_wall_clocks
 from tests.simulation.world import START_WALL_TIME_S, Conditions, Host, World
 from tests.support.closing import MemoryClosingStore
 from tests.support.elections import create_test_election
@@ -213,7 +213,7 @@ class Replay(World[TallyNode]):
 
     def verify_count(self, devices: list[TimedDevice]) -> None:
         """Close the election, and compare every server's result with the counted choices."""
-        self.wall_time_origin_s += VOTING_PERIOD_S - self.now_s
+        step_wall_clocks(self, VOTING_PERIOD_S - self.now_s)
         self.run_until(lambda: all(context.state.counts for context in self.contexts), 5 * GRACE_S)
         self.run_until(lambda: all(device.finish_s for device in devices), CAST_TIMEOUT_S, 1)
         subtotals = [item.subtotal for item in self.entries if isinstance(item, SubtotalCommitted)]

@@ -81,6 +81,17 @@ def _create_configuration(
     )
 
 
+def step_wall_clocks(world: World[TallyNode], step_s: float) -> None:
+    """Move every wall clock forward by `step_s`, as if that time had passed."""
+    world.wall_time_origin_s += step_s
+    # A server reads one peer's clock a second, so its earlier readings need the same step.
+    for time in (host.program.clock._time for host in world.hosts if host.program):
+        for server, readings in time._readings.items():
+            for _ in range(len(readings)):
+                item = readings.popleft()
+                time._record_reading(server, item._replace(wall_time_s=item.wall_time_s + step_s))
+
+
 class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     """Starts initialized servers. The monitors check every event until the context exits."""
 
@@ -234,16 +245,8 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     def schedule_close(self, delay_s: float = 0) -> None:
         """Step every wall clock forward, so that the voting period ends in `delay_s`."""
         step_s = self.close_s - self.world.now_s - delay_s
-        self.world.wall_time_origin_s += step_s
+        step_wall_clocks(self.world, step_s)
         self.close_s -= step_s
-        # A server reads one peer's clock a second, so its earlier readings need the same step.
-        for time in (host.program.clock._time for host in self.world.hosts if host.program):
-            for server, readings in time._readings.items():
-                for _ in range(len(readings)):
-                    item = readings.popleft()
-                    time._record_reading(
-                        server, item._replace(wall_time_s=item.wall_time_s + step_s)
-                    )
 
     def wait_until(self, predicate: Callable[[], object], timeout_s: float, goal: str) -> None:
         """Run until `predicate()` is true, or report that `goal` was not reached."""
