@@ -59,12 +59,13 @@ We then timed the first commit of a bare quorum of honest servers, at 5, 8 and 9
 | The same with 96 cycles (3472d0e) | Passes that seed, and ends the exclusion. Still 12 s to over 300 s. |
 | Exponential backoff for each candidate | Not built. A liar has a budget at every voter, and an honest candidate spends its own at all of them. |
 | Signed pre-votes as a transferable proof of a term | Not built. The proof must be stored, and the term chosen before the pre-vote. |
-| **A distant term needs `2f + 1` echoes** | 1 to 26 s in 80 runs. An ordinary failover sends no echo. |
+| **A distant term needs `2f + 1` echoes** | 1 to 14 s in 80 runs. An ordinary failover sends no echo. |
 
 **Wrong guess.** We expected a bound on the lead to suffice. But the liar refills any window as soon as it moves, and a voter
 cannot tell that from an honest server that is ahead. Echoes remove the cause: what moves one honest server far moves all.
 The first version let a candidate start from the term of `f + 1` claims. The liars and its own echo were those, so it ran ahead
-alone and blocked nine servers. It now starts from `2f + 1`.
+alone and blocked nine servers. It now starts from `2f + 1`. It also let a liar take one step with each server in turn, which would
+have used up the terms `n` times faster. A step now starts from a term that has been credible for 2.4 s.
 
 ### 4 and 5. Refusals
 
@@ -85,7 +86,8 @@ fix is a fresh nonce in each consent, which its signer checks and the officer si
 ### 7. Term exhaustion
 
 This is computed. Each of `f` candidates gets a vote every `2.4 f` s, which advances by up to 32 cycles. At 200 servers that
-is 2,667 terms a second, so 31 bits last 9.3 days; at 8 servers, 233 days. It needs a visible view change every 2.4 s.
+is 2,667 terms a second, so 31 bits last 9.3 days; at 8 servers, 233 days. A malicious leader can
+do so through echoes alone, without a view change.
 Terms of 53 bits would end it, but change the checkpoint on both devices.
 
 ### Tried without success

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.consensus.messages import PreVoteRequest, TermEcho, VoteRequest
+from ruvera.consensus.terms import ECHO_DELAY_S, MAX_STEP_CYCLES
 from ruvera.election.checkpoint import QuorumKind
 from tests.support.replicas import start_cluster
 
@@ -13,7 +14,7 @@ DISTANT_TERM = 2**30
 def inflate_terms(cluster, liars, victims, duration_s, is_within_limit=False):
     """Have `liars` claim a distant term, and request the votes of `victims` in high terms."""
     server_count = len(cluster.indexes)
-    for _ in range(5 * duration_s):
+    for _ in range(round(5 * duration_s)):
         for victim in victims:
             view_change = cluster.get_replica(victim)._view_change
             status = replace(view_change._policy.build_status(), has_leader=False)
@@ -75,3 +76,14 @@ def test_ordinary_failover_needs_no_echo():
     cluster.world.run_for(5)
     cluster.commit_payloads()
     assert not echoes
+
+
+def test_asking_each_server_in_turn_uses_up_terms_no_faster():
+    cluster = start_cluster(8)
+    liar, echoes = cluster.find_leader(), cluster.record_messages(TermEcho)
+    start_s = cluster.world.now_s
+    for victim in cluster.list_followers() * 15:
+        cluster.deliver_message(liar, victim, TermEcho(DISTANT_TERM))
+        inflate_terms(cluster, [liar], [victim], 0.2)
+    step_count = 1 + (cluster.world.now_s - start_s) / ECHO_DELAY_S
+    assert 0 < max(echo.term for _, _, echo in echoes) <= step_count * 2 * MAX_STEP_CYCLES * 8
