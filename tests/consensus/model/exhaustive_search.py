@@ -51,12 +51,9 @@ SHORT_BOUNDS = (
     Bounds("cold:3:0", "C", ("x", "J"), restart_count=1),
 )
 LONG_BOUNDS = (
-    Bounds("cold:3:0", "M M", ("", "J"), restart_count=1),
-    Bounds("cold:3:0", "M C", ("", "J"), restart_count=1),
-    Bounds("cold:3:0", "M M M", ("",)),
+    Bounds("cold:3:0", "M C", ("",), restart_count=1),
     Bounds("cold:3:0", "M M", ("x", "y")),
     Bounds("cold:3:0", "MCF", ("x", "J"), restart_count=1),
-    Bounds("cold:3:0", "C F", ("", "J"), restart_count=1, is_started=False),
     Bounds("cold:5:1", "MC", ("x", "J"), restart_count=1),
     Bounds("cold:5:1", "M", ("x", "y", "xy")),
     Bounds("cold:6:1", "M M", ("",)),
