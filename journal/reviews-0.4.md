@@ -14,7 +14,7 @@ suspicion in the simulation. It found no fork, wrong count or second total. It f
 | 4 | Honest gateways refuse codes that a recovery dropped | No wrong outcome | `test_code_whose_grant_may_be_dropped_is_not_refused_before_the_officer_resumes` |
 | 5 | A refusal from before the deal confirms a later lie | No wrong outcome | `test_refusal_from_before_the_deal_does_not_confirm_a_later_one`, and a vector for the page |
 | 6 | The officer's confirmation fits a repeated recovery | Voting waits for the officer | Open, and in the threat model |
-| 7 | Terms can run out | The result is obtainable | Open, and in the threat model |
+| 7 | Terms can run out | The result is obtainable | `test_terms_have_53_bits`, and a vector for the page |
 
 ### 1. Entry size
 
@@ -88,7 +88,8 @@ fix is a fresh nonce in each consent, which its signer checks and the officer si
 This is computed. Each of `f` candidates gets a vote every `2.4 f` s, which advances by up to 32 cycles. At 200 servers that
 is 2,667 terms a second, so 31 bits last 9.3 days; at 8 servers, 233 days. A malicious leader can
 do so through echoes alone, without a view change.
-Terms of 53 bits would end it, but change the checkpoint on both devices.
+Terms now have 53 bits, which last 107,000 years at that rate. No encoding changed: MessagePack and JSON integers have
+no fixed width, and hashes already used 8 bytes.
 
 ### Tried without success
 

@@ -11,6 +11,8 @@ T = TypeVar("T")
 Bytes32 = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
 Index = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+# Malicious candidates can advance the term by thousands a second. JavaScript is exact below 2**53.
+Term = Annotated[int, msgspec.Meta(ge=0, lt=2**53)]
 
 
 class Record(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):

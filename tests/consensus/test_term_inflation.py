@@ -87,3 +87,15 @@ def test_asking_each_server_in_turn_uses_up_terms_no_faster():
         inflate_terms(cluster, [liar], [victim], 0.2)
     step_count = 1 + (cluster.world.now_s - start_s) / ECHO_DELAY_S
     assert 0 < max(echo.term for _, _, echo in echoes) <= step_count * 2 * MAX_STEP_CYCLES * 8
+
+
+def test_terms_have_53_bits():
+    cluster, high_term = start_cluster(5), 2**53 - 1000
+    for index in cluster.indexes:
+        cluster.get_context(index).enter_term(high_term)
+    cluster.world.run_for(20)
+    cluster.commit_payloads()
+    cluster.restart_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=20)
+    context = cluster.get_context(0)
+    assert context.log.get_end().term == context.log.checkpoint.term > high_term

@@ -32,7 +32,7 @@ from ruvera.page.site import pin_manifest
 from ruvera.protocol.shares import encode_openings
 from tests.page.device_vectors import generate_device_vectors
 from tests.support.clusters import create_open_ledger, create_receipt
-from tests.support.ledgers import LedgerBuilder, sign_as_servers
+from tests.support.ledgers import LedgerBuilder, sign_as_servers, sign_checkpoint
 
 VECTORS_PATH = Path(__file__).with_name("vectors.json")
 
@@ -144,8 +144,12 @@ def generate_receipt_vectors(ledger: LedgerBuilder) -> list[dict]:
     def replace_checkpoint(**changes) -> Receipt:
         return replace_entry(checkpoint=replace(receipt.entry.checkpoint, **changes))
 
-    cases = {
-        "valid": receipt,
+    def sign_in_term(term: int) -> Receipt:
+        size, root = receipt.entry.checkpoint.size, receipt.entry.checkpoint.root
+        return replace_entry(checkpoint=sign_checkpoint(ledger.election, term, size, root))
+
+    valid_cases = {"valid": receipt, "highest term": sign_in_term(2**53 - 1)}
+    cases = valid_cases | {
         "unknown version": replace(receipt, version=3),
         "another election": replace(receipt, manifest_digest=bytes(32)),
         "voter outside the subtotal": replace(receipt, voter_index=10),
@@ -163,7 +167,7 @@ def generate_receipt_vectors(ledger: LedgerBuilder) -> list[dict]:
         "unknown server": replace_checkpoint(signatures=signatures + b"\x00\x03" + bytes(64)),
     }
     return [
-        {"name": name, "file": encode_receipt(case).decode(), "isValid": case is receipt}
+        {"name": name, "file": encode_receipt(case).decode(), "isValid": name in valid_cases}
         for name, case in cases.items()
     ]
 

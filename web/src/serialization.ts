@@ -11,6 +11,7 @@ export const Bytes = z.custom<Uint8Array>((value) => value instanceof Uint8Array
 export const Bytes32 = Bytes.check(z.length(32));
 export const Signature = Bytes.check(z.length(64));
 export const Index = z.int().check(z.gte(0), z.lt(2 ** 31));
+export const Term = z.int().check(z.gte(0), z.lt(2 ** 53));
 export const Base64Bytes = z.codec(z.base64(), Bytes, {
   decode: (text) => base64.decode(text),
   encode: (data) => base64.encode(data),

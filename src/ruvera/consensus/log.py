@@ -63,7 +63,7 @@ class StateMachine(Protocol):
 
 
 class Log:
-    """Holds 68 bytes of memory for each entry, and the most recent records."""
+    """Holds 72 bytes of memory for each entry, and the most recent records."""
 
     def __init__(self, manifest: Manifest, store: LedgerStore, machine: StateMachine) -> None:
         self.checkpoint: Checkpoint | None = None
@@ -75,7 +75,7 @@ class Log:
         self._stored_lock = store.read_lock() or StoredLock(FIRST_LOCK)
         self._machine = machine
         self._saved_checkpoint: Checkpoint | None = None
-        self._terms = array("I")
+        self._terms = array("Q")
         self._cache: deque[LogRecord] = deque()
         self._unsynced_count = 0
         self._stored_checkpoint_sizes: list[int] = []

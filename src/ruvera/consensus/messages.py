@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from ruvera.election.checkpoint import Checkpoint, QuorumKind
-from ruvera.serialization import Bytes32, Index, Record, Signature
+from ruvera.serialization import Bytes32, Index, Record, Signature, Term
 
 NONCE_SIZE = 16
 MAC_SIZE = 16
@@ -16,7 +16,7 @@ Nonce = Annotated[bytes, Meta(max_length=NONCE_SIZE)]
 class LogRecord(Record, frozen=True):
     """One entry of the log, as stored and as sent during catch-up."""
 
-    term: Index
+    term: Term
     payload: bytes
     verdict: bytes
 
@@ -24,7 +24,7 @@ class LogRecord(Record, frozen=True):
 class Lock(Record, frozen=True):
     """The first `size` entries of a log, which `certificate` proves to be prepared in `term`."""
 
-    term: Index
+    term: Term
     size: Index
     root: Bytes32
     certificate: Checkpoint | None
@@ -40,7 +40,7 @@ class Vote(Record, frozen=True):
 
     server: Index
     nonce: Nonce
-    lock_term: Index
+    lock_term: Term
     lock_size: Index
     has_data: bool
     signature: bytes = b""
@@ -54,7 +54,7 @@ class Vote(Record, frozen=True):
 class View(Record, frozen=True):
     """The votes that elected the leader of `term`, and the log that it extends."""
 
-    term: Index
+    term: Term
     kind: QuorumKind
     base: Lock
     votes: tuple[Vote, ...]
@@ -63,8 +63,8 @@ class View(Record, frozen=True):
 class VoterStatus(Record, frozen=True):
     """What a candidate must know of a server to count it toward a quorum."""
 
-    term: Index
-    lock_term: Index
+    term: Term
+    lock_term: Term
     lock_size: Index
     nonce: Nonce
     is_member: bool
@@ -111,13 +111,13 @@ class VoteReply(Record, frozen=True, tag="ledger.vote_reply"):
 class TermEcho(Record, frozen=True, tag="ledger.term_echo"):
     """A candidate has asked the sender, or an honest peer of it, for the distant `term`."""
 
-    term: Index
+    term: Term
 
 
 class ViewRequest(Record, frozen=True, tag="ledger.view"):
     """Asks the leader of `term` for a heartbeat with its View."""
 
-    term: Index
+    term: Term
 
 
 class Submit(Record, frozen=True, tag="ledger.submit"):
@@ -148,7 +148,7 @@ class Append(Record, frozen=True, tag="ledger.append"):
     only together with a later one.
     """
 
-    term: Index
+    term: Term
     sent_at_s: float
     previous_size: Annotated[int, Meta(ge=0, lt=2**30)]  # So that `size` is an Index too.
     previous_root: Bytes32
@@ -207,7 +207,7 @@ class AcknowledgementBatch(Record, frozen=True, tag="ledger.acknowledge"):
     Without `items`, it tells the leader of an earlier term that the sender cannot follow it.
     """
 
-    term: Index
+    term: Term
     items: tuple[Acknowledgement, ...]
     payloads: tuple[bytes, ...] = ()
 

@@ -9,7 +9,7 @@ from math import inf
 
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Nonce
-from ruvera.serialization import Index, Record
+from ruvera.serialization import Index, Record, Term
 
 # All callers of one interval share a barrier, which costs two messages for each server.
 BARRIER_INTERVAL_S = 1.0
@@ -28,7 +28,7 @@ class BarrierReply(Record, frozen=True, tag="ledger.barrier_reply"):
 
     request_id: int
     nonce: Nonce
-    term: Index
+    term: Term
     size: Index
 
 

@@ -11,7 +11,7 @@ from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, VerificationError
 from ruvera.runtime import DeleteRange, Put, Storage, Table
-from ruvera.serialization import Bytes32, Decoder, Index, Record, encode
+from ruvera.serialization import Bytes32, Decoder, Record, Term, encode
 
 T = TypeVar("T")
 
@@ -31,7 +31,7 @@ class Metadata(Record, frozen=True):
     """
 
     manifest_digest: Bytes32
-    term: Index
+    term: Term
     has_data: bool
     has_recovery_consent: bool = False
 

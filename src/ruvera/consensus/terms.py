@@ -1,4 +1,4 @@
-"""Bounds the effect of unproved terms, which have only 31 bits.
+"""Bounds the effect of unproved terms, so that their 53 bits last for over 100,000 years.
 
 A server follows no leader of an earlier term than its own, so a malicious candidate must not move
 one server far ahead of the others. A large step therefore needs 2f + 1 echoes, as in Bracha's

@@ -11,7 +11,7 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import PUBLIC_KEY_SIZE, SigningKey, verify_signature
 from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
 from ruvera.errors import VerificationError
-from ruvera.serialization import Index, Record, Signature, encode
+from ruvera.serialization import Index, Record, Signature, Term, encode
 
 # 3000-01-01, which every date library can format.
 MAX_CLOSES_AT_S = 32_503_680_000
@@ -58,7 +58,7 @@ class Amended(Record, frozen=True, tag="amended"):
 class VotingResumed(Record, frozen=True, tag="voting_resumed"):
     """The officer's statement that, after one recovery, `amendment_count` amendments are all."""
 
-    recovery_term: Index
+    recovery_term: Term
     recovery_index: Index
     amendment_count: Index
     signature: Signature

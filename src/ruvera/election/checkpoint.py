@@ -10,7 +10,7 @@ from ruvera.crypto.merkle import hash_leaf
 from ruvera.crypto.signing import VerifyingKey
 from ruvera.election.manifest import MAX_SERVER_COUNT, Manifest
 from ruvera.errors import VerificationError
-from ruvera.serialization import Bytes32, Index, Record, Signature
+from ruvera.serialization import Bytes32, Index, Record, Signature, Term
 
 _PACKED_SIGNATURE = struct.Struct(">H64s")
 _decode_server_key = lru_cache(maxsize=MAX_SERVER_COUNT)(VerifyingKey)
@@ -40,7 +40,7 @@ class Checkpoint(Record, frozen=True, array_like=False, omit_defaults=True):
     as written up to release 0.3.0.
     """
 
-    term: Index
+    term: Term
     size: Index
     root: Bytes32
     signatures: bytes

@@ -12,7 +12,7 @@ from ruvera.election.checkpoint import ServerSignature, verify_server_signature
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT, DissolveProof
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
-from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, encode
+from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, Term, encode
 
 ENTRY_VERSION = 3
 # The entries of consensus keep this version under every manifest.
@@ -26,7 +26,7 @@ Statements = tuple[ServerSignature, ...]
 class TermStarted(Record, frozen=True, tag="term_started"):
     """The first entry of each leader."""
 
-    term: Index
+    term: Term
     leader: Index
 
 
@@ -42,7 +42,7 @@ class Rejoined(Record, frozen=True, tag="rejoined"):
 class Recovered(Record, frozen=True, tag="recovered"):
     """A quorum's operators resumed the ledger in `term`. `index` is this entry's own."""
 
-    term: Index
+    term: Term
     index: Index
     statements: Statements
 

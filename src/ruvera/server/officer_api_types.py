@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
-from ruvera.serialization import Index
+from ruvera.serialization import Index, Term
 
 # One page takes a few milliseconds of the event loop.
 VOTERS_PER_PAGE = 32_768
@@ -21,7 +21,7 @@ class AmendmentPage(Struct, frozen=True):
 class AwaitedRecovery(Struct, frozen=True):
     """GET /v1/recovery: the recovery that awaits the officer. Both fields are None if none does."""
 
-    term: Index | None = None
+    term: Term | None = None
     index: Index | None = None
 
 

@@ -8,7 +8,7 @@ import { hashFields } from "../crypto/hashing.ts";
 import { hashLeaf, verifyInclusion } from "../crypto/merkle.ts";
 import { verifySignature } from "../crypto/signing.ts";
 import { VerificationError } from "../errors.ts";
-import { Base64Bytes, Bytes, type BytesSchema, Index } from "../serialization.ts";
+import { Base64Bytes, Bytes, type BytesSchema, Index, Term } from "../serialization.ts";
 import { decodeEntry, decodeVerdict, type Entry } from "./entries.ts";
 import type { Manifest } from "./manifest.ts";
 
@@ -18,7 +18,7 @@ const FIRST_TWO_PHASE_MANIFEST_VERSION = 3;
 
 export function defineProvenEntry(bytes: BytesSchema) {
   const checkpoint = z.strictObject({
-    term: Index,
+    term: Term,
     size: Index,
     root: bytes,
     signatures: bytes,
