@@ -22,6 +22,21 @@ compare equal seeds only.
 
 ## Result
 
+The command above at `529502e`: p99 in seconds, one seed, 4,555 measured voters a run. Every count was exact,
+each of them got a receipt, and nobody was exposed.
+
+| Fault | Leader lost | Casts before it | Target | Casts during it | Target |
+| --- | --- | --- | --- | --- | --- |
+| Kill | No | 2.93 | 3.5 | 2.07 | 2.5 |
+| Kill | Yes | 4.76 | 4.5 | 2.12 | 2.5 |
+| Pause | No | 3.58 | 3.5 | 2.58 | 2.5 |
+| Pause | Yes | 5.38 | 4.5 | 2.96 | 2.5 |
+| Cut | No | 3.53 | 4.0 | 2.15 | 2.5 |
+| Cut | Yes | 4.65 | 5.0 | 2.56 | 2.5 |
+
+The first attempt at these runs never closed its election. The benchmark steps every clock by a day, and 200
+servers need up to 800 s to believe that. It now steps their recorded readings too.
+
 The short driver's p99 for seeds 1 / 2, in seconds. The second figures include the
 gateway's and the client's changes, and the two-phase commit.
 
@@ -40,8 +55,8 @@ time, this shows only that no timeout stands in the way.
 
 The floor of a killed cluster is about 2.6 s: 0.3 s to detect, 0.25 s to commit the successor, 0.15 s to
 dissolve, 0.25 s to commit that, and 1.1 s for a new cluster, after about 0.5 s in the first. In a
-pause, a device needs 0.7 s and three round trips to reach another gateway. That sets the figures
-above the targets: the device at p99 has a round trip of 0.3 to 0.5 s.
+pause, a device needs 0.7 s and three round trips to reach another gateway. That is the likely cause of a
+pause's misses: the devices near p99 have round trips of 0.2 to 0.4 s.
 
 ## Each change by itself
 
