@@ -34,6 +34,10 @@ each of them got a receipt, and nobody was exposed.
 | Cut | No | 3.53 | 4.0 | 2.15 | 2.5 |
 | Cut | Yes | 4.65 | 5.0 | 2.56 | 2.5 |
 
+Six of the twelve figures miss. With the leader lost, casts before the fault take 0.4 to 1.7 s longer than
+in the shorter runs below, at an earlier commit. That was not traced; the time of the view change is the
+first thing to check.
+
 The first attempt at these runs never closed its election. The benchmark steps every clock by a day, and 200
 servers need up to 800 s to believe that. It now steps their recorded readings too.
 
