@@ -80,7 +80,7 @@ def create_election(seed: int) -> MaliciousElection:
     if rng.random() < 0.5:
         servers.sort(key=lambda index: index != 1)  # Server 1 is usually the first leader.
     [malicious_count] = rng.choices([0, 1, fault_limit], [1, 2, 9])
-    probability = rng.choice([0.15, 0.3, 0.6])
+    probability = rng.choice([0.05, 0.15, 0.3, 0.6])
     attacks = [attack for attack in ALL_ATTACKS if rng.random() < probability]
     attacks += [attack for attack in FREQUENT_ATTACKS if rng.random() < 0.4]
     malicious_servers = servers[:malicious_count]
@@ -97,7 +97,11 @@ def run_election(election: MaliciousElection) -> None:
     world.conditions.max_fsync_s = rng.choice([0.002, 0.02, 0.1])
     injector, operators = DuplicateInjector(election), Operators(election)
     if rng.random() < 0.6:  # Otherwise the faults start during key generation.
+        # A leader that attacks from its start is usually deposed before the first ballot.
+        delayed_attacks = set(election.attacks) if rng.random() < 0.7 else set()
+        election.attacks -= delayed_attacks
         election.wait_until(election.fetch_election_key, PROGRESS_TIMEOUT_S, "election key")
+        world.schedule(rng.uniform(0, 2), election.attacks.update, delayed_attacks)
     injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
     add_mixed_devices(election, rng.randint(36, 48), rng.choice([0.2, 6]), may_vote_again=True)
     world.run_for(rng.uniform(5, 20))
