@@ -121,7 +121,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.devices: list[SimulatedDevice] = []
         self.sockets: list[DeviceSocket] = []
         self.fault_names: list[str] = []
-        self.lost_voter_counts: Counter[str] = Counter()
+        self.timely_voter_counts: Counter[str] = Counter()  # by outcome, once there is a result
         self.unreachable_servers: set[int] = set()  # for devices only
         self.close_s: float = VOTING_PERIOD_S
         self._loop = VirtualEventLoop(self.world)

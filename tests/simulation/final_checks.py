@@ -32,25 +32,38 @@ def wait_for_receipts(
             raise ViolationError("liveness", f"voter {voter} got {reason}; expected a receipt")
 
 
-def count_lost_voters(election: SimulatedElection) -> Counter[str]:
-    """Count by cause the honest, connected voters who cast in time and are not in the result.
+def classify_timely_voters(election: SimulatedElection) -> dict[int, str]:
+    """Return for each honest, connected voter who cast in time "counted", or the cause of a loss.
 
-    The only permitted causes are that fewer than ten were left, or fewer than ten unexposed ones.
+    "unexplained" means that enough unexposed voters for a cluster are uncounted.
     """
     state = election.get_state()
-    lost_voters = {
+    voters = {
         device.row.voter_index
         for device in election.devices
         if device.row.behavior == "honest"
         and not device.has_vanished
         and device.row.arrival_s < election.close_s
-        and state.get_receipt_index(device.row.voter_index) is None
     }
-    unexposed_voters = sorted(lost_voters.difference(election.list_exposed_voters()))
-    if len(unexposed_voters) >= PROMISED_MIN_SET_SIZE:
-        raise ViolationError("liveness", f"timely voters {unexposed_voters} are not counted")
-    exposed_count = len(lost_voters) - len(unexposed_voters)
-    return +Counter(too_few_voters=len(unexposed_voters), exposure=exposed_count)
+    lost_voters = {voter for voter in voters if state.get_receipt_index(voter) is None}
+    unexposed_voters = lost_voters.difference(election.list_exposed_voters())
+    cause = "too_few_voters" if len(unexposed_voters) < PROMISED_MIN_SET_SIZE else "unexplained"
+    return (
+        dict.fromkeys(sorted(voters), "counted")
+        | dict.fromkeys(lost_voters, "exposure")
+        | dict.fromkeys(unexposed_voters, cause)
+    )
+
+
+def count_lost_voters(election: SimulatedElection) -> Counter[str]:
+    """Count by cause the timely voters who are not in the result.
+
+    The only permitted causes are that fewer than ten were left, or fewer than ten unexposed ones.
+    """
+    causes = classify_timely_voters(election)
+    if voters := [voter for voter, cause in causes.items() if cause == "unexplained"]:
+        raise ViolationError("liveness", f"timely voters {voters} are not counted")
+    return Counter(cause for cause in causes.values() if cause != "counted")
 
 
 def check_grace(election: SimulatedElection) -> float:
@@ -85,6 +98,7 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
     if violations:
         raise ViolationError(violations[0].promise, violations[0].description)
     check_grace(election)
+    election.timely_voter_counts = Counter(classify_timely_voters(election).values())
     for entry in election.ledger.subtotals:
         check_evidence(election, entry)
     # A malicious server can put the encrypted shares that it relays into an entry of its own.

@@ -70,7 +70,7 @@ def _close_under_faults(election: SimulatedElection, injector: FaultInjector) ->
     finish_election(election)
     if any(device.has_receipt for device in late_devices):
         raise ViolationError("grace", f"a ballot that was cast at {deadline_s:.1f} s is counted")
-    election.lost_voter_counts = count_lost_voters(election)
+    count_lost_voters(election)
 
 
 def add_mixed_devices(

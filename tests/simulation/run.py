@@ -64,9 +64,11 @@ def _collect_statistics(election: SimulatedElection) -> Counter[str]:
     )
     statistics[f"servers.{len(election.world.hosts)}"] = 1
     statistics.update(f"fault.{name}" for name in election.fault_names)
-    statistics.update({f"uncounted.{key}": n for key, n in election.lost_voter_counts.items()})
-    statistics["seeds_with_uncounted_voters"] = int(bool(election.lost_voter_counts))
-    statistics["receipts_at_risk_in_recovery"] = len(list_voters_at_risk(election))
+    group = "attacked" if isinstance(election, MaliciousElection) else "honest"
+    for outcome, count in election.timely_voter_counts.items():
+        statistics[f"timely_voters.{group}.{outcome}"] = count
+        statistics[f"seeds_with.{group}.{outcome}"] = 1
+    statistics["voters_at_risk_in_recovery"] = len(list_voters_at_risk(election))
     if isinstance(election, MaliciousElection):
         statistics["malicious_certificates"] = election.coalition.certified_round_count
     for device in election.devices:
