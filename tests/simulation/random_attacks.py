@@ -3,7 +3,9 @@
 import logging
 from random import Random
 
+from ruvera.consensus.messages import PreVoteRequest
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
+from ruvera.serialization import Record
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.faults import FaultInjector, Revert
 from tests.simulation.final_checks import finish_election
@@ -101,8 +103,9 @@ def run_election(election: MaliciousElection) -> None:
         delayed_attacks = set(election.attacks) if rng.random() < 0.7 else set()
         election.attacks -= delayed_attacks
         election.wait_until(election.fetch_election_key, PROGRESS_TIMEOUT_S, "election key")
+        _elect_malicious_leader(election)
         world.schedule(rng.uniform(0, 2), election.attacks.update, delayed_attacks)
-    injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
+    injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3, 20]))
     add_mixed_devices(election, rng.randint(36, 48), rng.choice([0.2, 6]), may_vote_again=True)
     world.run_for(rng.uniform(5, 20))
     injector.heal_faults()
@@ -111,6 +114,8 @@ def run_election(election: MaliciousElection) -> None:
     if rng.random() < 0.2:
         _vote_across_recovery(election, operators)
 
+    if rng.random() < 0.5:
+        _elect_malicious_leader(election)
     election.schedule_close(5)
     heal_fork = injector.fork_ledger() if rng.random() < 0.15 else None
     if heal_fork or rng.random() < 0.5:
@@ -142,6 +147,22 @@ def _vote_across_recovery(election: MaliciousElection, operators: Operators) -> 
     operators.lose_disks()
     election.wait_until(lambda: not ledger.is_recovering, PROGRESS_TIMEOUT_S, "recovery")
     _wait_for_unexposed_voters(election)
+
+
+def _elect_malicious_leader(election: MaliciousElection) -> None:
+    """Pause an honest leader, and briefly drop the pre-votes of the honest candidates."""
+    world, leader = election.world, election.find_leader()
+    if not election.malicious_servers or leader is None or leader in election.malicious_servers:
+        return
+
+    def filter_campaign(sender: int, _receiver: int, message: Record) -> bool:
+        return sender in election.malicious_servers or not isinstance(message, PreVoteRequest)
+
+    world.message_filters.append(filter_campaign)
+    world.hosts[leader].pause()
+    world.run_for(2)
+    world.hosts[leader].resume()
+    world.message_filters.remove(filter_campaign)
 
 
 def _wait_for_unexposed_voters(election: MaliciousElection) -> None:
