@@ -85,6 +85,8 @@ def create_election(seed: int) -> MaliciousElection:
     probability = rng.choice([0.05, 0.15, 0.3, 0.6])
     attacks = [attack for attack in ALL_ATTACKS if rng.random() < probability]
     attacks += [attack for attack in FREQUENT_ATTACKS if rng.random() < 0.4]
+    if rng.random() < 0.3:  # Other attacks would get the server deposed or suspended first.
+        attacks = [rng.choice(FREQUENT_ATTACKS)]
     malicious_servers = servers[:malicious_count]
     return MaliciousElection(seed, server_count, malicious_servers, attacks, GRACE_S, fault_limit)
 

@@ -31,7 +31,8 @@ class BranchAttack:
         self._peers = context.replica._context.peers
         self._rng = Random(runtime.rng.getrandbits(64))
         # By entry type, so that frequent entries do not use up the leader's turn in every run.
-        self._start_probabilities = defaultdict(lambda: self._rng.choice([0, 0.1, 0.9]))
+        self._start_probabilities = defaultdict(lambda: self._rng.choice([0, 0, 0.1, 0.9]))
+        self._start_probabilities[entries.SubtotalCommitted] = 0.7  # Only these change the count.
         self._withheld_payloads: list[bytes] = []
         self._has_seen_consent = False
         # The archive's later branches are from the current attack.
