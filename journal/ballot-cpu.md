@@ -133,7 +133,7 @@ The same method, with seed 7 and a later base. Each row differs from the first b
 | Base | 27.1, 27.6, 28.5 | 10.9, 11.1, 11.5 |
 | One SQL statement for a commit, on a plain worker thread | 27.8, 27.2, 27.3 | 11.1, 11.2, 11.4 |
 | aiofastnet's direct OpenSSL engine | 26.8, 26.9, 28.3 | 10.9, 11.1, 11.5 |
-| conda-forge's CPython 3.13 and its libraries | 24.8, 25.6, 26.0 | 10.2, 10.8, 10.8 |
+| An optimized build of CPython 3.13, with its libraries | 24.8, 25.6, 26.0 | 10.2, 10.8, 10.8 |
 
 The first two are within the noise, although a microbenchmark gave the commit a gain of 0.17 ms.
 The last is no change of ours: all our other figures come from a CPython 3.11 that was built without
