@@ -14,7 +14,7 @@ def test_one_candidate_replaces_a_lost_region_of_200_servers_within_2_s():
     request_count = cluster.world.message_counts[vote_tag]
     cluster.crash_servers(cluster.indexes[region::4])
     cluster.world.run_until(lambda: cluster.find_leader() is not None, timeout_s=1.7)
-    cluster.commit_payloads(timeout_s=0.45)
+    cluster.commit_payloads(timeout_s=0.3)
     assert cluster.world.message_counts[vote_tag] == request_count + 199
     survivors = tuple(index for index in cluster.indexes if index % 4 != region)
     for _ in range(10):

@@ -58,18 +58,22 @@ def test_slow_followers_acknowledge_few_rounds_and_stay_live_and_current():
         assert count_durable_entries(cluster, server) == len(cluster.committed)
 
 
-def test_passive_servers_sign_as_soon_as_a_checkpoint_is_overdue():
+def test_passive_servers_sign_as_soon_as_a_checkpoint_is_overdue(monkeypatch):
     cluster, _ = start_cluster_with_slow_followers()
+    # Otherwise the periodic round without passive servers would also complete the quorum.
+    monkeypatch.setattr("ruvera.consensus.leader.FULL_ROUND_INTERVAL_S", 60)
     rounds = cluster.record_messages(Append)
     while not rounds or rounds[-1][2].passive_servers:
         run_steady_load(cluster, SUBMISSION_INTERVAL_S)
-    cluster.crash_servers(cluster.list_followers()[:4])
     context = cluster.get_context(cluster.find_leader())
+    # Every server signs this round anyway, so the crash must hit the next one.
     size = context.log.size
+    cluster.world.run_until(lambda: context.safety.lock.size == size, 0.2, poll_interval_s=0.001)
+    cluster.crash_servers(cluster.list_followers()[:4])
     run_steady_load(cluster, CERTIFICATE_WAIT_S + 0.2)
-    assert context.safety.lock.size >= size
+    assert context.safety.lock.size > size
     run_steady_load(cluster, CERTIFICATE_WAIT_S + 0.2)
-    assert len(cluster.committed) >= size
+    assert len(cluster.committed) > size
 
 
 def test_leader_cannot_make_a_server_defer_writes_without_bound():

@@ -20,7 +20,7 @@ def test_entries_submitted_on_any_server_commit_on_all(server_count):
     payloads = [cluster.create_payload() for _ in cluster.indexes]
     for replica, payload in zip(cluster.list_replicas(), payloads, strict=True):
         replica.submit(payload)
-    cluster.world.run_for(0.45)
+    cluster.world.run_for(0.3)
     cluster.wait_until_converged(timeout_s=0)
     assert set(payloads) <= set(cluster.committed_indexes)
     assert all(replica.describe_blocker() is None for replica in cluster.list_replicas())
@@ -98,7 +98,7 @@ def test_each_round_prepares_entries_and_commits_earlier_ones_under_steady_load(
         cluster.get_replica(cluster.find_leader()).submit(cluster.create_payload())
         cluster.world.run_for(0.02)
     assert fetches == [] and all(append.payloads for _, _, append in rounds)
-    assert all(replica.committed_size >= size + 84 for replica in cluster.list_replicas())
+    assert all(replica.committed_size >= size + 88 for replica in cluster.list_replicas())
 
 
 def test_idle_leader_starts_the_second_round_at_once():

@@ -31,12 +31,14 @@ def test_slow_follower_is_named_and_is_neither_live_nor_a_relay(commit_interval_
     assert cluster.get_replica(0).lagging_servers == ()
 
 
-def test_slow_server_stays_live_if_the_quorum_needs_it():
+@pytest.mark.parametrize("fsync_s", [1.1 * SLOW_WRITE_S, 2.3])
+def test_slow_server_stays_live_if_the_quorum_needs_it(fsync_s):
+    """At SLOW_FSYNC_S the leader would step down before the quorum's first signature."""
     cluster = start_cluster(5)
     slow, failed, *_ = cluster.list_followers()
     cluster.crash_servers([failed])
-    cluster.hosts[slow].extra_fsync_s = 1.1 * SLOW_WRITE_S
-    cluster.commit_payloads(timeout_s=4 * SLOW_FSYNC_S)
+    cluster.hosts[slow].extra_fsync_s = fsync_s
+    cluster.commit_payloads(timeout_s=3 * fsync_s + 0.5)
     cluster.world.run_for(10)
     cluster.wait_until_live(timeout_s=SLOW_FSYNC_S + 1)
 

@@ -119,7 +119,7 @@ def test_translation_may_start_with_a_byte_order_mark(tmp_path):
     [
         ("release-0.1.0", "advice.outage"),
         ("release-0.2.0", "advice.outage"),
-        ("version-2", "owner.title"),
+        ("release-0.3.0", "owner.title"),
     ],
 )
 def test_earlier_translation_keeps_its_messages_and_gets_new_ones_in_english(

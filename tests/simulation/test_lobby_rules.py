@@ -56,16 +56,17 @@ def compute_max_latency_s(devices):
 
 
 @pytest.mark.parametrize("voter_count", [20, 35, 40, 44, 59, 65, 90])
-def test_burst_has_receipts_within_eleven_seconds(election, voter_count):
+def test_burst_has_receipts_within_ten_seconds(election, voter_count):
     devices = election.add_devices(voter_count, spread_s=1)
     election.add_devices(1, spread_s=1, vanish_at=2 / 8)
     wait_for_receipts(election, devices, timeout_s=11)
+    assert compute_max_latency_s(devices) < 10
     assert min(list_roster_sizes(election)) >= RESERVE_COUNT
 
 
-def test_repeated_bursts_have_receipts_within_eleven_seconds(election):
+def test_repeated_bursts_have_receipts_within_ten_seconds(election):
     for voter_count in 2 * [40, 44, 65, 90]:
-        wait_for_receipts(election, election.add_devices(voter_count, spread_s=1), timeout_s=11)
+        wait_for_receipts(election, election.add_devices(voter_count, spread_s=1), timeout_s=10)
         election.world.run_for(3)
 
 

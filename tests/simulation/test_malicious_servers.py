@@ -109,12 +109,18 @@ SCENARIOS = {
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_claims_hold_under_random_attacks(seed):
+def test_claims_hold_under_random_attacks(seed, monkeypatch):
+    def finish_and_record_counts(election, timeout_s):
+        finish_election(election, timeout_s)
+        counts.extend(election.get_state().counts)
+
+    counts = []
+    monkeypatch.setattr(random_attacks, "finish_election", finish_and_record_counts)
     with random_attacks.create_election(seed) as election:
         random_attacks.run_election(election)
-        assert election.fault_names
-        # After it has checked the result, a run may lose the disks that hold it.
-        assert election.get_state().counts or "lose_disks" in election.fault_names
+        assert election.fault_names and sum(counts) >= random_attacks.MIN_BALLOT_COUNT
+        # After the result, a run may lose the disks that hold it, but never gets another.
+        assert election.get_state().counts in (tuple(counts), None)
 
 
 @pytest.mark.parametrize("name", PLANTED_TRUST_BUGS)

@@ -123,7 +123,7 @@ def test_thirty_voters_get_receipts_when_only_one_gateway_got_their_roster(
 
     world.message_filters.append(filter_message)
     devices = election.add_devices(6, region=gateway) + election.add_devices(24, region=3)
-    wait_for_receipts(election, devices, timeout_s=25 + QUIET_PERIOD_S)
+    wait_for_receipts(election, devices, timeout_s=30)
     assert election.list_exposed_voters() == []
     world.message_filters.remove(filter_message)
     world.hosts[coordinators[0]].start()
