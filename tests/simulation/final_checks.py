@@ -127,7 +127,10 @@ def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> Non
     key = (entry.subtotal.cluster_id, entry.subtotal.draft_digest, entry.completion_digest)
     hosts = [host for host in election.list_honest_hosts() if host.index in entry.holders]
     has_copy = any(read_evidence(host.disk, *key).is_complete for host in hosts)
-    if election.ledger.recoveries and not has_copy:
+    dealt_s = min(
+        (deal.time_s for deal in election.outcomes.deals if deal.cluster_id == key[0]), default=0
+    )
+    if not has_copy and any(dealt_s < item.end_s for item in election.ledger.recoveries):
         return  # The loss that requires a recovery may include every copy.
     election.wait_until(
         lambda: all(read_evidence(host.disk, *key).is_complete for host in hosts),
