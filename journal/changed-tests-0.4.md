@@ -1,8 +1,8 @@
 # Review of the tests that 0.4.0 changed
 
 A fault test may be replaced only by one as strict, and someone who did not write the change must check it.
-This review read every change to a test of 0.3.0. Where a limit or a workload had changed, we put the old one back
-and ran it against the new product. A change stays only if the old form fails for a reason that the design states.
+This review read every change to a test of 0.3.0. Where a new limit or workload was in doubt, we put the old one back
+and ran it against the new product. A change stays only for a reason that the design states.
 Times are virtual.
 
 ## Weaker without need, and restored
