@@ -4,7 +4,7 @@
 
 The reviewer, a model, wrote none of the code, so this is no expert audit. It read the callers of
 `consensus/safety.py`, the ledger rules, the close, the gateway, both devices and the new proofs, and scripted each
-suspicion in the simulation. It found no fork, wrong count or second total. It found seven faults, of which two remain.
+suspicion in the simulation. It found no fork, wrong count or second total. It found seven faults.
 
 | | Fault | Claim | Test that failed before |
 | --- | --- | --- | --- |
@@ -13,7 +13,7 @@ suspicion in the simulation. It found no fork, wrong count or second total. It f
 | 3 | One candidate excludes an honest server | The result is obtainable | `tests/consensus/test_term_inflation.py` |
 | 4 | Honest gateways refuse codes that a recovery dropped | No wrong outcome | `test_code_whose_grant_may_be_dropped_is_not_refused_before_the_officer_resumes` |
 | 5 | A refusal from before the deal confirms a later lie | No wrong outcome | `test_refusal_from_before_the_deal_does_not_confirm_a_later_one`, and a vector for the page |
-| 6 | The officer's confirmation fits a repeated recovery | Voting waits for the officer | Open, and in the threat model |
+| 6 | The officer's confirmation fits a repeated recovery | Voting waits for the officer | `test_confirmation_does_not_fit_a_second_recovery_from_the_same_backups` |
 | 7 | Terms can run out | The result is obtainable | `test_terms_have_53_bits`, and a vector for the page |
 
 ### 1. Entry size
@@ -80,8 +80,12 @@ A device needs `f + 1` refusals, and kept them across its deal. One honest `wron
 The officer signs the term and index of the `recovered` entry. Three recoveries from one set of backups all had term 8 and
 index 10, so the first confirmation fits each. It names too few amendments if more followed it.
 
-Binding it to the `rejoined` entries is not enough, since a leader can replay those and the confirmation before the new ones. The
-fix is a fresh nonce in each consent, which its signer checks and the officer signs. That changes an entry that release 0.3.0 also reads.
+Binding it to the `rejoined` entries is not enough, since a leader can replay those and the confirmation before the new ones.
+`recovered` now holds a hash of the nonces of its view's votes. A follower checks it, and signs only a view with its own vote.
+
+That alone is not enough either. A leader can append the earlier `recovered` after the new one, if its index is still ahead.
+The officer therefore signs a hash chain of all recoveries. Until an upgraded ledger's first two-phase commit, the entry
+has no nonce, so that release 0.3.0 can still read it.
 
 ### 7. Term exhaustion
 

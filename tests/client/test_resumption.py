@@ -11,8 +11,8 @@ from ruvera.server.officer_api_types import AwaitedRecovery
 from tests.support.elections import OFFICER_KEY, create_test_election
 
 MANIFEST = create_test_election(5, 1).manifest
-RECOVERY, LATER_RECOVERY = AwaitedRecovery(3, 20), AwaitedRecovery(9, 31)
-ENTRY = sign_resumption(MANIFEST, OFFICER_KEY, 3, 20, 0)
+RECOVERY, LATER_RECOVERY = AwaitedRecovery(b"1" * 32), AwaitedRecovery(b"2" * 32)
+ENTRY = sign_resumption(MANIFEST, OFFICER_KEY, RECOVERY.digest, 0)
 
 
 class ScriptedApi:

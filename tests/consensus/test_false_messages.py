@@ -15,6 +15,7 @@ from ruvera.consensus.messages import (
     VoteRequest,
 )
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
+from ruvera.consensus.rejoin import compute_recovery_nonce
 from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
 from ruvera.election.checkpoint import QuorumKind, ServerSignature
 from ruvera.election.entries import Recovered, Rejoined, TermStarted, encode_entry
@@ -161,6 +162,8 @@ def test_malformed_round_of_the_leader_is_dropped(fields):
         (["start"], QuorumKind.RECOVERY, False),
         (["start", "other"], QuorumKind.RECOVERY, False),
         (["start", "unsigned"], QuorumKind.RECOVERY, False),
+        (["start", "replayed"], QuorumKind.RECOVERY, False),
+        (["start", "version 2"], QuorumKind.RECOVERY, False),
     ],
 )
 def test_log_is_signed_only_if_the_first_entries_of_its_term_follow_the_base(
@@ -172,10 +175,14 @@ def test_log_is_signed_only_if_the_first_entries_of_its_term_follow_the_base(
     view = build_view(cluster, liar, term, kind, cluster.indexes)
     digest = compute_consent_digest(cluster.manifest, term, view.base.size)
     consents = tuple(ServerSignature(i, cluster.signing_keys[i].sign(digest)) for i in range(4))
+    recovered = Recovered(term, view.base.size + 1, consents, compute_recovery_nonce(view.votes))
+    earlier_nonce = compute_recovery_nonce(replace(vote, nonce=bytes(16)) for vote in view.votes)
     payloads = {
         "start": encode_entry(TermStarted(term, liar)),
-        "recovered": encode_entry(Recovered(term, view.base.size + 1, consents)),
-        "unsigned": encode_entry(Recovered(term, view.base.size + 1, consents[:3])),
+        "recovered": encode_entry(recovered),
+        "replayed": encode_entry(replace(recovered, nonce=earlier_nonce)),
+        "version 2": encode_entry(recovered, 2),
+        "unsigned": encode_entry(replace(recovered, statements=consents[:3])),
         "other": b"entry",
     }
     fields = {"payloads": tuple(map(payloads.get, entries)), "round_number": 1}

@@ -52,6 +52,21 @@ def test_quorum_resumes_from_the_most_advanced_log_and_signs_the_record(cluster)
     verify_server_signatures(cluster.manifest, digest, entry.statements, 5)
 
 
+def test_recoveries_from_the_same_backups_have_different_nonces(cluster):
+    cluster.crash_servers(cluster.indexes)
+    size, nonces = len(cluster.committed), set()
+    backups = [cluster.hosts[index].disk.create_snapshot() for index in SURVIVORS]
+    for _ in range(2):
+        for index, backup in zip(SURVIVORS, backups, strict=True):
+            cluster.hosts[index].restore_disk(backup)
+        cluster.recover_servers(SURVIVORS)
+        cluster.wait_until_converged(timeout_s=20)
+        nonces.update(entry.nonce for _, entry in list_recoveries(cluster))
+        cluster.crash_servers(SURVIVORS)
+        del cluster.committed[size:]
+    assert len(nonces) == 2
+
+
 def test_consent_of_a_minority_resumes_nothing(cluster):
     cluster.recover_servers(SURVIVORS[:4])
     cluster.world.run_for(120)

@@ -7,7 +7,12 @@ from math import inf
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from tests.independent.public_record import POINT_SIZE, PublicRecord, decode_json_checkpoint
+from tests.independent.public_record import (
+    POINT_SIZE,
+    PublicRecord,
+    decode_json_checkpoint,
+    hash_fields,
+)
 
 KEY_PROOF_SIZE = 64
 MIN_SET_SIZE = 10
@@ -316,15 +321,17 @@ def check_recovery(history, record):
 def check_resumption(history, record):
     """A quorum signs each recovery, and voting then waits for the officer's signature."""
     recovery, amendment_count, has_grace_ended = None, 0, False
+    recovery_digest = b""
     for entry in (entry for entry in record.entries if entry.is_accepted):
         if entry.tag == "recovered":
-            term, index, statements = entry.fields
+            term, index, statements, nonce = [*entry.fields, b""][:4]
+            recovery_digest = hash_fields("recoveries", recovery_digest, term, index, nonce)
             if record.count_signers(statements, "recovery", term, index) < record.quorum:
                 yield f"no quorum signed the recovery in entry {entry.index}"
-            recovery = None if has_grace_ended else [term, index]
+            recovery = None if has_grace_ended else recovery_digest
         elif entry.tag == "voting_resumed":
             is_signed = record.is_signed_by_officer(entry, "voting-resumed")
-            if not is_signed or entry.fields[:3] != [*(recovery or ()), amendment_count]:
+            if not is_signed or entry.fields[:2] != [recovery, amendment_count]:
                 yield f"entry {entry.index} is not the officer's for this recovery"
             recovery = None
         elif recovery and entry.tag in ("cluster_opened", "grace_started", "grace_ended"):

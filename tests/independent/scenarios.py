@@ -323,7 +323,7 @@ async def lose_majority_and_recover(election, time_s, returning_count):
     await expect_progress(election, time_s + 18, time_s + 26, is_expected=False)
     election.history.faults.append((time.time(), "recover"))
     await recover_servers(election, survivors)
-    while not (await election.wait_for_json(survivors[0], "/v1/recovery"))["term"]:
+    while not (await election.wait_for_json(survivors[0], "/v1/recovery"))["digest"]:
         await asyncio.sleep(0.1)
     await asyncio.sleep(OFFICER_DELAY_S)
     seed = b64encode(OFFICER_KEY.seed).decode()

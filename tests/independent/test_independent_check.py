@@ -102,7 +102,7 @@ def generate_corruptions(history):
     yield "recovery", "recorded: True", append_row(recovery)
     yield "resumption", "no quorum", append_row(recovery)
     yield "resumption", "precedes", replace(history, ledgers={0: [recovery, *record.rows]})
-    yield "resumption", "not the officer's", append_row(encode_row("voting_resumed", 1, 1, 0, b""))
+    yield "resumption", "not the officer's", append_row(encode_row("voting_resumed", b"", 0, b""))
 
 
 def test_short_scenario_passes_and_each_check_detects_a_corrupted_history(tmp_path):

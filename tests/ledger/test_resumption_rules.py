@@ -24,7 +24,7 @@ def ledger():
 def test_no_cluster_opens_until_the_ledger_has_the_officers_number_of_amendments(ledger):
     cluster_id = ledger.open_cluster(range(10))
     ledger.append_recovery(QUORUM)
-    resumption = sign_resumption(ledger.manifest, OFFICER_KEY, 1, len(ledger.log) - 1, 1)
+    resumption = sign_resumption(ledger.manifest, OFFICER_KEY, ledger.state.recovery_digest, 1)
     assert ledger.append_entry(resumption).rejection == AmendmentRejection.WRONG_SEQUENCE
     assert append_opening(ledger, 1, range(10, 20)).rejection == Rejection.AWAITING_OFFICER
     assert ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10))).is_accepted
@@ -47,17 +47,36 @@ def test_confirmation_cannot_be_forged_or_reused_for_another_recovery(ledger):
     first = create_resumption(ledger.state)
     ledger.append_recovery(QUORUM)
     second = create_resumption(ledger.state)
-    other_term = sign_resumption(ledger.manifest, OFFICER_KEY, 2, second.recovery_index, 1)
-    for entry in (first, other_term):
+    other_recovery = sign_resumption(ledger.manifest, OFFICER_KEY, bytes(32), 1)
+    for entry in (first, other_recovery):
         assert ledger.append_entry(entry).rejection == Rejection.WRONG_PHASE
     for entry in (
         replace(second, signature=first.signature),
-        replace(second, signature=other_term.signature),
+        replace(second, signature=other_recovery.signature),
         replace(second, amendment_count=0),
     ):
         assert ledger.append_entry(entry).rejection == Rejection.VERIFICATION_FAILED
     assert ledger.append_entry(second).is_accepted
     assert ledger.append_entry(second).rejection == Rejection.WRONG_PHASE
+
+
+def test_confirmation_does_not_fit_a_second_recovery_from_the_same_backups(ledger):
+    restored_ledger = open_ledger(ELECTION)
+    assert ledger.append_recovery(QUORUM, b"first").is_accepted
+    assert restored_ledger.append_recovery(QUORUM, b"second").is_accepted
+    verdict = restored_ledger.append_entry(create_resumption(ledger.state))
+    assert verdict.rejection == Rejection.WRONG_PHASE
+
+
+def test_confirmation_cannot_be_replayed_together_with_its_recovery(ledger):
+    restored_ledger = open_ledger(ELECTION)
+    ledger.open_cluster(range(10))
+    restored_ledger.append_recovery(QUORUM, b"second")
+    for item in (ledger, restored_ledger):
+        assert item.append_recovery(QUORUM, b"first").is_accepted
+    assert ledger.log[-1] == restored_ledger.log[-1]
+    verdict = restored_ledger.append_entry(create_resumption(ledger.state))
+    assert verdict.rejection == Rejection.WRONG_PHASE
 
 
 def test_close_after_the_grace_needs_no_officer(ledger):

@@ -28,7 +28,7 @@ async def test_only_an_acceptable_amendment_reaches_the_ledger(deployment, monke
         assert (
             await post_body(data) == await post_body(data, "/v1/recovery") == (400, "bad_request")
         )
-    resumption = msgspec.json.encode(sign_resumption(manifest, OFFICER_KEY, 1, 1, 1))
+    resumption = msgspec.json.encode(sign_resumption(manifest, OFFICER_KEY, bytes(32), 1))
     assert await post_body(resumption, "/v1/recovery") == (409, "wrong_phase")
     for module in ("server.officer_api", "client.electorate_queries"):
         monkeypatch.setattr(f"ruvera.{module}.VOTERS_PER_PAGE", 8)

@@ -126,8 +126,8 @@ def create_dissolve_proof(
 
 def create_resumption(state: ElectionState) -> Entry:
     """Return the officer's confirmation of the recovery that `state` waits for."""
-    recovery, count = state.unconfirmed_recovery, len(state.amendments.entries)
-    return sign_resumption(state.manifest, OFFICER_KEY, recovery.term, recovery.index, count)
+    count = len(state.amendments.entries)
+    return sign_resumption(state.manifest, OFFICER_KEY, state.recovery_digest, count)
 
 
 def sign_checkpoint(
@@ -285,10 +285,10 @@ class LedgerBuilder:
             sign_amendment(self.manifest, OFFICER_KEY, sequence, kind, **fields)
         )
 
-    def append_recovery(self, server_indexes: Iterable[int]) -> Verdict:
+    def append_recovery(self, server_indexes: Iterable[int], nonce: bytes = b"") -> Verdict:
         digest = entries.compute_recovery_digest(self.manifest.digest, 1, self.state.size)
         statements = sign_as_servers(self.election, digest, server_indexes)
-        return self.append_entry(entries.Recovered(1, self.state.size, statements))
+        return self.append_entry(entries.Recovered(1, self.state.size, statements, nonce))
 
     def resume_voting(self) -> Verdict:
         return self.append_entry(create_resumption(self.state))

@@ -18,6 +18,7 @@ from ruvera.consensus.authentication import compute_content_digest, compute_vote
 from ruvera.consensus.campaign import compute_consent_digest
 from ruvera.consensus.endorsement import uses_endorsers
 from ruvera.consensus.messages import Lock, View, Vote, VoteReply
+from ruvera.consensus.rejoin import compute_recovery_nonce
 from ruvera.consensus.replica import Replica
 from ruvera.consensus.safety import Prefix, build_statement
 from ruvera.election import entries
@@ -146,7 +147,10 @@ class MaliciousLeader:
             consents = {server: reply.recovery_signature for server, reply in replies.items()}
             first_entries.append(
                 entries.Recovered(
-                    term, lock.size + 1, self._coalition.sign_digest(digest, consents)
+                    term,
+                    lock.size + 1,
+                    self._coalition.sign_digest(digest, consents),
+                    compute_recovery_nonce(votes),
                 )
             )
         first_entries += [

@@ -108,12 +108,10 @@ class Amender:
             start = amendment.sequence if amendment else start
         self._is_restored = True
 
-    def resume_voting(self, recovery_term: int, recovery_index: int) -> None:
+    def resume_voting(self, recovery_digest: bytes) -> None:
         """Sign that the log, which must have been read after that recovery, lacks no amendment."""
         manifest, amendments = self._log.manifest, self._log.entries
-        entry = sign_resumption(
-            manifest, self._officer_key, recovery_term, recovery_index, len(amendments)
-        )
+        entry = sign_resumption(manifest, self._officer_key, recovery_digest, len(amendments))
         self.history.write_amendments(amendments)
         asyncio.run(submit_resumption(manifest, entry, self._timeout_s))
 

@@ -176,7 +176,7 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
     Repeat any missing amendment of another computer before you confirm.
     """
     recovery = query_api(manifest, None, fetch_awaited_recovery)
-    if recovery.term is None or recovery.index is None:
+    if recovery.digest is None:
         click.echo("No recovery awaits the officer.")
         return
     log = open_ledger_source(manifest).get_amendments()
@@ -190,7 +190,7 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
             "these all, so that voting may resume?",
             abort=True,
         )
-    amender.resume_voting(recovery.term, recovery.index)
+    amender.resume_voting(recovery.digest)
     click.echo(f"Voting has resumed with {len(log.entries)} amendments.")
 
 

@@ -33,7 +33,7 @@ async def submit_resumption(manifest: Manifest, entry: VotingResumed, timeout_s:
         try:
             async with ApiClient(manifest) as api, ApiClient(manifest, server_index) as server_api:
                 recovery = await fetch_awaited_recovery(api)
-                if recovery != AwaitedRecovery(entry.recovery_term, entry.recovery_index):
+                if recovery.digest != entry.recovery_digest:
                     break
                 async with asyncio.timeout(ATTEMPT_TIMEOUT_S):
                     await server_api.fetch_json("/v1/recovery", object, entry)
@@ -45,5 +45,5 @@ async def submit_resumption(manifest: Manifest, entry: VotingResumed, timeout_s:
                 f"{cause or 'the ledger did not commit it'}. Repeating the command is safe"
             )
         await asyncio.sleep(RETRY_DELAY_S)
-    if recovery.term is not None:
+    if recovery.digest is not None:
         raise RuveraError("another recovery has happened meanwhile; repeat the command")

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from ruvera.consensus.authentication import verify_vote
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Lock, View, VoteReply, VoterStatus
+from ruvera.consensus.rejoin import compute_recovery_nonce
 from ruvera.election.checkpoint import QuorumKind, ServerSignature, verify_server_signature
 from ruvera.election.entries import (
     Entry,
@@ -75,7 +76,8 @@ class Campaign:
             if reply.rejoin_signature:
                 rejoins.append(Rejoined(server, vote.nonce, latest_nonce, reply.rejoin_signature))
         is_recovery = kind is QuorumKind.RECOVERY
-        recovered = [Recovered(term, base.size + 1, tuple(consents))] if is_recovery else []
+        nonce = b"" if context.safety.is_upgrading else compute_recovery_nonce(votes)
+        recovered = [Recovered(term, base.size + 1, tuple(consents), nonce)] if is_recovery else []
         entries: list[Entry] = [TermStarted(term, context.server_index), *recovered, *rejoins]
         payloads = tuple(map(encode_entry, entries))
         return Mandate(View(term, kind, base, tuple(votes)), payloads)

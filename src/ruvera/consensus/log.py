@@ -11,7 +11,7 @@ from typing import Protocol
 from ruvera.consensus.errors import CorruptLedgerError
 from ruvera.consensus.messages import Lock, LogRecord, View
 from ruvera.consensus.payloads import decode_consensus_entry, read_started_term
-from ruvera.consensus.rejoin import Incarnations
+from ruvera.consensus.rejoin import Incarnations, compute_recovery_nonce
 from ruvera.consensus.safety import FIRST_LOCK
 from ruvera.consensus.store import LedgerStore, StoredLock
 from ruvera.consensus.tree import LogTree
@@ -126,7 +126,7 @@ class Log:
         index, is_recovery = view.base.size, view.kind is QuorumKind.RECOVERY
         if size < index + 1 + is_recovery or self.get_last_term(index + 1) != view.term:
             return False
-        return not is_recovery or self._is_recovered(view.term, index + 1)
+        return not is_recovery or self._is_recovered(view)
 
     def has_prefix(self, size: int, root: bytes) -> bool:
         """Return whether the first `size` entries exist and have the Merkle root `root`."""
@@ -264,10 +264,17 @@ class Log:
         self._terms.append(record.term)
         return record
 
-    def _is_recovered(self, term: int, index: int) -> bool:
-        manifest = self._manifest
+    def _is_recovered(self, view: View) -> bool:
+        manifest, term, index = self._manifest, view.term, view.base.size + 1
         entry = decode_consensus_entry(self.read_records(index, index + 1)[0].payload)
         if not isinstance(entry, Recovered) or (entry.term, entry.index) != (term, index):
+            return False
+        checkpoint = self.checkpoint
+        # Release 0.3.0, which has no nonce, may resume a log that has no two-phase commit.
+        needs_nonce = not manifest.allows_single_phase or (
+            checkpoint is not None and checkpoint.kind is not None and checkpoint.size < index
+        )
+        if (entry.nonce or needs_nonce) and entry.nonce != compute_recovery_nonce(view.votes):
             return False
         digest = compute_recovery_digest(manifest.digest, term, index)
         try:

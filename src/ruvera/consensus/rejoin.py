@@ -1,7 +1,9 @@
 """The processes of each server, according to the Rejoined entries of a log."""
 
 from bisect import bisect_left
+from collections.abc import Iterable
 
+from ruvera.consensus.messages import Vote
 from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.safety import is_valid_rejoin
 from ruvera.crypto.hashing import hash_fields
@@ -16,6 +18,11 @@ def compute_rejoin_digest(
 ) -> bytes:
     """Return the message that the process with `nonce` signs to replace its predecessor."""
     return hash_fields("rejoin", manifest.digest, server, nonce, previous_nonce)
+
+
+def compute_recovery_nonce(votes: Iterable[Vote]) -> bytes:
+    """Return the nonce of a Recovered entry. A server signs only a view that has its own vote."""
+    return hash_fields("recovery-nonce", *(vote.nonce for vote in votes))
 
 
 class Incarnations:

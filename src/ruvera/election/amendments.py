@@ -11,7 +11,7 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import PUBLIC_KEY_SIZE, SigningKey, verify_signature
 from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
 from ruvera.errors import VerificationError
-from ruvera.serialization import Index, Record, Signature, Term, encode
+from ruvera.serialization import Bytes32, Index, Record, Signature, encode
 
 # 3000-01-01, which every date library can format.
 MAX_CLOSES_AT_S = 32_503_680_000
@@ -58,23 +58,22 @@ class Amended(Record, frozen=True, tag="amended"):
 class VotingResumed(Record, frozen=True, tag="voting_resumed"):
     """The officer's statement that, after one recovery, `amendment_count` amendments are all."""
 
-    recovery_term: Term
-    recovery_index: Index
+    recovery_digest: Bytes32
     amendment_count: Index
     signature: Signature
 
 
 def compute_resumption_digest(manifest_digest: bytes, entry: VotingResumed) -> bytes:
     """Return the message that the officer signs."""
-    fields = (entry.recovery_term, entry.recovery_index, entry.amendment_count)
+    fields = (entry.recovery_digest, entry.amendment_count)
     return hash_fields("voting-resumed", manifest_digest, *fields)
 
 
 def sign_resumption(
-    manifest: Manifest, officer_key: SigningKey, term: int, index: int, amendment_count: int
+    manifest: Manifest, officer_key: SigningKey, recovery_digest: bytes, amendment_count: int
 ) -> VotingResumed:
-    """Return the entry that ends the wait after the Recovered entry of `term` and `index`."""
-    entry = VotingResumed(term, index, amendment_count, b"")
+    """Return the entry that ends the wait after the recovery with `recovery_digest`."""
+    entry = VotingResumed(recovery_digest, amendment_count, b"")
     signature = officer_key.sign(compute_resumption_digest(manifest.digest, entry))
     return msgspec.structs.replace(entry, signature=signature)
 

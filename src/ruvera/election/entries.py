@@ -40,11 +40,15 @@ class Rejoined(Record, frozen=True, tag="rejoined"):
 
 
 class Recovered(Record, frozen=True, tag="recovered"):
-    """A quorum's operators resumed the ledger in `term`. `index` is this entry's own."""
+    """A quorum's operators resumed the ledger in `term`. `index` is this entry's own.
+
+    `nonce` covers the voters' processes, so it differs between recoveries from the same backups.
+    """
 
     term: Term
     index: Index
     statements: Statements
+    nonce: bytes = b""
 
 
 class KeyDealt(Record, frozen=True, tag="key_dealt"):
@@ -230,7 +234,7 @@ _CommonEntry = (
 _AddedInVersion2 = Amended | AbortRequested | DowntimeReported | GraceStarted | GraceEnded
 Version1Entry = TermStarted | Rejoined | _CommonEntry
 Version2Entry = ConsensusEntry | _CommonEntry | _AddedInVersion2 | RosterRecorded | ClosePrepared
-Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed
+Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed | Recovered
 Entry = Version2Entry | Version3Entry
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
@@ -292,7 +296,7 @@ _FIELD_COUNTS: dict[int, dict[type[Entry], int]] = {
         ClusterAborted: 4,
         ElectionClosed: 1,
     },
-    2: {SubtotalCommitted: 5},
+    2: {SubtotalCommitted: 5, Recovered: 3},
     3: {},
 }
 _ENTRY_DECODERS: dict[int, Decoder[Entry]] = {
@@ -318,7 +322,9 @@ def get_entry_fields(entry: Entry, version: int) -> dict[str, Any]:
 def encode_entry(entry: Entry, version: int | None = None) -> bytes:
     """Return the payload of `entry`: the byte `version`, by default its latest, and MessagePack."""
     if version is None:
-        version = CONSENSUS_ENTRY_VERSION if isinstance(entry, ConsensusEntry) else ENTRY_VERSION
+        has_nonce = isinstance(entry, Recovered) and bool(entry.nonce)
+        is_version_2 = isinstance(entry, ConsensusEntry) and not has_nonce
+        version = CONSENSUS_ENTRY_VERSION if is_version_2 else ENTRY_VERSION
     values = get_entry_fields(entry, version).values()
     return bytes([version]) + encode([entry.__struct_config__.tag, *values])
 

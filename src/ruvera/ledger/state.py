@@ -115,6 +115,8 @@ class ElectionState:
         self.recoveries: list[Recovery] = []
         # A recovery may have dropped amendments, so voting waits until the officer confirms it.
         self.unconfirmed_recovery: Recovered | None = None
+        # Covers every recovery, so that a replayed one cannot restore an earlier value.
+        self.recovery_digest = b""
 
         self.dealings: dict[int, Dealing] = {}
         self.disqualified_dealers: set[int] = set()
@@ -309,6 +311,8 @@ class ElectionState:
     def _record_recovery(self, entry: Recovered) -> None:
         signers = sorted(item.server_index for item in entry.statements)
         self.recoveries.append(Recovery(self.size, tuple(signers)))
+        fields = (self.recovery_digest, entry.term, entry.index, entry.nonce)
+        self.recovery_digest = hash_fields("recoveries", *fields)
         is_amendable = self.manifest.officer_key is not None and self.grace_ended_index is None
         if is_amendable and self.min_entry_version == ENTRY_VERSION:
             self.unconfirmed_recovery = entry

@@ -69,9 +69,9 @@ class OfficerHandlers:
         return build_json_response({"status": "submitted"})
 
     async def _get_recovery(self, _request: web.Request) -> web.Response:
-        recovery = self._get_current_state().unconfirmed_recovery
-        body = AwaitedRecovery(recovery.term, recovery.index) if recovery else AwaitedRecovery()
-        return build_json_response(body)
+        state = self._get_current_state()
+        digest = state.recovery_digest if state.unconfirmed_recovery else None
+        return build_json_response(AwaitedRecovery(digest))
 
     async def _submit_resumption(self, request: web.Request) -> web.Response:
         entry = await _read_entry(request, VotingResumed)

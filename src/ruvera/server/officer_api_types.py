@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
-from ruvera.serialization import Index, Term
+from ruvera.serialization import Bytes32
 
 # One page takes a few milliseconds of the event loop.
 VOTERS_PER_PAGE = 32_768
@@ -19,10 +19,9 @@ class AmendmentPage(Struct, frozen=True):
 
 
 class AwaitedRecovery(Struct, frozen=True):
-    """GET /v1/recovery: the recovery that awaits the officer. Both fields are None if none does."""
+    """GET /v1/recovery: the recovery that awaits the officer. `digest` is None if none does."""
 
-    term: Term | None = None
-    index: Index | None = None
+    digest: Bytes32 | None = None
 
 
 class VotedPage(Struct, frozen=True):

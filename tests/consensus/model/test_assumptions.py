@@ -11,7 +11,7 @@ import pytest
 from ruvera.consensus import safety
 from ruvera.consensus.log import NO_VERDICT, Log
 from ruvera.consensus.messages import Lock, LogRecord, View
-from ruvera.consensus.rejoin import compute_rejoin_digest
+from ruvera.consensus.rejoin import compute_recovery_nonce, compute_rejoin_digest
 from ruvera.consensus.store import LedgerStore
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, ServerSignature
 from ruvera.election.entries import (
@@ -43,7 +43,7 @@ def encode_model_entry(entry, index):
     if entry[0] == "R":
         digest = compute_recovery_digest(election.manifest.digest, int(entry[1:]), index)
         consents = tuple(ServerSignature(i, key.sign(digest)) for i, key in enumerate(keys))
-        return encode_entry(Recovered(int(entry[1:]), index, consents))
+        return encode_entry(Recovered(int(entry[1:]), index, consents, compute_recovery_nonce(())))
     if "<" in entry:
         server = int(entry[0])
         nonces = [expand_nonce(item.encode()) for item in entry[2:].split("<")]

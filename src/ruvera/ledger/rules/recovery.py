@@ -19,11 +19,8 @@ def judge_recovered(state: ElectionState, entry: entries.Recovered, _version: in
 
 
 def judge_voting_resumed(state: ElectionState, entry: VotingResumed, _version: int) -> Verdict:
-    manifest, recovery = state.manifest, state.unconfirmed_recovery
-    if recovery is None or (recovery.term, recovery.index) != (
-        entry.recovery_term,
-        entry.recovery_index,
-    ):
+    manifest = state.manifest
+    if state.unconfirmed_recovery is None or entry.recovery_digest != state.recovery_digest:
         return Verdict(Rejection.WRONG_PHASE)
     digest = compute_resumption_digest(manifest.digest, entry)
     verify_signature(manifest.officer_key or b"", digest, entry.signature)
