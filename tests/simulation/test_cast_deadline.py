@@ -12,7 +12,7 @@ from ruvera.simulator.behaviors import DEVICE_CLASSES
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import list_entries
-from tests.simulation.outages import start_outage
+from tests.simulation.outages import end_outage, start_outage
 
 
 class InvalidDealer(Device):
@@ -62,3 +62,16 @@ def test_falsely_reported_voter_does_not_repeat_an_invalid_dealers_penalty(
     wait_for_receipts(election, [honest_device], timeout_s=30)
     # No earlier root lobby shortens the new penalty of the dealer.
     assert list_reports(election) == [(0, 1), (1,)]
+
+
+@pytest.mark.parametrize("outage_s", [276, 280, 283, 284, 285])
+def test_casts_that_are_about_to_time_out_do_not_abort_a_cluster(election, outage_s):
+    start_outage(election, "kill")
+    election.world.run_for(10)
+    election.add_devices(20, 4, rtt_ms=600.0)
+    election.world.run_for(outage_s - 60)
+    recent_devices = election.add_devices(30)
+    election.world.run_for(60)
+    end_outage(election)
+    wait_for_receipts(election, recent_devices, timeout_s=60)
+    assert not list_entries(election, ClusterAborted)

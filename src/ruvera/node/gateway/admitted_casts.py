@@ -24,7 +24,6 @@ from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.messages import TicketsDiscarded
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import (
-    ARRIVAL_SPREAD_S,
     DEVICE_TIMEOUT_S,
     LOBBY_TIMEOUT_S,
     PEER_TIMEOUT_S,
@@ -187,11 +186,10 @@ class AdmittedCasts:
         has_met_outage = (
             now_s >= cast.started_s + LOBBY_TIMEOUT_S and self._availability.has_met_outage(cast)
         )
-        # After an outage, the servers need this time to report it.
-        expiry_s = max(cast.compute_expiry_s(has_met_outage), tickets.joined_s + ARRIVAL_SPREAD_S)
+        expiry_s = cast.compute_expiry_s(has_met_outage, tickets.joined_s)
         if get_final_index(self._context.state, cast.voter_index):
             self._refuse_cast(cast, RefusalReason.TOO_FEW_VOTERS)
-        elif now_s >= expiry_s and has_met_outage:
+        elif now_s >= cast.last_seat_s:
             session.redirect(ROUND_TIMEOUT_S)  # The device's own deadline comes first.
         elif now_s >= expiry_s:
             session.set_state(State.TIMEOUT_BARRIER)

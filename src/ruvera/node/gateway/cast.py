@@ -1,12 +1,12 @@
 """One authenticated Hello on a gateway, from its arrival until its attempt ends."""
 
 from ruvera.node.gateway.session import Session
-from ruvera.node.timing import ARRIVAL_SPREAD_S, LOBBY_TIMEOUT_S
+from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S, LOBBY_TIMEOUT_S
 from ruvera.protocol.device import CAST_TIMEOUT_S
 from ruvera.protocol.frames import Hello
 
 # A device that gets its seat later may give up during the round, and so stall its cluster.
-LAST_SEAT_WAIT_S = CAST_TIMEOUT_S - ARRIVAL_SPREAD_S
+LAST_SEAT_WAIT_S = CAST_TIMEOUT_S - DEVICE_TIMEOUT_S
 
 
 class Cast:
@@ -22,7 +22,12 @@ class Cast:
         self.arrived_s = now_s
         self.started_s = now_s - min(hello.earlier_wait_ms / 1000, LAST_SEAT_WAIT_S)
 
-    def compute_expiry_s(self, has_met_outage: bool) -> float:
-        """Return when it is too late for a seat. A device that has just arrived gets a try."""
-        timeout_s = LAST_SEAT_WAIT_S if has_met_outage else LOBBY_TIMEOUT_S
-        return max(self.started_s + timeout_s, self.arrived_s + ARRIVAL_SPREAD_S)
+    @property
+    def last_seat_s(self) -> float:
+        """The time from which a seat would endanger the cluster, even for a new arrival."""
+        return self.started_s + LAST_SEAT_WAIT_S
+
+    def compute_expiry_s(self, has_met_outage: bool, waiting_since_s: float) -> float:
+        """Return when the wait for a seat ends. The servers need some time to report an outage."""
+        refusal_s = max(self.started_s + LOBBY_TIMEOUT_S, waiting_since_s + ARRIVAL_SPREAD_S)
+        return self.last_seat_s if has_met_outage else min(refusal_s, self.last_seat_s)

@@ -315,7 +315,7 @@ class Gateway:
         self._schedule_admissions()
 
     def _serve_queued_cast(self, cast: Cast, now_s: float) -> None:
-        expiry_s = cast.compute_expiry_s(self._availability.has_met_outage(cast))
+        expiry_s = cast.compute_expiry_s(self._availability.has_met_outage(cast), cast.arrived_s)
         if now_s >= expiry_s and not self._has_seat(cast):
             self._evict_session(cast.session, MAX_RETRY_DELAY_S)
         else:
