@@ -4,12 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.consensus.errors import CorruptLedgerError, ForkError
+from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import LogRecord, VoteReply
 from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.recovery import verify_stored_log
 from ruvera.consensus.store import LedgerStore
 from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
-from ruvera.election.checkpoint import verify_server_signatures
+from ruvera.crypto.merkle import EMPTY_ROOT
+from ruvera.election.checkpoint import Checkpoint, QuorumKind, verify_server_signatures
 from ruvera.election.entries import Recovered, compute_recovery_digest
 from tests.consensus.test_forks import list_commit_proofs
 from tests.consensus.test_store import write_record
@@ -166,6 +168,29 @@ def test_dropped_commit_of_a_later_term_does_not_halt_the_recovered_servers():
         assert cluster.get_replica(index).checkpoint.term < proof.checkpoint.term
         for sender in lost:
             cluster.deliver_message(sender, index, proof)
+    cluster.commit_payloads()
+
+
+def test_lock_on_a_dropped_branch_yields_to_a_fetched_commit():
+    cluster = start_cluster(5)
+    leader, server = cluster.find_leader(), cluster.list_followers()[0]
+    cluster.world.isolate_servers([server])
+    context, leader_log = cluster.get_context(server), cluster.get_context(leader).log
+    log, size, term = context.log, context.log.size, context.term + 10
+    log.append_records([LogRecord(term, b"dropped", NO_VERDICT)])
+    root = log.get_root(size + 1)
+    statement = Checkpoint(term, 0, EMPTY_ROOT, b"", QuorumKind.MEMBERS, size + 1, root)
+    context.enter_term(term)
+    context.adopt_certificate(statement)
+    cluster.commit_payloads()
+    log.truncate(size)
+    log.append_records(leader_log.read_records(size, leader_log.size))
+    context.adopt_certificate(leader_log.checkpoint)
+    context.apply_commits()
+    # The quorum now needs this server.
+    cluster.crash_servers([leader])
+    cluster.world.heal_partitions()
+    cluster.wait_until_converged(timeout_s=30)
     cluster.commit_payloads()
 
 

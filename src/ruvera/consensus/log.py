@@ -110,6 +110,15 @@ class Log:
             self.truncate(lock.size - len(records) + known_count)
             self.append_records(records[known_count:])
 
+    def is_lock_contradicted(self, size: int) -> bool:
+        """Return whether `lock` differs from this log within the first `size` entries."""
+        records = self._stored_lock.replaced_records
+        first_index = self.lock.size - len(records)
+        if not records or first_index >= size:
+            return False
+        known_size = first_index + self.count_known_records(first_index, records)
+        return known_size < min(size, self.lock.size)
+
     def get_end(self) -> Lock:
         """Return the whole log, ranked by the term of its last entry."""
         return Lock(self.get_last_term(self.size), self.size, self.get_root(self.size), None)

@@ -167,6 +167,10 @@ class Safety:
             self.is_member = self.has_data = True
             self.has_recovery_consent = False
 
+    def discard_lock(self) -> None:
+        """Drop a lock that contradicts `checkpoint`, as only one from before a recovery can."""
+        self.lock = FIRST_LOCK
+
     def sign_round(
         self, prefix: Prefix, prepared: Checkpoint | None, log: LogView
     ) -> Checkpoint | None:
