@@ -59,4 +59,4 @@ normal cast; only a second open connection would remove two of them.
 
 Abandoned connections advance the order of servers too. In one run that led a device with a round trip of
 1.3 s from a cut-off gateway to another of the same region, so the Python client now skips that region. The
-page's order has the same fault only with an odd number of regions, and is unchanged.
+page's order had the same fault with an odd number of regions, and skips it too.

@@ -36,9 +36,15 @@ export class ServerRotation {
     }
   }
 
-  /** Makes the next `runHedged` start at the server after the one that answered last. */
-  skipServer(): void {
+  /**
+   * Makes the next `runHedged` start after the server that answered last, and if possible outside
+   * `avoidedRegion`.
+   */
+  skipServer(avoidedRegion?: number): void {
     this.#index += 1;
+    if (this.#regions.length > 1 && this.#getServer(this.#index).region === avoidedRegion) {
+      this.#index += 1;
+    }
   }
 
   /**

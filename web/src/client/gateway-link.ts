@@ -29,6 +29,7 @@ export class GatewayLink {
   #connectTimer: ReturnType<typeof setTimeout> | undefined;
   #frameSlackMs = FRAME_SLACK_MS;
   #preferredServers: Server[] = [];
+  #lastRegion?: number;
   #wasReferred = false;
   #wasQueued = false;
   #progressMs = Infinity;
@@ -81,6 +82,7 @@ export class GatewayLink {
       else this.#cancelConnect();
     } else if (this.#nextConnection) {
       [this.connection, this.#nextConnection] = [this.#nextConnection, connection];
+      this.#lastRegion = this.connection.server.region;
       this.#cancelConnect();
       this.recordProgress();
     } else if (connection && !connection.isOpen) {
@@ -124,7 +126,8 @@ export class GatewayLink {
   #connectToNextServer(): void {
     if (this.#connecting) return;
     this.#wasReferred = this.#preferredServers.length > 0;
-    this.rotation.skipServer();
+    // Abandoned failovers advance the rotation too, and may have brought it back to that region.
+    this.rotation.skipServer(this.#lastRegion);
     void this.#connect();
   }
 

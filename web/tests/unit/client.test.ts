@@ -84,6 +84,23 @@ describe("GatewayLink", () => {
     link.close();
   });
 
+  test.each([0, 1, 2, 3, 4, 5])(
+    "leaves the failed region after %i abandoned failovers",
+    async (abandonedCount) => {
+      const { link } = await createLink();
+      const failedRegion = link.connection?.server.region;
+      for (let index = 0; index <= abandonedCount; index++) {
+        link.expectFrame(0);
+        await vi.advanceTimersByTimeAsync(15_000);
+        if (index < abandonedCount) link.connection?.frames.push(new Uint8Array(1));
+        link.recordProgress();
+        await link.receive();
+      }
+      expect(link.connection?.server.region).not.toBe(failedRegion);
+      link.close();
+    },
+  );
+
   test("follows only every second referral", async () => {
     const { link, open } = await createLink();
     const referredServer = { name: "referred" } as Server;
