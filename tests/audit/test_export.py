@@ -18,7 +18,7 @@ from ruvera.server.api_types import LedgerEntry, LedgerPage, StatusResponse
 from tests.server.support import TIMEOUT_S, wait_until
 from tests.support.elections import create_test_election
 from tests.support.https import start_https_server
-from tests.support.ledgers import LedgerBuilder
+from tests.support.ledgers import LedgerBuilder, sign_checkpoint
 from tests.support.records import commit_subtotal, create_evidence
 
 PAGE_SIZE = 4
@@ -202,9 +202,21 @@ def create_stream_handler(chunk, chunk_count, delay_s):
 
 @pytest.mark.parametrize("resource", ["roll", "ledger", "evidence", "checkpoint"])
 async def test_export_leaves_a_server_that_sends_slowly(api, tmp_path, monkeypatch, resource):
-    monkeypatch.setattr("ruvera.audit.export._CHECKPOINT_TIMEOUT_S", 1)
     handler = create_stream_handler(b" ", 1000, 0.1)
     await export_despite_fault(api, tmp_path, monkeypatch, resource, handler)
+
+
+@pytest.mark.parametrize("missing_entry_count", [1, 5])
+async def test_export_replaces_a_checkpoint_from_before_the_result(
+    api, tmp_path, monkeypatch, missing_entry_count
+):
+    size = len(api.ledger.log) - missing_entry_count
+    checkpoint = sign_checkpoint(api.election, 1, size, api.ledger.tree.get_root(size))
+
+    async def send_checkpoint(_request):
+        return web.Response(body=msgspec.json.encode(checkpoint))
+
+    await export_despite_fault(api, tmp_path, monkeypatch, "checkpoint", send_checkpoint)
 
 
 @pytest.mark.parametrize("resource", ["roll", "evidence"])

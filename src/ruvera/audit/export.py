@@ -13,7 +13,12 @@ from typing import TypeVar
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf
-from ruvera.election.entries import SubtotalCommitted
+from ruvera.election.entries import (
+    DecryptionShared,
+    SubtotalCommitted,
+    decode_verdict,
+    try_decode_entry,
+)
 from ruvera.election.files import create_file, stage_directory
 from ruvera.election.manifest import Manifest
 from ruvera.election.record import MissingEvidenceTimeout, RecordChunk, generate_record
@@ -29,7 +34,6 @@ _MAX_CLIENT_COUNT = 8
 # election, and only they apply to the first request.
 _RETRY_DELAYS_S = (0.25, 0.5, 1, 2, 4, *[10] * 30)
 _INITIAL_RETRY_COUNT = 5
-_CHECKPOINT_TIMEOUT_S = 10.0
 # Each part is one hedged request, so a slow server delays only that part.
 _ROLL_PART_BYTES = 512 * 2**10
 # A server whose ledger pages arrive below this rate is replaced.
@@ -58,11 +62,14 @@ async def export_record(
             for _ in range(min(_MAX_CLIENT_COUNT, manifest.server_count))
         ]
         counts, checkpoint = await _call_with_retries(
-            lambda: _fetch_final_state(manifest, clients[0], include_result), _INITIAL_RETRY_COUNT
+            lambda: _fetch_final_state(clients[0], include_result), _INITIAL_RETRY_COUNT
         )
         source = _ApiSource(clients)
         roll = await source.download_roll(manifest, directory)
         await source.download_ledger(checkpoint)
+        while include_result and source.count_decryption_shares() < manifest.majority:
+            checkpoint = await source.fetch_later_checkpoint()
+            await source.download_ledger(checkpoint)
         chunks = generate_record(manifest, roll, checkpoint, counts, source)
         await write_record(chunks, directory)
     return source.subtotals_without_evidence
@@ -136,7 +143,26 @@ class _ApiSource:
                 entries.clear()
                 raise VerificationError("the downloaded ledger does not match its checkpoint")
 
-        await self._fetch_part(resume_download)
+        if checkpoint.size > len(entries):
+            await self._fetch_part(resume_download)
+
+    def count_decryption_shares(self) -> int:
+        return sum(
+            isinstance(try_decode_entry(payload), DecryptionShared)
+            and decode_verdict(verdict).is_accepted
+            for payload, verdict in self._entries
+        )
+
+    async def fetch_later_checkpoint(self) -> Checkpoint:
+        async def request_checkpoint(client: ApiClient) -> Checkpoint:
+            checkpoint = await client.get_checkpoint()
+            if checkpoint.size <= len(self._entries):
+                raise VerificationError(
+                    f"the checkpoint of size {checkpoint.size} does not cover the result"
+                )
+            return checkpoint
+
+        return await self._fetch_part(request_checkpoint)
 
     async def read_entries(self, first_index: int, limit: int) -> list[tuple[bytes, bytes]]:
         return self._entries[first_index : first_index + limit]
@@ -174,20 +200,10 @@ class _ApiSource:
 
 
 async def _fetch_final_state(
-    manifest: Manifest, client: ApiClient, include_result: bool
+    client: ApiClient, include_result: bool
 ) -> tuple[tuple[int, ...] | None, Checkpoint]:
-    if not include_result:
-        return None, await client.get_checkpoint()
-    result = await client.get_result()
-    status = await client.get_status()
-    # A checkpoint covers the result only if the same server reports it after the result.
-    try:
-        async with ApiClient(manifest, status.server_index, _CHECKPOINT_TIMEOUT_S) as server_client:
-            await server_client.get_result()
-            return result.counts, await server_client.get_checkpoint()
-    except (ApiError, InputError, UnreachableError) as error:
-        client.shuffle_servers()
-        raise UnreachableError(str(error)) from error
+    counts = (await client.get_result()).counts if include_result else None
+    return counts, await client.get_checkpoint()
 
 
 async def _call_with_retries(
