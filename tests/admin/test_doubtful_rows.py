@@ -3,6 +3,9 @@ from pathlib import Path
 
 import pytest
 
+from ruvera.admin.member import decode_member
+from ruvera.admin.member_list import ReadOptions, read_member_list
+
 HEADER = "member_id,name,email\n"
 ROWS = "".join(f"{number},Person {number},p{number}@example.org\n" for number in range(1001, 1011))
 CHECK_COMMAND = "roll check members.csv"
@@ -24,7 +27,6 @@ def write_members(last_rows, column="", usual_value=""):
         ("Page 1 of 1,Register,", "non-member"),
         ("10,,", "non-member"),
         ("001001,Other,", "duplicate"),
-        ("1002.0,Other,", "duplicate"),
         ('"1,003",Other,', "duplicate"),
         ('2001,"1004, PERSON",P1004@example.org', "duplicate"),
         ('2001,"Ann,ann@example.org\n2002,Bo",bo@example.org', "quotes"),
@@ -126,6 +128,7 @@ def test_completed_report_applies_after_the_lines_have_moved(run_command, encodi
             for value in ("#N/A", "#DIV/0!", "#WERT!", "#¡REF!", "Err:502", "NULL", "\\N", "nan")
         ],
         ("1001,Person 1001,p1001@example.org", "duplicate"),
+        ("1002.0,Other,", "duplicate"),
     ],
 )
 def test_row_without_its_own_id_can_only_be_skipped(run_command, row, kind):
@@ -157,3 +160,23 @@ def test_member_in_three_rows_keeps_one_vote(run_command, member_ids, first_stat
 def test_unusable_report_is_refused(run_command, file_name, text, message):
     Path(file_name).write_text(text)
     assert message in run_command(f"{CHECK_COMMAND} --decisions {file_name}", 1).stderr
+
+
+@pytest.mark.parametrize("suffix", [".0", ".00", ",00"])
+def test_ids_with_a_spreadsheets_decimal_zeros_equal_the_clean_ones(tmp_path, suffix):
+    def read_members(id_suffix):
+        path = tmp_path / "members.csv"
+        rows = "".join(f"{number}{id_suffix};Person {number}\n" for number in range(100, 110))
+        path.write_text("member_id;name\n" + rows)
+        return read_member_list(path, ReadOptions())
+
+    members = read_members(suffix)
+    assert members.encoded_members == read_members("").encoded_members
+    assert members.notes == ["IDs whose decimal zeros were removed: 10, the first on line 2"]
+
+
+def test_decimal_zeros_are_kept_beside_ids_with_other_decimals(tmp_path):
+    member_ids, path = ["101.0", "101.1", "102.0"], tmp_path / "members.csv"
+    path.write_text("\n".join(["member_id", *member_ids]))
+    members = read_member_list(path, ReadOptions()).encoded_members
+    assert [decode_member(member).member_id for member in members] == member_ids

@@ -21,6 +21,8 @@ from ruvera.errors import InputError
 DEFAULT_ENCODING = "utf-8-sig"
 # Excel saves a long numeric ID as 1.23457E+11, which `roll lookup` then cannot find.
 _ROUNDED_ID_PATTERN = re.compile(r"\d[.,]\d+E\+\d+")
+# A spreadsheet or a data frame saves the ID 101 as 101.0 or 101,00.
+_DECIMAL_ID_PATTERN = re.compile(r"(0|[1-9][0-9]*)[.,]([0-9]{1,2})")
 # A repeated header, or a total, comment or separator row, would otherwise receive a voting code.
 _NON_MEMBER_ID_PATTERN = re.compile(
     r"member.?id$|(grand |sub)?totals?($|[ :])|#( |$)|[\W_]+$", re.I
@@ -75,10 +77,10 @@ def read_member_list(path: Path, options: ReadOptions) -> MemberList:
     check_csv_file(path)
     encoding = options.encoding
     try:
-        with path.open(encoding=encoding, newline="") as stream:
-            columns, lines = read_columns(read_bounded_lines(stream), options.column_names)
-            parser = _RowParser(columns, options)
-            parser.parse_rows(lines)
+        try:
+            parser = _parse_file(path, options, keeps_decimals=False)
+        except _DecimalIdError:
+            parser = _parse_file(path, options, keeps_decimals=True)
         skipped_indexes, undecided_rows = parser.table.apply_decisions(options.decisions)
     except UnicodeError as error:
         raise InputError(
@@ -98,10 +100,23 @@ def read_member_list(path: Path, options: ReadOptions) -> MemberList:
     return members
 
 
+class _DecimalIdError(Exception):
+    """An ID such as 101.1 shows that the decimal zero of an ID such as 101.0 is intended."""
+
+
+def _parse_file(path: Path, options: ReadOptions, keeps_decimals: bool) -> "_RowParser":
+    with path.open(encoding=options.encoding, newline="") as stream:
+        columns, lines = read_columns(read_bounded_lines(stream), options.column_names)
+        parser = _RowParser(columns, options, keeps_decimals)
+        parser.parse_rows(lines)
+    return parser
+
+
 class _RowParser:
     """Validates the rows below the header, and collects all errors for one report."""
 
-    def __init__(self, columns: MemberColumns, options: ReadOptions) -> None:
+    def __init__(self, columns: MemberColumns, options: ReadOptions, keeps_decimals: bool) -> None:
+        self._keeps_decimals = keeps_decimals
         self.table = MemberTable(case_sensitive_ids=options.case_sensitive_ids)
         self._columns = columns
         self._header = columns.header
@@ -181,6 +196,11 @@ class _RowParser:
                 f"around a value that contains {delimiter!r}"
             )
         member, other_cells = self._columns.split_row(cells)
+        if not self._keeps_decimals and (match := _DECIMAL_ID_PATTERN.fullmatch(member.member_id)):
+            if int(match[2]):
+                raise _DecimalIdError
+            member = Member(match[1], member.name, member.email)
+            self._line_numbers_by_note["IDs whose decimal zeros were removed"].append(line_number)
         if doubt := self._find_invalid_id(member, len(cells)):
             self.table.add_row(line_number, member, other_cells, [doubt])
             return
