@@ -11,6 +11,9 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import QuorumKind
 from ruvera.election.credentials import generate_credential
 from ruvera.node.submission import sign_entry
+from ruvera.protocol import frames
+from ruvera.serialization import encode
+from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.observers import list_entries
@@ -308,3 +311,53 @@ def test_dropped_commit_of_a_higher_term_halts_no_recovered_server():
         election.world.run_for(1)
         assert not any(host.exit_errors for host in election.list_honest_hosts())
         finish_election(election, RESULT_TIMEOUT_S)
+
+
+def run_view_below_withheld_commit():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        election.world.run_for(1)
+        proposer, base = election.leader.take_over(), election.branches[-1]
+        assert election.run_round(proposer, [b"withheld"]) and election.run_round(proposer)
+        proposer = election.run_steps(election.leader.start_term(base))
+        replies = election.leader._vote_replies[proposer.view.term].values()
+        proposer.view = replace(proposer.view, votes=tuple(reply.vote for reply in replies))
+        for _ in range(2):
+            election.run_round(proposer)
+        election.finish_voting()
+
+
+def test_withheld_commit_is_dropped_only_if_a_view_may_ignore_higher_votes():
+    run_view_below_withheld_commit()
+    with (
+        patch("ruvera.consensus.safety.is_valid_view", lambda *_: True),
+        pytest.raises(ViolationError, match=r"^P1: a commit of term \d+ was dropped"),
+    ):
+        run_view_below_withheld_commit()
+
+
+def run_refusals_after_release():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        devices = election.add_devices(24, region=FIRST_LEADER)
+        send_to_device = DeviceSocket.send_to_device
+
+        def replace_receipt(socket, data):
+            is_receipt = isinstance(frames.decode_server_frame(data), frames.Counted)
+            if is_receipt and socket.host.index == FIRST_LEADER:
+                data = encode(frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS))
+            send_to_device(socket, data)
+
+        with patch.object(DeviceSocket, "send_to_device", replace_receipt):
+            election.wait_for_devices(devices)
+        election.cast_again(device for device in devices if not device.has_receipt)
+        finish_election(election)
+
+
+def test_counted_voter_is_told_not_saved_only_if_a_device_accepts_refusals_after_its_deal():
+    run_refusals_after_release()
+    with (
+        patch("ruvera.protocol.device._REFUSALS_AFTER_DEAL", tuple(frames.RefusalReason)),
+        pytest.raises(ViolationError, match=r"^outcome: "),
+    ):
+        run_refusals_after_release()
