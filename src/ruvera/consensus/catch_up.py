@@ -100,7 +100,7 @@ class CatchUp:
         is_connected = bool(reply.records) and self._verify_records(reply)
         if (checkpoint := reply.checkpoint) is not None:
             self._verify_checkpoint(checkpoint)
-        is_usable = bool(reply.records or checkpoint) and not log.is_backlogged
+        is_usable = self._is_complete(reply) and not log.is_backlogged
         if reply.request == self._request and sender == self._source:
             self._request = None
             self._failure_count = 0 if is_usable else self._failure_count + 1
@@ -138,13 +138,25 @@ class CatchUp:
             verify_checkpoint(self._context.manifest, checkpoint)
             self._verified_checkpoint = checkpoint
 
+    def _is_complete(self, reply: FetchReply) -> bool:
+        """Return whether the verified `reply` has all that a source that is caught up would send.
+
+        Any less counts as a failure, so that no source can remain selected without progress.
+        """
+        request, checkpoint = reply.request, reply.checkpoint
+        if request.first_index < request.end_index:
+            end_index = request.first_index + len(reply.records)
+            return end_index == request.end_index or _is_full(reply.records)
+        return (
+            checkpoint is not None
+            and checkpoint.size > request.committed_size
+            and self._context.log.has_prefix(checkpoint.size, checkpoint.root)
+        )
+
     def _should_continue(self, reply: FetchReply) -> bool:
-        """Return whether a large gap remains, and the source has not slowed the transfer."""
-        records = reply.records
-        byte_count = sum(len(record.payload) + len(record.verdict) for record in records)
-        is_full = len(records) >= MAX_FETCH_ENTRIES or byte_count >= MAX_FETCH_BYTES
-        end_index = reply.request.first_index + len(records)
-        return is_full and self._follower.leader_size - end_index >= LARGE_GAP_ENTRIES
+        """Return whether a large gap remains after a full slice."""
+        gap_size = self._follower.leader_size - reply.request.first_index - len(reply.records)
+        return _is_full(reply.records) and gap_size >= LARGE_GAP_ENTRIES
 
     def _start_transfer(self) -> None:
         first_index, log_size = self._context.matched_size, self._context.log.size
@@ -201,6 +213,11 @@ def _list_trusted_records(reply: FetchReply) -> list[LogRecord]:
     if reply.verdict_proof is not None:
         return list(reply.records)
     return [LogRecord(record.term, record.payload, NO_VERDICT) for record in reply.records]
+
+
+def _is_full(records: tuple[LogRecord, ...]) -> bool:
+    byte_count = sum(len(record.payload) + len(record.verdict) for record in records)
+    return len(records) >= MAX_FETCH_ENTRIES or byte_count >= MAX_FETCH_BYTES
 
 
 def _limit_bytes(records: list[LogRecord]) -> list[LogRecord]:
