@@ -8,6 +8,7 @@ from ruvera.node.lifecycle.closing import Closing
 from ruvera.node.lifecycle.decryption import Decryption
 from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.leader_monitor import LeaderMonitor
+from ruvera.node.lifecycle.outage_monitor import OutageMonitor
 from ruvera.node.lifecycle.statements import StatementExchange
 
 
@@ -21,6 +22,7 @@ class Lifecycle:
         self.key_generation = KeyGeneration(context, self.clock, self.exchange)
         self.closing = Closing(context, self.clock, self.exchange, closing_store)
         self.leader_monitor = LeaderMonitor(context, self.clock)
+        self.outage_monitor = OutageMonitor(context)
         self.abort_consent = AbortConsent(context, self.exchange)
         self.decryption = Decryption(context, self.key_generation, closing_store)
 
@@ -30,6 +32,7 @@ class Lifecycle:
         self.exchange.start()
         self.key_generation.start()
         self.leader_monitor.start()
+        self.outage_monitor.start()
 
     def describe_blocker(self) -> str | None:
         """Return what keeps the election from its next phase, or None."""

@@ -1,0 +1,61 @@
+"""A leader cannot block voting by keeping servers from being live."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.consensus.authentication import sign_append
+from ruvera.consensus.messages import Append
+from ruvera.node.lifecycle.outage_monitor import OutageReport
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.test_malicious_servers import FIRST_LEADER
+from tests.simulation.test_scripted_attacks import ScriptedElection
+
+
+def falsify_rounds(election, list_live_servers):
+    """Send each follower `list_live_servers(follower)` in every round, or no round for None."""
+    attacker, key = election.attacker, election.context.identity.signing_key
+    broadcast = attacker.broadcast
+
+    def broadcast_false_round(receivers, message):
+        if not isinstance(message, Append):
+            broadcast(receivers, message)
+            return
+        for receiver in receivers:
+            if (servers := list_live_servers(receiver)) is not None:
+                append = replace(message, live_servers=tuple(servers))
+                broadcast([receiver], sign_append(election.manifest, key, append))
+
+    attacker.broadcast = broadcast_false_round
+    election.context.replica._leader.has_quorum = lambda: True
+
+
+LIVE_LISTS = {
+    "only_the_leader": lambda _: [FIRST_LEADER],
+    "all_but_the_receiver": lambda receiver: sorted(set(range(5)) - {receiver}),
+    "rounds_to_one_follower": lambda receiver: [FIRST_LEADER] if receiver == 0 else None,
+}
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+@pytest.mark.parametrize("name", LIVE_LISTS)
+def test_leader_that_lets_too_few_servers_be_live_is_deposed(name, is_open):
+    with ScriptedElection() as election:
+        if is_open:
+            election.wait_until_open()
+            election.world.run_for(5)
+        falsify_rounds(election, LIVE_LISTS[name])
+        election.world.run_for(30)
+        election.wait_until_open(30)
+        wait_for_receipts(election, election.add_devices(24), timeout_s=60)
+        assert election.find_leader() != FIRST_LEADER
+
+
+def test_false_reports_beside_a_server_that_is_not_live_depose_nobody():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        world, term = election.world, election.context.replica.term
+        world.block_links([2], [FIRST_LEADER])
+        for _ in range(60):
+            world.hosts[3].runtime.broadcast(range(5), OutageReport())
+            world.run_for(1)
+        assert {node.context.replica.term for node in election.list_honest_nodes()} == {term}
