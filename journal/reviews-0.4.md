@@ -125,3 +125,86 @@ By reading, unless a result is given.
 - **16-byte digests.** A false "saved" needs a second preimage of one of the device's own commitments. A collision needs the choice of both
   inputs, which only a holder of the code, or the registrar, has. The roll's size and hash size come from the manifest, so a proof's shape is fixed.
 - **The pinned key** is verified when the page is built, and adds no trusted party. Under a wrong key, no server accepts a ballot.
+
+## Second review
+
+This reviewer, also a model, wrote none of the code either. It read consensus, the ledger rules, the clocks, the lobby, the
+gateway, the Python device and the audit. It did not read the page's device. It found no fork, wrong count, second total or
+wrong outcome. It found four faults in which one server blocks progress, of which one remains.
+
+| | Fault | Claim | Test that failed before |
+| --- | --- | --- | --- |
+| 1 | A fetch source keeps its regional peer from catching up | The result is obtainable; P8 | `tests/consensus/test_fetch_sources.py` |
+| 2 | A leader lets too few servers be live, and is never deposed | Delays are bounded | `tests/simulation/test_outage_monitor.py` |
+| 3 | `ruvera export` accepts a checkpoint from before the result | The result is obtainable | Also found separately, and fixed in d726fb5 |
+| 4 | A replayed ticket displaces the voter's own | Delays are bounded | Open, and in the threat model |
+
+### 1. Fetch sources
+
+Any reply with a valid checkpoint or one entry reset the count of failures, and the first choice is a peer of the same region.
+With five or eight servers there is only one. It answered with an old checkpoint, and its peer was still 10 entries behind after
+120 s. Five servers then have no quorum without the liar. A reply now counts as a failure unless it is complete or full.
+
+### 2. Live servers
+
+**The design assumed that a blocked server submits something.** But a server that is not live turns voters away and submits nothing,
+and the leader alone decides who is live. A leader that listed only itself was still the leader after 280 s, with no ballot counted.
+Only the closing time would have deposed it. Before the opening, nothing would.
+
+| Option | Result |
+| --- | --- |
+| Suspect a leader whose list is shorter than `Q` | Not built. The leader can give each follower a list that omits only that follower. |
+| Suspect a leader that omits this server | Not built. A server with a slow disk would keep ignoring an honest leader. One follower's lease also blocks the election of five servers. |
+| **Servers that are not live tell all others** | Built. More than `n - Q + f` reports show that fewer than `Q` servers are live. |
+
+| The leader of five servers | Deposed after | 40 receipts after |
+| --- | --- | --- |
+| Lists only itself, or all but the receiver | 20 s | 41 s |
+| Sends rounds to one follower | 20 s | 42 s |
+| Lists all servers for 2 s in every 10 s | 30 s | 51 s |
+| Sends rounds to another follower every 2 s | 41 s | 62 s |
+| Lets only two honest servers be live | Not deposed | 10 s |
+
+These are single runs. We have no bound for a leader that adapts its lists to the root lobby's turns, or its rounds to the suspicions.
+A server that is catching up after its start sends no report, since its leader may hold the only copy of a commit.
+
+### 3. Export
+
+The export took its checkpoint from one server. An old one gave a record with the right `result.json` and a ledger without the
+close, and the command reported success. `ruvera verify` refused that record. The export now asks other servers until the ledger has a
+majority's decryption shares. With `--without-result`, one server can still shorten the record.
+
+### 4. Replayed tickets
+
+A lobby keeps one ticket for each voter, that of the latest join by its sender's own statement. A server saw three voters' tickets in its turn
+as the root. It then sent them to each later root every 20 ms, as its own and silent. One voter a second kept arriving, and the three voted
+again whenever they were told to.
+
+| The liar | Until all three were counted |
+| --- | --- |
+| Only ignores tickets in its turn | Under 60 s |
+| Replays and then withdraws them | 300 to 330 s |
+| Replays them as silent | One was still uncounted after 600 s |
+
+**Not fixed.** One ticket for each voter and sender would protect the root lobby. Under heavy traffic the liar could still have another lobby
+seat an old join, which reserves the voter. The cause is that a join is not fresh and names no gateway. The fix is a signature of the device on
+its gateway and a recent ledger size, which changes the protocol on both devices.
+
+### Tried without success
+
+By reading, unless a result is given.
+
+| Attempt | Why it fails |
+| --- | --- |
+| A base of a later term, or a commit that does not raise the term (1e621bb) | A log with that certificate's entries has its `term_started`, and a follower merges none from a later term than its own. |
+| A new member signs a log without its commit (1e621bb) | The log never drops a commit, and only a prefix with its nonce is signed. |
+| A second view in one term | A follower takes a view only while it has none, and two quorums of votes intersect. |
+| The lock's entries are lost after two truncations, or restored over a commit | Each truncation prepends to the copy. A later commit replaces the lock. |
+| A verdict that differs between an endorsed and an unendorsed round | Only admissibility is skipped, and the leader's own first entries have no such check. |
+| Four of eight endorsers send invalid signatures, or none | At 25 servers the leader stayed, and a commit took 0.36 s. |
+| Votes with the log's end beside votes with a lock, in an upgrade | Either rank is at least that of the commit which the voter has signed. |
+| Echoes move some servers' vote limit, and not the others' | `f + 1` honest claims make the others echo. A restart forgets echoes, which can delay an election after a partition. |
+| An honest server's proof counts toward a halt | It proves the last entry that both have committed. |
+| One clock ends the grace early | A statement needs lasting readings of a majority, and the entry a majority's statements. |
+| "Closed" from honest Welcomes, for a seat that can still be counted | They prove the end of the grace only for a voter whom no cluster reserves. |
+| `ruvera verify` with an added, dropped or rejudged entry, or another result | It recomputes every verdict, the root and the decryption. |
