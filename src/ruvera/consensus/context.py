@@ -141,10 +141,6 @@ class ReplicaContext:
         """Lock the verified `certificate`. `apply_commits` then applies what it commits."""
         was_member = self.safety.is_member
         self.safety.adopt_certificate(certificate, self.log)
-        checkpoint, is_lock_unchanged = self.safety.checkpoint, self.safety.lock is self.log.lock
-        if checkpoint and is_lock_unchanged and self.log.is_lock_contradicted(checkpoint.size):
-            self.safety.discard_lock()
-            self.safety.adopt_certificate(checkpoint, self.log)
         self._store_changes()
         if self.safety.is_member and not was_member:
             self.store.write_metadata(self._metadata)  # So that the callback is never immediate.

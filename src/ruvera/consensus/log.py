@@ -110,14 +110,13 @@ class Log:
             self.truncate(lock.size - len(records) + known_count)
             self.append_records(records[known_count:])
 
-    def is_lock_contradicted(self, size: int) -> bool:
-        """Return whether `lock` differs from this log within the first `size` entries."""
+    def contradicts_lock(self, lock: Lock, size: int, root: bytes) -> bool:
+        """Return whether this log has that prefix, and the stored `lock` differs within it."""
         records = self._stored_lock.replaced_records
-        first_index = self.lock.size - len(records)
-        if not records or first_index >= size:
+        first_index = lock.size - len(records)
+        if not records or first_index >= size or not self.has_prefix(size, root):
             return False
-        known_size = first_index + self.count_known_records(first_index, records)
-        return known_size < min(size, self.lock.size)
+        return first_index + self.count_known_records(first_index, records) < min(size, lock.size)
 
     def get_end(self) -> Lock:
         """Return the whole log, ranked by the term of its last entry."""

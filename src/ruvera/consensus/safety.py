@@ -22,6 +22,9 @@ class LogView(Protocol):
     def has_prefix(self, size: int, root: bytes) -> bool:
         """Return whether the first `size` entries exist and have the Merkle root `root`."""
 
+    def contradicts_lock(self, lock: Lock, size: int, root: bytes) -> bool:
+        """Return whether this log has that prefix, and this server's `lock` differs within it."""
+
     def get_nonce(self, server: int, size: int) -> bytes:
         """Return the latest nonce of `server` in the first `size` entries, or an empty one."""
 
@@ -155,6 +158,9 @@ class Safety:
 
     def adopt_certificate(self, certificate: Checkpoint, log: LogView) -> None:
         """Lock and commit as much of `certificate` as `log` holds."""
+        # A lock that contradicts a commit outranks it only if a recovery has reused terms.
+        if log.contradicts_lock(self.lock, certificate.size, certificate.root):
+            self.lock = FIRST_LOCK
         for lock in _list_locks(certificate):
             if lock.rank > self.lock.rank and log.has_prefix(lock.size, lock.root):
                 self.lock = lock
@@ -166,10 +172,6 @@ class Safety:
         if log.get_nonce(self.server, committed.size) == self.nonce:
             self.is_member = self.has_data = True
             self.has_recovery_consent = False
-
-    def discard_lock(self) -> None:
-        """Drop a lock that contradicts `checkpoint`, as only one from before a recovery can."""
-        self.lock = FIRST_LOCK
 
     def sign_round(
         self, prefix: Prefix, prepared: Checkpoint | None, log: LogView

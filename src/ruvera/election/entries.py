@@ -234,7 +234,7 @@ _CommonEntry = (
 _AddedInVersion2 = Amended | AbortRequested | DowntimeReported | GraceStarted | GraceEnded
 Version1Entry = TermStarted | Rejoined | _CommonEntry
 Version2Entry = ConsensusEntry | _CommonEntry | _AddedInVersion2 | RosterRecorded | ClosePrepared
-Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed | Recovered
+Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed
 Entry = Version2Entry | Version3Entry
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
@@ -302,7 +302,7 @@ _FIELD_COUNTS: dict[int, dict[type[Entry], int]] = {
 _ENTRY_DECODERS: dict[int, Decoder[Entry]] = {
     1: Decoder(Version1Entry, "ledger entry"),
     2: Decoder(Version2Entry, "ledger entry"),
-    3: Decoder(Version3Entry, "ledger entry"),
+    3: Decoder(Version3Entry | Recovered, "ledger entry"),
 }
 _ARRAY_DECODER: Decoder[list[msgspec.Raw]] = Decoder(list[msgspec.Raw], "ledger entry")
 _VERDICT_DECODER: Decoder[Verdict] = Decoder(Verdict, "verdict")

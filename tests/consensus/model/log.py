@@ -56,6 +56,10 @@ class Log:
     def has_prefix(self, size, root):
         return size <= self.size and get_root(self.get_prefix(size)) == root
 
+    def contradicts_lock(self, lock, size, root):
+        prefix = self.get_prefix(min(size, lock.size))
+        return self.has_prefix(size, root) and not get_text(lock.root).startswith(prefix)
+
     def get_nonce(self, server, size):
         for index, nonce in reversed(self._rejoins.get(server, ())):
             if index < size:

@@ -124,6 +124,16 @@ def verify_checkpoint_grows(rules):
     assert process.committed_log == "/T1/*/x/"
 
 
+def verify_only_contradicted_lock_is_discarded(rules):
+    """A dropped branch's lock yields to a commit of a reused term, so its server can vote again."""
+    for locked_log, expected_root in (("/T1/*/T9/", "/T1/*/x/"), ("/T1/*/x/T9/", "/T1/*/x/T9/")):
+        cluster = run_schedule(rules, "cold:3:0", FIRST_START + "append /T1/*/x/ @ 0.0")
+        process = cluster.processes["0.0"]
+        process.safety.lock = Lock(9, locked_log.count("/") - 1, locked_log, None)
+        process.adopt_certificate(Checkpoint(1, 3, "/T1/*/x/", b"", MEMBERS, 3, "/T1/*/x/"))
+        assert process.safety.lock.root == expected_root
+
+
 def verify_no_needless_rejoin(rules):
     """A cold start gets no Rejoined entry from a voter whose nonce is already the latest."""
     safety = run_schedule(rules, "cold:3:0", FIRST_START).processes["0.0"].safety
@@ -161,6 +171,7 @@ def verify_single_phase_is_no_lock(rules):
     assert not rules.is_valid_view(manifest, View(2, MEMBERS, base, votes))
 
 
+_LOCK_CONFLICT = "log.contradicts_lock(self.lock, certificate.size, certificate.root)"
 # By mutant: the promise that it breaks, if it neither breaks finality nor prevents progress.
 OTHER_PROMISES = {
     "cast_vote: without term <= self.term": verify_one_vote_per_term,
@@ -170,6 +181,14 @@ OTHER_PROMISES = {
     ),
     "adopt_certificate: without committed.size <= committed_size": verify_checkpoint_grows,
     "adopt_certificate: False for self.checkpoint": verify_checkpoint_grows,
+    **dict.fromkeys(
+        [
+            f"adopt_certificate: True for {_LOCK_CONFLICT}",
+            f"adopt_certificate: False for {_LOCK_CONFLICT}",
+            "adopt_certificate: without self.lock = FIRST_LOCK",
+        ],
+        verify_only_contradicted_lock_is_discarded,
+    ),
     "may_rejoin: True for previous_nonce != self.nonce": verify_no_needless_rejoin,
     "adopt_certificate: without self.has_recovery_consent = False": verify_consent_lapses,
     "is_upgrading: without checkpoint is None or checkpoint.kind is None": verify_upgrade_ends,

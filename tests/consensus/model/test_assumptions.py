@@ -96,8 +96,13 @@ def test_locked_entries_survive_any_replacements(seed):
         replace_suffix(log, entries, rng)
     lock = log.get_end()
     log.set_lock(lock)
+    model_lock = parse_log(safety, SERVER_COUNT, "/".join(["", *entries, ""])).get_end()
     for _ in range(rng.randint(1, 6)):
         replace_suffix(log, entries, rng)
+        model = parse_log(safety, SERVER_COUNT, "/".join(["", *entries, ""]))
+        for size in range(1, log.size + 1):
+            expected = model.contradicts_lock(model_lock, size, model.get_prefix(size))
+            assert log.contradicts_lock(lock, size, log.get_root(size)) == expected
     log.restore_locked_entries()
     assert log.has_prefix(lock.size, lock.root)
 
