@@ -23,3 +23,10 @@ short grace, and did not build them: the default grace has ten turns.
 Devices that first try a paused server arrive a second late,
 which can hide the burst. A script without a browser left a voter waiting in 4 of 10 runs.
 With the gap and a [reserve in all steady traffic](four-lobby-rules.md), it left none in 10.
+
+## A receipt of the wrong version
+
+The independent check with a malicious leader failed in one of the first two runs of the whole 0.4.0 suite. It was a
+bug, not load: the malicious gateway had changed the version of one of 930 receipts from 2 to 1, and the device
+saved it. No signature covers that field. The ballot was counted, but a verifier written from `docs/formats.md`
+would have refused the voter's file. Both clients now refuse a version 1 receipt whose checkpoint has a kind.

@@ -52,6 +52,7 @@ def test_receipt_file_proves_the_voters_own_commitment(ledger):
     ("fields", "message"),
     [
         ({"version": 3}, "unsupported receipt version 3"),
+        ({"version": 1}, "version 1 receipt must have no kind"),
         ({"manifest_digest": bytes(32)}, "another election"),
         ({"voter_index": 10}, "voter 10 is not in the subtotal"),
     ],

@@ -66,6 +66,9 @@ def verify_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptDetails:
         raise VerificationError(
             f"unsupported receipt version {receipt.version}; expected 1 to {RECEIPT_VERSION}"
         )
+    # No signature covers the version, so a gateway could otherwise change it.
+    if receipt.version == 1 and receipt.entry.checkpoint.kind is not None:
+        raise VerificationError("the checkpoint of a version 1 receipt must have no kind")
     if receipt.manifest_digest != manifest.digest:
         raise VerificationError("the receipt belongs to another election")
     ledger_index = receipt.entry.index

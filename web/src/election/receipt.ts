@@ -47,6 +47,10 @@ export async function verifyReceipt(manifest: Manifest, receipt: Receipt): Promi
       `unsupported receipt version ${receipt.version}; expected 1 to ${RECEIPT_VERSION}`,
     );
   }
+  // No signature covers the version, so a gateway could otherwise change it.
+  if (receipt.version === 1 && receipt.entry.checkpoint.kind !== undefined) {
+    throw new VerificationError("the checkpoint of a version 1 receipt must have no kind");
+  }
   if (!equalBytes(receipt.manifest_digest, manifest.digest)) {
     throw new VerificationError("the receipt belongs to another election");
   }
