@@ -33,6 +33,10 @@ class BranchAttack:
         # By entry type, so that frequent entries do not use up the leader's turn in every run.
         self._start_probabilities = defaultdict(lambda: self._rng.choice([0, 0, 0.1, 0.9]))
         self._start_probabilities[entries.SubtotalCommitted] = 0.7  # Only these change the count.
+        # A splice needs a withheld lock, and a dropped commit needs two rounds in each term.
+        self._splice_probability, self._round_counts = self._rng.choice(
+            [(0.7, (1, 1, 1, 2, 3)), (0.1, (2, 2, 2, 3))]
+        )
         self._withheld_payloads: list[bytes] = []
         self._has_seen_consent = False
         # The archive's later branches are from the current attack.
@@ -92,12 +96,13 @@ class BranchAttack:
         Return whether the first round was certified.
         """
         rng, outcomes = self._rng, []
-        is_spliced = rng.random() < 0.7 and (yield from self._splice_branch(proposer, receivers))
+        is_attempted = rng.random() < self._splice_probability
+        is_spliced = is_attempted and (yield from self._splice_branch(proposer, receivers))
         if not is_spliced:
             padding = self._create_padding(rng.randint(0, MAX_PADDING_COUNT))
             payloads = [*padding, *self._select_payloads()]
             proposer.branch.append_payloads(self._context.manifest, payloads)
-        for _ in range(3 if is_spliced else rng.choice([1, 1, 1, 2, 3])):
+        for _ in range(3 if is_spliced else rng.choice(self._round_counts)):
             outcomes.append((yield from self._leader.run_round(proposer, receivers)))
             if not outcomes[-1] and rng.random() < 0.6:
                 break
