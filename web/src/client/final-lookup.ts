@@ -6,7 +6,7 @@ import { JsonAmended, verifyMemberKeys } from "../election/amendments.ts";
 import { JsonProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
 import type { Manifest } from "../election/manifest.ts";
-import { type Receipt, verifyReceipt } from "../election/receipt.ts";
+import { type Receipt, RECEIPT_VERSION, verifyReceipt } from "../election/receipt.ts";
 import { Base64Bytes, Index } from "../serialization.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
 import { fetchCertificate, fetchFinalFile } from "./final-data.ts";
@@ -48,7 +48,12 @@ export async function fetchFinalStatus(
   }
   if (voter.ledger_index === null) return { ...status, refusal: "closed" };
   const entry = await fetchProvenEntry(siteUrl, voter.ledger_index);
-  const receipt = { version: 1, manifest_digest: manifest.digest, voter_index: voterIndex, entry };
+  const receipt = {
+    version: RECEIPT_VERSION,
+    manifest_digest: manifest.digest,
+    voter_index: voterIndex,
+    entry,
+  };
   await verifyReceipt(manifest, receipt);
   return { ...status, receipt, refusal: null };
 }

@@ -9,7 +9,7 @@ import { defineProvenEntry, type ProvenEntry, verifyProvenEntry } from "./checkp
 import { getCommitmentDigestSize } from "./limits.ts";
 import type { Manifest } from "./manifest.ts";
 
-const RECEIPT_VERSION = 2;
+export const RECEIPT_VERSION = 2;
 
 function defineReceipt(bytes: BytesSchema) {
   return z.strictObject({

@@ -1,0 +1,47 @@
+import { base64 } from "@scure/base";
+import { afterEach, expect, test, vi } from "vitest";
+import * as z from "zod/mini";
+import { getItem } from "../../src/arrays.ts";
+import { bytesToHex } from "../../src/bytes.ts";
+import { fetchFinalStatus } from "../../src/client/final-lookup.ts";
+import { hashLeaf } from "../../src/crypto/merkle.ts";
+import { decodeReceipt, JsonReceipt } from "../../src/election/receipt.ts";
+import { credential, manifest, vectors } from "../support/vectors.ts";
+
+const CERTIFICATE = {
+  closes_at_s: manifest.closesAtS,
+  grace_ended_at_s: null,
+  grace_ballot_count: null,
+  amendment_counts: {},
+  recoveries: [],
+  result: {
+    manifest_digest: bytesToHex(manifest.digest),
+    counts: [10, 0, 0],
+    member_count: 30,
+    outcome: { decision: "decided", winning_option: 0 },
+    deciding_figure: { options: [0], count: 10, vote_count: 10, is_tie: false },
+  },
+};
+
+afterEach(() => vi.unstubAllGlobals());
+
+test("the final files yield the receipt that a server issues", async () => {
+  const validVectors = vectors.receipts.filter((vector) => vector.isValid);
+  const receipt = decodeReceipt(getItem(validVectors, 0).file);
+  const { entry } = z.encode(JsonReceipt, receipt);
+  const { publicKey } = credential.signingKey;
+  const voter = { public_key: base64.encode(publicKey), ledger_index: entry.index };
+  const files: Record<string, unknown> = {
+    "final/certificate.json": CERTIFICATE,
+    "final/voters/0.json": { voters: [voter], proof: "", grants: [] },
+    "final/entries/0.json": { [entry.index]: entry },
+    "final/checkpoint.json": entry.checkpoint,
+  };
+  vi.stubGlobal("fetch", (url: string) => Response.json(files[url]));
+  const status = await fetchFinalStatus(
+    { ...manifest, rollSize: 1, rollRoot: hashLeaf(publicKey) },
+    "",
+    { ...credential, voterIndex: receipt.voter_index },
+  );
+  expect(status.receipt).toEqual(receipt);
+});
