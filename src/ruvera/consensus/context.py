@@ -88,8 +88,8 @@ class ReplicaContext:
         self.last_append_monotonic_s = -inf
         self.has_leader = False
         # The number of entries in the latest round, as a measure of the ledger's load.
-        self.round_entry_count = 0
-        # The maximum of `round_entry_count`, which decays with each round.
+        self.batch_entry_count = 0
+        # The maximum of `batch_entry_count`, which decays with each round.
         self.peak_round_entry_count = 0.0
         # Submitted payloads that leave with the next acknowledgement.
         self.deferred_payloads: list[bytes] = []

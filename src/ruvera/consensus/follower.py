@@ -71,7 +71,7 @@ class Follower:
             self._latest_round_s = append.sent_at_s
             context.record_leader_contact()
             context.live_servers = append.live_servers
-            context.round_entry_count = len(append.payloads)
+            context.batch_entry_count = len(append.payloads) or context.batch_entry_count
             context.peak_round_entry_count = max(
                 len(append.payloads), PEAK_DECAY_FACTOR * context.peak_round_entry_count
             )

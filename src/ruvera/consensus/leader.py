@@ -124,7 +124,8 @@ class Leader:
         previous_live_servers = context.live_servers
         context.live_servers = self._detector.list_live_servers(now_s)
         context.lagging_servers = self._detector.list_lagging_servers(context.live_servers, now_s)
-        self._silent_servers = frozenset(self._detector.list_silent_servers(now_s))
+        silent_servers = self._detector.list_silent_servers(now_s, self._round_duration_s)
+        self._silent_servers = frozenset(silent_servers)
         is_idle = self._round_timer_s == inf
         is_due = is_idle and now_s - context.last_append_s >= HEARTBEAT_INTERVAL_S
         if is_due or context.live_servers != previous_live_servers:

@@ -17,6 +17,8 @@ CONGESTED_LAG_S = 0.7
 SLOW_DISK_TIMEOUT_S = 30.0
 # After this time without an acknowledgement, a server is also sent heartbeats directly.
 SILENCE_TIMEOUT_S = 0.5
+# Slow rounds extend it, or an overloaded leader would send to every server directly.
+MAX_SILENCE_TIMEOUT_S = 1.25
 # How long a server that was live under the previous leader stays so without any reply.
 NEW_TERM_GRACE_S = 0.4
 # The share of all servers that signs each round beyond a quorum, so that no one server delays it.
@@ -93,9 +95,9 @@ class FailureDetector:
         servers = [server for server in context.live_servers if server not in excluded]
         return nsmallest(2 * context.manifest.fault_limit, servers, key=self._lag_s.__getitem__)
 
-    def list_silent_servers(self, now_s: float) -> list[int]:
-        """Return the peers that have not acknowledged for SILENCE_TIMEOUT_S."""
-        oldest_s = now_s - SILENCE_TIMEOUT_S
+    def list_silent_servers(self, now_s: float, round_duration_s: float) -> list[int]:
+        """Return the peers whose acknowledgement is overdue, given the last round's duration."""
+        oldest_s = now_s - min(max(SILENCE_TIMEOUT_S, 3 * round_duration_s), MAX_SILENCE_TIMEOUT_S)
         return [peer for peer in self._context.peers if self._last_contact_s[peer] < oldest_s]
 
     def has_quorum(self, now_s: float) -> bool:

@@ -51,6 +51,8 @@ __all__ = ["MAX_PAYLOAD_BYTES", "Replica", "initialize_storage"]
 logger = logging.getLogger(__name__)
 
 CHECKPOINT_SAVE_INTERVAL_S = 4.0
+# At ten times the planned peak, a leader that keeps up sends half as many entries in a batch.
+CONGESTED_BATCH_ENTRY_COUNT = 250
 
 
 class Replica:
@@ -136,6 +138,11 @@ class Replica:
     def is_lagging(self) -> bool:
         """Whether the leader reports that this server's acknowledgements arrive late."""
         return self._context.server_index in self._context.lagging_servers
+
+    @property
+    def is_leader_congested(self) -> bool:
+        """Whether the size of the last batch shows that entries queue at the leader."""
+        return self._context.batch_entry_count >= CONGESTED_BATCH_ENTRY_COUNT
 
     @property
     def is_leader(self) -> bool:

@@ -60,7 +60,7 @@ class Submissions:
         """Send `payload` to the leader, at once or with the next acknowledgement."""
         context = self._context
         if (
-            context.round_entry_count >= MIN_ROUND_ENTRIES_TO_DEFER
+            context.batch_entry_count >= MIN_ROUND_ENTRIES_TO_DEFER
             and len(context.deferred_payloads) < MAX_DEFERRED_PAYLOADS
             and len(payload) <= MAX_DEFERRED_PAYLOAD_BYTES
         ):

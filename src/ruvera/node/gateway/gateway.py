@@ -6,6 +6,7 @@ last. A full gateway evicts in the opposite order.
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from itertools import islice
 from math import inf
 
 from ruvera.election import entries
@@ -51,6 +52,8 @@ LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
 # Accepting a device takes a fifth of a ballot's CPU time, so this surplus costs a tenth of goodput.
 CONNECTIONS_PER_ADMISSION = 1.5
 MIN_CONNECTION_RATE = 5.0
+# Open pages leave the leader before they cast, and gradually, since a new leader is busy.
+MAX_REFERRALS_PER_TICK = 10
 LOAD_SAMPLE_INTERVAL_S = 2 * TICK_INTERVAL_S
 
 
@@ -129,6 +132,8 @@ class Gateway:
         Once the queue can replace every admitted cast, a connection only lengthens it.
         See journal/surge-goodput.md.
         """
+        if self._is_shedding_leader() and self._placement.is_surging():
+            return MIN_CONNECTION_RATE
         if len(self._queue) < max(len(self._admitted), MIN_LIMIT):
             return inf
         rate = self._queue.estimate_rate(self._runtime.get_monotonic_s())
@@ -373,6 +378,9 @@ class Gateway:
             self._idle.send_updates()
         if not self._availability.is_available():
             self._redirect_sessions(self._runtime.get_monotonic_s())
+        elif self._idle and self._is_shedding_leader():
+            for session in list(islice(self._idle.open_frames, MAX_REFERRALS_PER_TICK)):
+                session.redirect(server_index=self._placement.select_gateway())
         self._admitted.check_servers()
 
     def _record_ledger_state(self) -> None:
@@ -414,4 +422,5 @@ class Gateway:
             is_lagging = not is_exempt and (
                 self._context.replica.is_lagging or self._admitted.has_lagging_coordinators()
             )
-            self._limit.record_sample(voter_count, is_lagging or lag_s > CONGESTED_LAG_S)
+            is_congested = self._context.replica.is_leader_congested or lag_s > CONGESTED_LAG_S
+            self._limit.record_sample(voter_count, is_lagging or is_congested)
