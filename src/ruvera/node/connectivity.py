@@ -16,6 +16,8 @@ CONTACT_LIFETIME_S = 2 * TICK_INTERVAL_S
 # A busy server still probes at this interval, so that its timeout follows the network.
 CALIBRATION_INTERVAL_S = 3 * DEVICE_TIMEOUT_S
 MAX_CALLBACK_COUNT = 256
+# Commits are late when the leader is busy, so the first probes must not add to its load.
+LEADER_PROBE_TICK_COUNT = 2
 
 
 class ConnectivityMonitor:
@@ -77,7 +79,7 @@ class ConnectivityMonitor:
         self._send_probes()
 
     def _send_probes(self) -> None:
-        """Probe one server of each other region, and the leader, in case only it reaches them."""
+        """Probe one server of each other region, then also the leader, which may reach them."""
         replica, runtime = self._replica, self._runtime
         servers = replica.live_servers if replica.is_live else range(len(self._regions))
         remote_servers: dict[int, list[int]] = {}
@@ -88,7 +90,8 @@ class ConnectivityMonitor:
             self._handle_reply()  # This region is a quorum by itself.
             return
         receivers = {runtime.rng.choice(group) for group in remote_servers.values()}
-        if replica.leader_index is not None and not replica.is_leader:
+        is_overdue = self._wait.tick_count >= LEADER_PROBE_TICK_COUNT
+        if is_overdue and replica.leader_index is not None and not replica.is_leader:
             receivers.add(replica.leader_index)
         runtime.broadcast(sorted(receivers), RegionProbe())
 
