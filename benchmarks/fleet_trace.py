@@ -10,11 +10,10 @@ from ruvera.simulator.workload import TraceRow, write_rows
 
 ROLL_SIZE = 2_000_000
 PHASES = (
-    ("1400:65", TrafficProfile()),
-    ("40000:125", TrafficProfile()),
-    ("40000:40", TrafficProfile(slow_share=0.003)),
-    ("40000:30", TrafficProfile(is_cold=True)),
-    ("1400:55", TrafficProfile()),
+    ("40000:195", TrafficProfile()),
+    ("40000:35", TrafficProfile(slow_share=0.003)),
+    ("40000:25", TrafficProfile(is_cold=True)),
+    ("40000:20", TrafficProfile()),
 )
 
 
