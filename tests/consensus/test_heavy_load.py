@@ -10,6 +10,7 @@ from ruvera.consensus.messages import (
     RelayRequest,
     Submit,
 )
+from ruvera.consensus.replica import CONGESTED_BATCH_ENTRY_COUNT
 from ruvera.consensus.submissions import MAX_DEFERRED_PAYLOADS, MIN_ROUND_ENTRIES_TO_DEFER
 from tests.support.replicas import start_cluster
 
@@ -122,3 +123,26 @@ def test_follower_fetches_only_the_entries_of_a_lost_round(is_lost):
     fetched_payloads = [record.payload for _, _, reply in replies for record in reply.records]
     assert len(withheld_payloads) == 30
     assert fetched_payloads == (withheld_payloads if is_lost else [])
+
+
+def test_large_batch_marks_the_leader_as_congested_until_the_next_batch():
+    cluster = start_cluster(8)
+    follower = cluster.get_replica(cluster.list_followers()[0])
+    submit_payloads(cluster, cluster.find_leader(), CONGESTED_BATCH_ENTRY_COUNT)
+    cluster.world.run_for(1)  # Heartbeats follow.
+    assert follower.is_leader_congested
+    cluster.commit_payloads()
+    cluster.wait_until_converged()
+    assert not follower.is_leader_congested
+
+
+def test_slow_rounds_do_not_make_the_leader_send_to_each_follower():
+    cluster = start_cluster(40, relay_group_size=10)
+    leader = cluster.find_leader()
+    for host in cluster.hosts:
+        host.extra_fsync_s = 0.3
+    cluster.commit_payloads()
+    appends = cluster.record_messages(Append)
+    for _ in range(5):
+        cluster.commit_payloads()
+    assert [receiver for sender, receiver, _ in appends if sender == leader] == []
