@@ -125,15 +125,13 @@ def test_follower_fetches_only_the_entries_of_a_lost_round(is_lost):
     assert fetched_payloads == (withheld_payloads if is_lost else [])
 
 
-def test_large_batch_marks_the_leader_as_congested_until_the_next_batch():
+def test_large_batch_marks_the_leader_as_congested_until_it_commits():
     cluster = start_cluster(8)
     follower = cluster.get_replica(cluster.list_followers()[0])
-    submit_payloads(cluster, cluster.find_leader(), CONGESTED_BATCH_ENTRY_COUNT)
-    cluster.world.run_for(1)  # Heartbeats follow.
-    assert follower.is_leader_congested
-    cluster.commit_payloads()
-    cluster.wait_until_converged()
-    assert not follower.is_leader_congested
+    payloads = submit_payloads(cluster, cluster.find_leader(), CONGESTED_BATCH_ENTRY_COUNT)
+    cluster.world.run_until(lambda: follower.is_leader_congested, 1, 0.001)
+    cluster.world.run_until(lambda: not follower.is_leader_congested, 1, 0.001)
+    assert cluster.hosts[cluster.list_followers()[0]].program.has_committed(payloads[-1])
 
 
 def test_slow_rounds_do_not_make_the_leader_send_to_each_follower():

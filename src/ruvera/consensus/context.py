@@ -87,7 +87,7 @@ class ReplicaContext:
         # The same event on the runtime's clock, which includes this process's pauses.
         self.last_append_monotonic_s = -inf
         self.has_leader = False
-        # The number of entries in the latest round with any, as a measure of the ledger's load.
+        # The number of entries in the latest batch, or 0 once all are committed.
         self.batch_entry_count = 0
         # The maximum of `batch_entry_count`, which decays with each round.
         self.peak_round_entry_count = 0.0

@@ -71,7 +71,8 @@ class Follower:
             self._latest_round_s = append.sent_at_s
             context.record_leader_contact()
             context.live_servers = append.live_servers
-            context.batch_entry_count = len(append.payloads) or context.batch_entry_count
+            if append.payloads or append.committed_size >= append.size:
+                context.batch_entry_count = len(append.payloads)
             context.peak_round_entry_count = max(
                 len(append.payloads), PEAK_DECAY_FACTOR * context.peak_round_entry_count
             )
