@@ -7,6 +7,7 @@ from random import Random
 from typing import TypeVar
 
 from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.election.primaries import count_regional_primaries, rotate_servers
 from ruvera.errors import RuveraError
 from ruvera.protocol.frames import MAX_BACKOFF_S
 
@@ -42,6 +43,18 @@ def iterate_servers(manifest: Manifest, region: int | None, rng: Random) -> Iter
     for index in count(rng.getrandbits(32)):
         for servers in groups:
             yield servers[index % len(servers)]
+
+
+def select_first_gateways(
+    manifest: Manifest, server: ServerInfo, time_s: float, rng: Random
+) -> tuple[ServerInfo, ServerInfo | None]:
+    """Return a primary of the region of `server`, and the server to use if that one is full."""
+    servers = [item for item in manifest.servers if item.region == server.region]
+    primary_count = count_regional_primaries(manifest)
+    if len(servers) <= primary_count:
+        return server, None
+    rotation = rotate_servers(servers, primary_count, time_s)
+    return rng.choice(rotation[:primary_count]), rng.choice(rotation[primary_count:])
 
 
 class Backoff:

@@ -38,9 +38,16 @@ class GatewayLink:
 
     When a frame is overdue, the link connects to the next server, and changes to it only if the
     frame has still not arrived. A false suspicion thus costs a handshake and no progress.
+    `overflow_server` replaces the first server at once if that one is full.
     """
 
-    def __init__(self, servers: Iterator[ServerInfo], connector: Connector, rng: Random) -> None:
+    def __init__(
+        self,
+        servers: Iterator[ServerInfo],
+        connector: Connector,
+        rng: Random,
+        overflow_server: ServerInfo | None = None,
+    ) -> None:
         self.gateway: Gateway | None = None
         self.backoff = Backoff(rng)
         self._preferred_servers: list[ServerInfo] = []
@@ -48,6 +55,7 @@ class GatewayLink:
         self._progress_s = self._progress_deadline_s = inf
         self._servers, self._next_server = servers, next(servers)
         self._last_region: int | None = None
+        self._overflow_server = overflow_server
         self._connector = connector
         self._loop = asyncio.get_running_loop()
         self._frame_slack_s = FRAME_SLACK_S
@@ -163,8 +171,14 @@ class GatewayLink:
 
     async def _connect(self, server: ServerInfo) -> Gateway:
         start_s = self._loop.time()
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            connection = await self._connector(server)
+        overflow_server, self._overflow_server = self._overflow_server, None
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                connection = await self._connector(server)
+        except ConnectionResetError:
+            if overflow_server is None:
+                raise
+            return await self._connect(overflow_server)
         return Gateway(server, connection, (self._loop.time() - start_s) / CONNECT_ROUND_TRIP_COUNT)
 
     async def _cancel_connect(self) -> None:

@@ -6,10 +6,11 @@ import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
+from itertools import chain
 from random import Random, SystemRandom
 from typing import Self
 
-from ruvera.client.failover import cancel_tasks, iterate_servers
+from ruvera.client.failover import cancel_tasks, iterate_servers, select_first_gateways
 from ruvera.client.gateway_link import Gateway, GatewayLink
 from ruvera.client.state_store import StateStore
 from ruvera.client.transport import Connector, open_websocket
@@ -148,8 +149,15 @@ class VoterClient:
         # The preferred region's only server may be the one that made an earlier cast fail.
         region = None if self.device.has_failed_cast else self._region
         servers = iterate_servers(self._manifest, region, self._rng)
+        first_server, overflow_server = next(servers), None
+        if not self.device.has_failed_cast:
+            first_server, overflow_server = select_first_gateways(
+                self._manifest, first_server, self.device.wall_clock(), self._rng
+            )
+        servers = chain([first_server], servers)
+        link = GatewayLink(servers, self._connector, self._rng, overflow_server)
         idle_deadline_s = asyncio.get_running_loop().time() + IDLE_TIMEOUT_S
-        async with aclosing(GatewayLink(servers, self._connector, self._rng)) as link:
+        async with aclosing(link):
             self._link = link
             while True:
                 self._report_progress(None)

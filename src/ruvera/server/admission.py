@@ -81,6 +81,8 @@ class AdmissionControl:
         if is_at_capacity or is_stale or (is_replaying and self._handshake_tokens < 1):
             self.refused_count += 1
             return False
+        if not self._gateway.overflow_limit.admit_connection():
+            return False
         if is_replaying:
             self._handshake_tokens -= 1
         self._throttle_tokens -= 1

@@ -1,7 +1,8 @@
 /** Server selection, backoff and hedged requests, as in `ruvera.client.failover`. */
 
 import { getItem } from "../arrays.ts";
-import type { Server } from "../election/manifest.ts";
+import type { Manifest, Server } from "../election/manifest.ts";
+import { listPrimaries } from "../election/primaries.ts";
 import { sleep } from "./timers.ts";
 
 const HEDGE_DELAY_MS = 1000;
@@ -19,6 +20,12 @@ export class UnreachableError extends Error {}
 
 function generateIndex(length: number): number {
   return Math.floor(Math.random() * length);
+}
+
+/** Returns `server` if it is a primary, and otherwise a random primary of its region. */
+export function selectPrimary(manifest: Manifest, server: Server): Server {
+  const primaries = listPrimaries(manifest, server.region, Date.now() / 1000);
+  return primaries.includes(server) ? server : getItem(primaries, generateIndex(primaries.length));
 }
 
 /** Cycles through the servers, each from another region: failures correlate within a region. */

@@ -35,10 +35,14 @@ export class GatewayLink {
   #isInterrupted = false;
   #notifyReceiver?: () => void;
 
-  /** Starts to connect. `getFirstFrame` returns the frame for each upgrade request, if any. */
+  /**
+   * Starts to connect. `getFirstFrame` returns the frame for each upgrade request, if any.
+   * `replaceFirstServer` maps the rotation's server for the first connection only.
+   */
   constructor(
     private readonly rotation: ServerRotation,
     private readonly getFirstFrame: () => Uint8Array | null,
+    private replaceFirstServer: ((server: Server) => Server) | null = null,
   ) {
     void this.#connect();
   }
@@ -135,7 +139,7 @@ export class GatewayLink {
       const connection = await this.rotation
         .runHedged(
           (server, signal) =>
-            Connection.open(this.#preferredServers.pop() ?? server, signal, this.getFirstFrame()),
+            Connection.open(this.#selectServer(server), signal, this.getFirstFrame()),
           timeout,
           this.backoff,
           CONNECT_HEDGE_DELAY_MS,
@@ -152,6 +156,12 @@ export class GatewayLink {
         await sleep(this.backoff.recordFailure(0), timeout);
       }
     }
+  }
+
+  #selectServer(server: Server): Server {
+    const firstServer = this.replaceFirstServer?.(server);
+    this.replaceFirstServer = null;
+    return firstServer ?? this.#preferredServers.pop() ?? server;
   }
 
   #cancelConnect(): void {

@@ -14,6 +14,7 @@ import {
 import { DEFAULT_NEXT_FRAME_MS, encodeDeviceFrame, type WaitReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
 import type { Connection } from "./connection.ts";
+import { selectPrimary } from "./failover.ts";
 import { GatewayLink } from "./gateway-link.ts";
 import type { Lookup } from "./lookup.ts";
 import type { StateStore } from "./state-store.ts";
@@ -161,8 +162,10 @@ export class VoterClient {
   #startRun(): Promise<CastResult | null> {
     if (!this.#run) {
       const { device } = this;
-      const link = new GatewayLink(this.lookup.rotation, () =>
-        device.canBuildHello ? null : encodeDeviceFrame(device.buildOpen()),
+      const link = new GatewayLink(
+        this.lookup.rotation,
+        () => (device.canBuildHello ? null : encodeDeviceFrame(device.buildOpen())),
+        (server) => selectPrimary(this.lookup.manifest, server),
       );
       this.#run = { link, result: this.#runDevice(link) };
       void this.#prepareBallot(link);

@@ -22,6 +22,7 @@ from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
 from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S, DissolveOutbox
 from ruvera.node.gateway.idle_sessions import IdleSessions
+from ruvera.node.gateway.overflow import OverflowLimit
 from ruvera.node.gateway.queue_balancer import QueueBalancer
 from ruvera.node.gateway.receipts import build_receipt, build_receipts
 from ruvera.node.gateway.session import Connection, Session
@@ -69,6 +70,7 @@ class Gateway:
         self.evicted_count = 0
         self.heartbeat_policy = heartbeats.HeartbeatPolicy()
         self.deadlines = Deadlines(context.runtime, self._handle_deadline)
+        self.overflow_limit = OverflowLimit(context.runtime, placement)
         self._context = context
         self._runtime = runtime = context.runtime
         self._placement = placement
@@ -212,7 +214,8 @@ class Gateway:
                 )
                 return
             self._idle.add_session(session, frame)
-            if not self._availability.is_available():
+            is_shedding = self._is_shedding_leader() and self._placement.is_preferred_gateway()
+            if is_shedding or not self._availability.is_available():
                 session.redirect()
         self._enforce_session_limit()
 

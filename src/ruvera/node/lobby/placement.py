@@ -11,6 +11,7 @@ from statistics import mode
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.election.limits import compute_attester_count
+from ruvera.election.primaries import PRIMARY_TURN_S, count_regional_primaries, rotate_servers
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.rule import ROSTER_SIZE
@@ -41,6 +42,10 @@ LOCAL_EXIT_FACTOR = 0.65
 # From this regional rate, the number of ledger entries matters more than the wait for a roster.
 LARGE_ROSTER_CLUSTER_RATE = 20.0
 LARGE_ROSTER_SIZE = 24
+# A third above a primary's rate in the busiest region at the planned peak.
+MAX_PRIMARY_VOTER_RATE = 45.0
+# From this mean rate, the busiest region's primaries are at their limit, and all servers work.
+MAX_MEAN_PRIMARY_VOTER_RATE = 30.0
 
 
 class Placement:
@@ -59,6 +64,12 @@ class Placement:
         self._attester_count = compute_attester_count(context.manifest)
         self._view: object = None
         self._workers: dict[int, list[int]] = {}
+        self._primary_count = count_regional_primaries(context.manifest)
+        self._servers_by_region: dict[int, list[int]] = {}
+        for server, region in enumerate(self._regions):
+            self._servers_by_region.setdefault(region, []).append(server)
+        self._has_spares = len(self._servers_by_region[self._own_region]) > self._primary_count
+        self._is_preferred_gateway = False
         context.machine.subscribe(self._handle_entry, ClusterOpened)
 
     @property
@@ -112,7 +123,7 @@ class Placement:
             return own_index
         unreachable = self._context.liveness.unreachable_servers
         region = mode(self._regions[gateway] for gateway in gateways)
-        workers = [item for item in self._get_workers(region) if item not in unreachable]
+        workers = [item for item in self._list_active_workers(region) if item not in unreachable]
         return self._context.runtime.rng.choice(workers or [own_index])
 
     def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
@@ -133,7 +144,7 @@ class Placement:
         )
         samples = [
             rng.sample(workers, min(len(workers), count + len(excluded)))
-            for workers in map(self._workers.__getitem__, regions)
+            for workers in map(self._list_active_workers, regions)
         ]
         first_count = SURGE_HOLDERS_PER_REGION if self.is_surging() else 1
         candidates = [server for sample in samples for server in sample[:first_count]]
@@ -146,6 +157,16 @@ class Placement:
             if server is not None and server not in excluded
         ]
         return sorted(holders, key=avoided.__contains__)[:count]
+
+    def is_preferred_gateway(self) -> bool:
+        """Return whether devices try this server before others of its region."""
+        self._refresh_workers()
+        return self._is_preferred_gateway
+
+    def get_mean_voter_rate(self) -> float:
+        """Return about how many voters a second this region seats for each of its workers."""
+        worker_count = len(self._get_workers(self._own_region))
+        return ROSTER_SIZE * self.traffic.get_regional_cluster_rate() / worker_count
 
     def is_exempt(self) -> bool:
         """Return whether this server takes no role, because it leads, is slow or is not live."""
@@ -165,6 +186,8 @@ class Placement:
         if not self.traffic.is_heavy():
             # The ledger does not show a sudden surge yet, which must not flood the root.
             server_count = max(len(self._context.replica.live_servers), 1)
+            if self._is_preferred_gateway:
+                server_count = self._primary_count * len(self._workers)
             return ROOT_TICKET_RATE / (ticket_rate * server_count)
         region = self._regions[self._root]
         regional_rate = ROSTER_SIZE * self.traffic.get_regional_cluster_rate(region)
@@ -190,19 +213,38 @@ class Placement:
         self._refresh_workers()
         return self._workers.get(region) or self._workers[min(self._workers)]
 
+    def _list_active_workers(self, region: int) -> list[int]:
+        """Return the primaries of `region`, or all its workers if the load needs them."""
+        workers = self._get_workers(region)
+        max_rate = MAX_MEAN_PRIMARY_VOTER_RATE * self._primary_count * len(self._workers)
+        return (
+            workers[: self._primary_count] if self.traffic.get_voter_rate() < max_rate else workers
+        )
+
     def _refresh_workers(self) -> None:
-        """Group the usable servers by region. The leader is last, or omitted in a large one."""
+        """Group the usable servers by region, primaries first. The leader is last, or omitted."""
         replica = self._context.replica
         excluded = self._context.liveness.slow_servers | self._context.state.suspended_servers
-        turn = max(0, int(self._clock.get_time_s() // ROOT_TURN_S))
-        view = (turn, replica.live_servers, replica.leader_index, excluded)
+        time_s = max(0.0, self._clock.get_time_s())
+        turn = int(time_s // ROOT_TURN_S)
+        view = (
+            turn,
+            time_s // PRIMARY_TURN_S,
+            replica.live_servers,
+            replica.leader_index,
+            excluded,
+        )
         if view == self._view:
             return
         self._view = view
         self._workers = {}
-        usable_servers = [server for server in replica.live_servers if server not in excluded]
-        for server in usable_servers or [self._context.runtime.server_index]:
-            self._workers.setdefault(self._regions[server], []).append(server)
+        own_index = self._context.runtime.server_index
+        usable_servers = set(replica.live_servers) - excluded or {own_index}
+        for region, servers in self._servers_by_region.items():
+            rotation = rotate_servers(servers, self._primary_count, time_s)
+            if workers := [server for server in rotation if server in usable_servers]:
+                self._workers[region] = workers
+        self._is_preferred_gateway = self._has_spares and own_index in self._list_primaries(time_s)
         for workers in self._workers.values():
             workers.sort(key=lambda server: server == replica.leader_index)
             is_large = len(workers) >= MIN_REGION_SIZE_TO_EXEMPT_LEADER
@@ -210,12 +252,26 @@ class Placement:
                 workers.pop()
         self._select_root(turn)
 
+    def _list_primaries(self, time_s: float) -> set[int]:
+        return {
+            server
+            for servers in self._servers_by_region.values()
+            for server in rotate_servers(servers, self._primary_count, time_s)[
+                : self._primary_count
+            ]
+        }
+
     def _select_root(self, turn: int) -> None:
         """Use rendezvous hashing, so that the failure of another server does not move the root."""
         leader = self._context.replica.leader_index
+        primaries = self._list_primaries(turn * ROOT_TURN_S)
         root = min(
             (server for workers in self._workers.values() for server in workers),
-            key=lambda server: (server == leader, hash_fields("root-lobby", turn, server)),
+            key=lambda server: (
+                server == leader,
+                server not in primaries,
+                hash_fields("root-lobby", turn, server),
+            ),
         )
         if root != self._root:
             self._previous_root, self._root = self._root, root
