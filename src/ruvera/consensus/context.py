@@ -94,6 +94,9 @@ class ReplicaContext:
         # Submitted payloads that leave with the next acknowledgement.
         self.deferred_payloads: list[bytes] = []
         self.term_listeners: list[Callable[[], None]] = []
+        self.is_idle: Callable[[], bool] = lambda: False
+        # The value of `is_idle` in the last acknowledgement.
+        self.was_idle = False
 
     @property
     def term_owner(self) -> int:
@@ -193,6 +196,7 @@ class ReplicaContext:
         self, receiver: int, append: Append, statement: Checkpoint | None
     ) -> None:
         digest = statement and compute_checkpoint_digest(self.manifest.digest, statement)
+        self.was_idle = self.is_idle()
         item = Acknowledgement(
             server=self.server_index,
             nonce=self.nonce,
@@ -201,6 +205,7 @@ class ReplicaContext:
             sent_at_s=append.sent_at_s,
             round_number=append.round_number,
             signature=self.signing_key.sign(digest) if digest else None,
+            is_idle=self.was_idle,
         )
         item = replace(item, mac=self.peer_keys.compute_mac(self.term_owner, self.term, item))
         payloads, self.deferred_payloads = tuple(self.deferred_payloads), []

@@ -135,7 +135,11 @@ class Follower:
             del self._buffer[key]
             if append.certificate is not None:
                 context.adopt_certificate(append.certificate)
-            if context.server_index not in append.passive_servers or context.deferred_payloads:
+            if (
+                context.server_index not in append.passive_servers
+                or context.deferred_payloads
+                or (context.was_idle and not context.is_idle())
+            ):
                 self._send_reply(sender, append)
             context.apply_commits()
 

@@ -47,7 +47,8 @@ BATCH_INTERVAL_PER_ENTRY_S = 0.0013
 MAX_BATCH_INTERVAL_S = 0.18
 # A round waits this long after the previous one for that one's certificate.
 CERTIFICATE_WAIT_S = 0.2
-# All servers acknowledge a round at this interval. Only the fastest acknowledge those in between.
+# All servers get a round at this interval. Only the fastest acknowledge those in between, and the
+# standby servers get those with the next. It must stay below a follower's lease.
 FULL_ROUND_INTERVAL_S = 0.25
 # Followers may acknowledge heartbeats and yet withhold their signatures.
 CERTIFICATE_TIMEOUT_S = 2 * QUORUM_TIMEOUT_S
@@ -265,11 +266,16 @@ class Leader:
         now_s = context.clock.get_time_s()
         # If a certificate is overdue, the fastest servers may have failed.
         is_steady = certificate is not self._announced_certificate and not self._rounds
-        if is_steady and now_s < self._next_full_round_s:
-            passive_servers = self._detector.list_passive_servers(self._silent_servers)
-        else:
-            passive_servers = ()
+        is_full = not is_steady or now_s >= self._next_full_round_s
+        slow_servers = self._detector.list_passive_servers(self._silent_servers)
+        if is_full:
             self._next_full_round_s = now_s + FULL_ROUND_INTERVAL_S
+            standby_servers = self._detector.select_standby_servers(slow_servers)
+            passive_servers = (
+                self._detector.excuse_servers(standby_servers, now_s) if is_steady else ()
+            )
+        else:
+            passive_servers = tuple(self._fan_out.standby_servers.union(slow_servers))
         self._announced_certificate = certificate
         needs_signatures = payloads or certificate is None or certificate.size < context.log.size
         self._round_number += 1
@@ -280,7 +286,12 @@ class Leader:
             endorsements=endorsements,
             passive_servers=passive_servers,
         )
-        self._send_to_followers(append)
+        if is_full:
+            self._send_to_followers(append)
+            self._fan_out.set_standby_servers(standby_servers)
+        else:
+            ranks_s = self._detector.relay_ranks_s
+            self._fan_out.send_deferrable_round(append, ranks_s, self._silent_servers)
         # Messages leave only when this callback returns. Deferring the local append lets the
         # followers judge and fsync in parallel with the leader.
         context.runtime.call_later(0.0, lambda: self._finish_round(append))

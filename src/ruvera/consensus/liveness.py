@@ -21,6 +21,8 @@ SILENCE_TIMEOUT_S = 0.5
 NEW_TERM_GRACE_S = 0.4
 # The share of all servers that signs each round beyond a quorum, so that no one server delays it.
 SPARE_SIGNER_SHARE = 0.1
+# A standby server has no role, so its failure may be noticed later by this time.
+STANDBY_SILENCE_S = 0.8
 
 
 class FailureDetector:
@@ -39,6 +41,7 @@ class FailureDetector:
         # Until a server acknowledges, it is neither among the fastest nor lagging.
         self._lag_s = [CONGESTED_LAG_S] * server_count
         self._slow_disk_servers: set[int] = set()
+        self._is_idle = [False] * server_count
         for server in context.live_servers:
             timeout_s = LIVE_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
             self._live_until_s[server] = now_s + timeout_s
@@ -49,6 +52,7 @@ class FailureDetector:
         if item.sent_at_s > self._last_round_s[item.server]:
             self._last_round_s[item.server] = self.relay_ranks_s[item.server] = item.sent_at_s
             self._lag_s[item.server] = now_s - item.sent_at_s
+            self._is_idle[item.server] = item.is_idle
             if item.has_slow_disk:
                 self._slow_disk_servers.add(item.server)
                 self.relay_ranks_s[item.server] -= MAX_LAG_S
@@ -85,6 +89,25 @@ class FailureDetector:
         signer_count = manifest.quorum + ceil(SPARE_SIGNER_SHARE * manifest.server_count)
         servers = [server for server in self._context.live_servers if server not in silent_servers]
         return tuple(sorted(servers, key=self._lag_s.__getitem__)[signer_count:])
+
+    def select_standby_servers(self, passive_servers: Collection[int]) -> list[int]:
+        """Return those of `passive_servers` that are idle, and so need no round at once.
+
+        Each region's first live server is among the first candidates, and needs the latest lock.
+        """
+        context = self._context
+        candidates = {context.get_region(i): i for i in reversed(context.live_servers)}.values()
+        excluded = {*candidates, context.server_index}
+        return [i for i in passive_servers if self._is_idle[i] and i not in excluded]
+
+    def excuse_servers(self, standby_servers: Collection[int], now_s: float) -> tuple[int, ...]:
+        """Return the servers that need not acknowledge this round, and restart their timeouts."""
+        oldest_s = now_s - STANDBY_SILENCE_S
+        servers = tuple(i for i in standby_servers if self._last_round_s[i] > oldest_s)
+        for server in servers:
+            self._last_contact_s[server] = now_s
+            self._live_until_s[server] = now_s + LIVE_TIMEOUT_S
+        return servers
 
     def list_endorsers(self, silent_servers: Collection[int]) -> list[int]:
         """Return the 2f live peers that acknowledge soonest, so that f of them are honest."""

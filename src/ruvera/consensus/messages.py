@@ -187,7 +187,7 @@ class Acknowledgement(Record, frozen=True):
     """`server` durably stores the leader's log up to the Append that was sent at `sent_at_s`.
 
     `signature` is for the certificate of `round_number`. `mac` authenticates all fields to the
-    leader, so that a relay cannot change them.
+    leader, so that a relay cannot change them. A server that `is_idle` has no device and no role.
     """
 
     server: Index
@@ -198,6 +198,7 @@ class Acknowledgement(Record, frozen=True):
     round_number: Index
     signature: Signature | None
     mac: Annotated[bytes, Meta(max_length=MAC_SIZE)] = b""
+    is_idle: bool = False
 
 
 class AcknowledgementBatch(Record, frozen=True, tag="ledger.acknowledge"):

@@ -1,6 +1,7 @@
 """Fan-out through rotating relays (PigPaxos): the leader's side and the relay's side."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
+from typing import NamedTuple
 
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import (
@@ -27,31 +28,82 @@ MAX_FLUSH_DELAY_S = 0.1
 MAX_BATCH_ITEMS = 50
 
 
+class _Receivers(NamedTuple):
+    groups_by_region: list[list[tuple[int, ...]]]
+    direct_servers: list[int]
+
+
 class FanOut:
     """Sends the leader's messages to all followers: once to each region, then through relays."""
 
     def __init__(self, context: ReplicaContext, max_group_size: int) -> None:
+        self._context = context
         self._runtime = context.runtime
-        self._groups_by_region: list[list[tuple[int, ...]]] = []
-        self._direct_followers: list[int] = []
-        regions: dict[int, list[int]] = {}
-        for peer in context.peers:
-            regions.setdefault(context.get_region(peer), []).append(peer)
-        for servers in regions.values():
-            group_count = -(-len(servers) // max_group_size)
-            if len(servers) // group_count < MIN_RELAY_GROUP_SIZE:
-                self._direct_followers += servers
-            else:
-                groups = [tuple(servers[i::group_count]) for i in range(group_count)]
-                self._groups_by_region.append(groups)
+        self._max_group_size = max_group_size
+        self._all_followers = self._group_servers(context.peers)
+        self._direct_followers = self._all_followers.direct_servers
+        self.set_standby_servers(())
+
+    def set_standby_servers(self, servers: Collection[int]) -> None:
+        """Defer rounds for `servers` from now on. Call it only after `send_message`."""
+        self.standby_servers = frozenset(servers)
+        self._deferred_rounds: list[Append] = []
+        peers = self._context.peers
+        self._standby = self._group_servers(i for i in peers if i in self.standby_servers)
+        self._active = self._group_servers(i for i in peers if i not in self.standby_servers)
+
+    def send_deferrable_round(
+        self, message: Append, last_round_s: Sequence[float], silent: Collection[int]
+    ) -> None:
+        """Send `message` now, but to the standby servers only with the next `send_message`."""
+        self._send_batch(self._active, [message], last_round_s, silent)
+        if self.standby_servers:
+            self._deferred_rounds.append(message)
 
     def send_message(
         self, message: Append, last_round_s: Sequence[float], silent: Collection[int]
     ) -> None:
-        """Send `message`, by way of servers that acknowledged their group's latest round."""
+        """Send `message` to all followers, after any rounds that were deferred for them."""
+        deferred_rounds, self._deferred_rounds = self._deferred_rounds, []
+        if deferred_rounds:
+            self._send_batch(self._active, [message], last_round_s, silent)
+            self._send_batch(self._standby, [*deferred_rounds, message], last_round_s, silent)
+        else:
+            self._send_batch(self._all_followers, [message], last_round_s, silent)
+
+    def send_probe(self, heartbeat: Append, silent: Collection[int]) -> None:
+        """Send `heartbeat` directly to the `silent` servers that their relays may not reach."""
+        receivers = [server for server in sorted(silent) if server not in self._direct_followers]
+        self._runtime.broadcast(receivers, heartbeat)
+
+    def _group_servers(self, servers: Iterable[int]) -> _Receivers:
+        receivers = _Receivers([], [])
+        regions: dict[int, list[int]] = {}
+        for server in servers:
+            regions.setdefault(self._context.get_region(server), []).append(server)
+        for members in regions.values():
+            group_count = -(-len(members) // self._max_group_size)
+            if len(members) // group_count < MIN_RELAY_GROUP_SIZE:
+                receivers.direct_servers.extend(members)
+            else:
+                groups = [tuple(members[i::group_count]) for i in range(group_count)]
+                receivers.groups_by_region.append(groups)
+        return receivers
+
+    def _send_batch(
+        self,
+        receivers: _Receivers,
+        messages: list[Append],
+        last_round_s: Sequence[float],
+        silent: Collection[int],
+    ) -> None:
+        """Send `messages` by way of servers that acknowledged their group's latest round.
+
+        They take the same relays, so that each hop writes and reads them together.
+        """
         rng = self._runtime.rng
-        silent = {*silent, *message.passive_servers}
-        for region in self._groups_by_region:
+        silent = {*silent, *messages[-1].passive_servers}
+        for region in receivers.groups_by_region:
             groups = []
             for servers in region:
                 latest_s = max([last_round_s[server] for server in servers])
@@ -61,14 +113,11 @@ class FanOut:
                 reply_count = sum([server not in silent for server in servers])
                 groups.append(RelayGroup(relay, servers, reply_count))
             groups.sort(key=lambda group: (-last_round_s[group.relay], rng.random()))
-            self._runtime.send(groups[0].relay, RelayRequest(groups[0], tuple(groups[1:]), message))
-        if self._direct_followers:
-            self._runtime.broadcast(self._direct_followers, message)
-
-    def send_probe(self, heartbeat: Append, silent: Collection[int]) -> None:
-        """Send `heartbeat` directly to the `silent` servers that their relays may not reach."""
-        receivers = [server for server in sorted(silent) if server not in self._direct_followers]
-        self._runtime.broadcast(receivers, heartbeat)
+            for message in messages:
+                request = RelayRequest(groups[0], tuple(groups[1:]), message)
+                self._runtime.send(groups[0].relay, request)
+        for message in messages if receivers.direct_servers else ():
+            self._runtime.broadcast(receivers.direct_servers, message)
 
 
 class Relay:

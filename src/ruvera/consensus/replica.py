@@ -181,6 +181,10 @@ class Replica:
         """Replay the stored log in slices, then rejoin the other servers."""
         self._context.runtime.call_later(0.0, self._replay_slice)
 
+    def set_idle_check(self, is_idle: Callable[[], bool]) -> None:
+        """Let the leader send rounds late, by about 0.3 s, while `is_idle` returns True."""
+        self._context.is_idle = is_idle
+
     def submit(self, payload: bytes) -> None:
         """Send `payload` to the leader. It may be lost; retry until its effect is committed."""
         verify_submission(payload)

@@ -64,6 +64,7 @@ class TallyNode:
         self.lobby = Lobby(context, placement, self.clock)
         self.coordinator = Coordinator(context, placement, self.evidence, rosters)
         self.supervisor = Supervisor(context, self.clock)
+        replica.set_idle_check(lambda: not self.gateway.session_count and placement.is_spare())
 
     def start(self) -> None:
         """Replay the ledger, rejoin, and start the timers of every service."""

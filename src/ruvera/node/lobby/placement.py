@@ -163,6 +163,12 @@ class Placement:
         self._refresh_workers()
         return self._is_preferred_gateway
 
+    def is_spare(self) -> bool:
+        """Return whether other servers of this region take all its devices and roles."""
+        own_index = self._context.runtime.server_index
+        is_active = own_index in self._list_active_workers(self._own_region)
+        return self._has_spares and not is_active and not self._is_preferred_gateway
+
     def get_mean_voter_rate(self) -> float:
         """Return about how many voters a second this region seats for each of its workers."""
         worker_count = len(self._get_workers(self._own_region))
