@@ -275,8 +275,6 @@ class Replay(World[TallyNode]):
         host = self.hosts[self.election.manifest.servers.index(server)]
         while host.runtime is not None and not host.is_running:
             await asyncio.sleep(0.05)  # A paused process completes no TLS handshake.
-        if host.program and not host.program.gateway.overflow_limit.admit_connection():
-            raise ConnectionResetError(f"server {host.index} is full")
         socket = TimedSocket(host, record_frame)
         socket.device = device
         self._sockets.append(socket)

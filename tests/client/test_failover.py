@@ -8,7 +8,12 @@ from random import Random
 
 import pytest
 
-from ruvera.client.failover import UnreachableError, iterate_servers, run_hedged
+from ruvera.client.failover import (
+    UnreachableError,
+    iterate_servers,
+    run_hedged,
+    select_first_gateways,
+)
 from ruvera.client.gateway_link import FRAME_SLACK_S, PROGRESS_TIMEOUT_S
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
@@ -24,6 +29,7 @@ from tests.support.clusters import (
     create_receipt,
     start_voters,
 )
+from tests.support.replicas import get_election
 
 NEVER_S = 10_000
 
@@ -413,3 +419,12 @@ def test_deal_is_not_sent_if_the_state_cannot_be_saved(network, ledger):
     with pytest.raises(RuveraError, match="cannot save the device state: No space"):
         network.cast_ballot(lambda _: connection, FullDiskStore(cluster.members[1].state))
     assert [type(frame) for frame in connection.sent] == [frames.Hello]
+
+
+def test_first_gateway_is_a_primary_and_its_overflow_server_is_not():
+    """web/tests/unit/client.test.ts expects the same primaries."""
+    manifest, rng = get_election(40).manifest, Random(0)
+    server = manifest.servers[1]
+    pairs = [select_first_gateways(manifest, server, 1_800_000_300, rng) for _ in range(200)]
+    indexes = [set(map(manifest.servers.index, column)) for column in zip(*pairs, strict=True)]
+    assert indexes == [{33, 37, 1, 5, 9, 13, 17, 21}, {25, 29}]

@@ -12,6 +12,7 @@ import pytest
 from aiohttp import WSCloseCode, WSMsgType, WSServerHandshakeError
 
 from ruvera.node.gateway.gateway import Gateway
+from ruvera.node.gateway.overflow import OverflowLimit
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
 from ruvera.protocol.upgrade import (
     FRAME_PARAMETER,
@@ -230,6 +231,13 @@ async def test_gateway_with_a_long_queue_gets_handshakes_only_at_its_rate(
     monkeypatch.setattr(Gateway, "get_max_connection_rate", lambda _: inf)
     for writer in await asyncio.gather(*tasks):
         writer.transport.abort()
+
+
+async def test_full_primary_closes_connections_before_tls(deployment, sessions, monkeypatch):
+    monkeypatch.setattr(OverflowLimit, "admit_connection", lambda _: False)
+    with pytest.raises(ConnectionResetError):
+        await open_raw_websocket(deployment)
+    assert not sessions
 
 
 async def test_full_process_refuses_new_connections_and_keeps_sessions(deployment, sessions):

@@ -28,6 +28,8 @@ class DeviceSocket:
     ) -> None:
         if host.runtime is None or host.program is None:
             raise ConnectionRefusedError(f"server {host.index} is down")
+        if not host.program.gateway.overflow_limit.admit_connection():
+            raise ConnectionResetError(f"server {host.index} is a full primary")
         self.host = host
         self.runtime = host.runtime
         self.hello: frames.Hello | None = None

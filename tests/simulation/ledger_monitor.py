@@ -77,6 +77,7 @@ class LedgerMonitor:
         self._sizes_at_start = [0] * len(world.hosts)
         self._latest_commit_term = 0
         self._servers_past_close: set[int] = set()
+        self._sent_rounds: set[bytes] = set()
         world.message_filters.append(self._check_message)
 
     def attach_node(self, node: TallyNode) -> None:
@@ -154,7 +155,10 @@ class LedgerMonitor:
             case Append() if message.payloads:
                 is_current = message.term >= self._latest_commit_term
                 is_direct = sender == message.term % self._manifest.server_count
-                if is_current and is_direct and message.previous_size < len(self._pairs):
+                # A standby server gets a round later than the others, when it may be committed.
+                is_new = is_direct and message.signature not in self._sent_rounds
+                self._sent_rounds.add(message.signature)
+                if is_current and is_new and message.previous_size < len(self._pairs):
                     raise ViolationError("P1", f"leader {sender} lacks committed entries")
                 self._check_payloads(message.payloads)
             case AcknowledgementBatch():

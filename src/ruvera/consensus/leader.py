@@ -17,7 +17,7 @@ from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.campaign import Mandate
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.endorsement import EndorsementCollector
-from ruvera.consensus.liveness import QUORUM_TIMEOUT_S, FailureDetector
+from ruvera.consensus.liveness import QUORUM_TIMEOUT_S, SILENCE_TIMEOUT_S, FailureDetector
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import Acknowledgement, Append, LogRecord, RejoinRequest, View
 from ruvera.consensus.payloads import is_submittable
@@ -83,7 +83,7 @@ class Leader:
         self._certificate: Checkpoint | None = None
         self._announced_certificate: Checkpoint | None = None
         self._last_round_s = self._next_batch_s = self._last_probe_s = self._last_sent_s = -inf
-        self._next_full_round_s = -inf
+        self._next_full_round_s = self._steady_from_s = -inf
         self._certificate_deadline_s = self._round_timer_s = inf
         self._round_duration_s = 0.0
         # From the start of a round until this server's own log holds it.
@@ -264,8 +264,10 @@ class Leader:
             return
         context = self._context
         now_s = context.clock.get_time_s()
-        # If a certificate is overdue, the fastest servers may have failed.
-        is_steady = certificate is not self._announced_certificate and not self._rounds
+        # If a certificate is overdue, the fastest servers may have failed, and are not yet silent.
+        if self._rounds:
+            self._steady_from_s = now_s + SILENCE_TIMEOUT_S
+        is_steady = certificate is not self._announced_certificate and now_s >= self._steady_from_s
         is_full = not is_steady or now_s >= self._next_full_round_s
         slow_servers = self._detector.list_passive_servers(self._silent_servers)
         if is_full:

@@ -6,6 +6,7 @@ import { GatewayLink } from "../../src/client/gateway-link.ts";
 import { StateStore, SupersededError } from "../../src/client/state-store.ts";
 import { sleep } from "../../src/client/timers.ts";
 import type { Server } from "../../src/election/manifest.ts";
+import { listPrimaries } from "../../src/election/primaries.ts";
 import { election, manifest } from "../support/vectors.ts";
 
 const { signal } = new AbortController();
@@ -45,6 +46,19 @@ describe("ServerRotation", () => {
   });
 });
 
+test("listPrimaries matches tests/client/test_failover.py", () => {
+  const servers = Array.from({ length: 40 }, (_, index) => ({
+    name: `${index}`,
+    region: index % 4,
+  }));
+  const primaries = listPrimaries(
+    { servers: servers as Server[], faultLimit: 4 },
+    1,
+    1_800_000_300,
+  );
+  expect(primaries.map((server) => Number(server.name))).toEqual([33, 37, 1, 5, 9, 13, 17, 21]);
+});
+
 test("Backoff retries at once, then waits a bounded time, and honours retry-after", () => {
   const backoff = new Backoff();
   const delaysMs = Array.from({ length: 2000 }, () => backoff.recordFailure(0));
@@ -82,6 +96,23 @@ describe("GatewayLink", () => {
     }
     expect(elapsedS).toBe(timeoutS);
     link.close();
+  });
+
+  test("replaces only the first server", async () => {
+    const open = vi.spyOn(Connection, "open").mockRejectedValue(new Error("refused"));
+    const primary = { name: "primary" } as Server;
+    const link = new GatewayLink(
+      new ServerRotation(manifest.servers),
+      () => null,
+      () => primary,
+    );
+    await vi.advanceTimersByTimeAsync(100);
+    link.close();
+    expect(open.mock.calls.map(([server]) => server === primary).slice(0, 3)).toEqual([
+      true,
+      false,
+      false,
+    ]);
   });
 
   test("follows only every second referral", async () => {
