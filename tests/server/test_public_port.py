@@ -352,15 +352,20 @@ def create_fake_socket(descriptor):
     return SimpleNamespace(fileno=lambda: descriptor, getsockopt=lambda *options: bytes(options[2]))
 
 
+def create_fake_gateway(is_replaying):
+    overflow_limit = SimpleNamespace(admit_connection=lambda: True)
+    return SimpleNamespace(should_prioritize_replay=is_replaying, overflow_limit=overflow_limit)
+
+
 def test_admission_reserves_descriptors_for_peers_and_files():
-    gateway = SimpleNamespace(should_prioritize_replay=False)
+    gateway = create_fake_gateway(is_replaying=False)
     control = admission.AdmissionControl(create_fake_runtime(), gateway, 100)
     assert not control.should_admit(create_fake_socket(75))
     assert all(control.should_admit(create_fake_socket(74)) for _ in range(1000))
 
 
 def test_admission_limits_handshakes_during_the_replay():
-    gateway = SimpleNamespace(should_prioritize_replay=True)
+    gateway = create_fake_gateway(is_replaying=True)
     control = admission.AdmissionControl(create_fake_runtime(), gateway, 100)
     tcp_socket = create_fake_socket(10)
     admitted_count = sum(control.should_admit(tcp_socket) for _ in range(1000))

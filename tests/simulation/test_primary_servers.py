@@ -4,7 +4,6 @@ import pytest
 
 from ruvera.election import primaries
 from ruvera.election.entries import ClusterOpened
-from ruvera.node.gateway import overflow
 from ruvera.node.lobby import placement
 from tests.simulation.election import SimulatedElection
 
@@ -57,16 +56,17 @@ def test_primaries_take_all_devices_and_roles_and_change_with_the_turn(election)
 
 
 def test_full_primaries_pass_devices_to_the_other_servers_of_their_region(election, monkeypatch):
-    monkeypatch.setattr(overflow, "MAX_PRIMARY_VOTER_RATE", 2.0)
+    monkeypatch.setattr(placement, "MAX_PRIMARY_VOTER_RATE", 2.0)
     gateways, _ = cast_ballots(election, 60, region=2)
     assert gateways == set(range(2, SERVER_COUNT, 4))
 
 
 def test_all_servers_take_roles_under_heavy_load(election, monkeypatch):
     monkeypatch.setattr(placement, "MAX_MEAN_PRIMARY_VOTER_RATE", 0.1)
-    spares = list_spares(election)
+    spares, max_rate = list_spares(election), placement.MAX_PRIMARY_VOTER_RATE
     _, workers = cast_ballots(election, 100)
     assert workers & spares
+    assert election.list_honest_nodes()[2].placement.get_max_primary_voter_rate() < max_rate
 
 
 def test_other_servers_take_over_from_failed_primaries(election):

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from ruvera.node.lobby.placement import MAX_PRIMARY_VOTER_RATE, Placement
+from ruvera.node.lobby.placement import Placement
 from ruvera.runtime import Runtime
 
 # Absorbs the devices that fail over from a lost region.
@@ -23,7 +23,7 @@ class OverflowLimit:
         if not self._placement.is_preferred_gateway():
             return True
         now_s = self._runtime.get_monotonic_s()
-        rate = max(MAX_PRIMARY_VOTER_RATE, self._placement.get_mean_voter_rate())
+        rate = self._placement.get_max_primary_voter_rate()
         token_count = self._token_count + rate * (now_s - self._refill_s)
         self._token_count, self._refill_s = min(token_count, rate * BURST_DURATION_S), now_s
         if self._token_count < 1:

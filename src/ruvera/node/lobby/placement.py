@@ -169,10 +169,13 @@ class Placement:
         is_active = own_index in self._list_active_workers(self._own_region)
         return self._has_spares and not is_active and not self._is_preferred_gateway
 
-    def get_mean_voter_rate(self) -> float:
-        """Return about how many voters a second this region seats for each of its workers."""
+    def get_max_primary_voter_rate(self) -> float:
+        """Return the devices a second that a primary takes. Under load, that is its even share."""
+        if not self._needs_all_workers():
+            return MAX_PRIMARY_VOTER_RATE
         worker_count = len(self._get_workers(self._own_region))
-        return ROSTER_SIZE * self.traffic.get_regional_cluster_rate() / worker_count
+        mean_rate = ROSTER_SIZE * self.traffic.get_regional_cluster_rate() / worker_count
+        return max(mean_rate, MAX_PRIMARY_VOTER_RATE / 2)
 
     def is_exempt(self) -> bool:
         """Return whether this server takes no role, because it leads, is slow or is not live."""
@@ -222,10 +225,11 @@ class Placement:
     def _list_active_workers(self, region: int) -> list[int]:
         """Return the primaries of `region`, or all its workers if the load needs them."""
         workers = self._get_workers(region)
-        max_rate = MAX_MEAN_PRIMARY_VOTER_RATE * self._primary_count * len(self._workers)
-        return (
-            workers[: self._primary_count] if self.traffic.get_voter_rate() < max_rate else workers
-        )
+        return workers if self._needs_all_workers() else workers[: self._primary_count]
+
+    def _needs_all_workers(self) -> bool:
+        primary_count = self._primary_count * len(self._workers)
+        return self.traffic.get_voter_rate() >= MAX_MEAN_PRIMARY_VOTER_RATE * primary_count
 
     def _refresh_workers(self) -> None:
         """Group the usable servers by region, primaries first. The leader is last, or omitted."""
