@@ -2,6 +2,7 @@
 
 import pytest
 
+from ruvera.client import voter
 from ruvera.election import primaries
 from ruvera.election.entries import ClusterOpened
 from ruvera.node.lobby import placement
@@ -84,8 +85,21 @@ def test_leader_keeps_no_open_pages_during_its_turn_as_a_primary(election):
     while leader not in list_primaries(election):
         election.world.wall_time_origin_s += primaries.PRIMARY_TURN_S
         election.world.run_for(5)
-    cast_ballots(election, 40, region=leader % 4, reading_s=2)
+    gateways, _ = cast_ballots(election, 40, region=leader % 4, reading_s=2)
+    assert gateways.isdisjoint(list_spares(election))
     assert {bool(item.hello) for item in election.sockets if item.host.index == leader} == {False}
+
+
+def test_spare_server_is_idle_with_an_open_page_but_not_with_a_cast(election, monkeypatch):
+    spare = max(list_spares(election))
+    servers = election.manifest.servers[spare], None
+    monkeypatch.setattr(voter, "select_first_gateways", lambda *_: servers)
+    node = election.world.hosts[spare].program
+    election.add_devices(1, reading_s=2)
+    election.world.run_for(1.5)
+    assert node.gateway.idle_count == 1 and node.context.replica._context.was_idle
+    election.world.run_for(2)
+    assert not node.context.replica._context.was_idle
 
 
 def test_small_deployment_has_no_spare_servers_and_refuses_no_connection():

@@ -187,7 +187,7 @@ class Acknowledgement(Record, frozen=True):
     """`server` durably stores the leader's log up to the Append that was sent at `sent_at_s`.
 
     `signature` is for the certificate of `round_number`. `mac` authenticates all fields to the
-    leader, so that a relay cannot change them. A server that `is_idle` has no device and no role.
+    leader, so that a relay cannot change them. A server that `is_idle` has no cast and no role.
     """
 
     server: Index

@@ -64,7 +64,7 @@ class TallyNode:
         self.lobby = Lobby(context, placement, self.clock)
         self.coordinator = Coordinator(context, placement, self.evidence, rosters)
         self.supervisor = Supervisor(context, self.clock)
-        replica.set_idle_check(lambda: not self.gateway.session_count and placement.is_spare())
+        replica.set_idle_check(self._is_idle)
 
     def start(self) -> None:
         """Replay the ledger, rejoin, and start the timers of every service."""
@@ -84,3 +84,7 @@ class TallyNode:
         """Return what keeps this server from answering, or the election from its next phase."""
         blocker = self.context.replica.describe_blocker() or self.lifecycle.describe_blocker()
         return [blocker] if blocker else []
+
+    def _is_idle(self) -> bool:
+        """Return whether no cast can wait for this server's ledger. An open page does not."""
+        return self.gateway.session_count == self.gateway.idle_count and self.placement.is_spare()

@@ -214,9 +214,10 @@ class Gateway:
                 )
                 return
             self._idle.add_session(session, frame)
-            is_shedding = self._is_shedding_leader() and self._placement.is_preferred_gateway()
-            if is_shedding or not self._availability.is_available():
+            if not self._availability.is_available():
                 session.redirect()
+            elif self._is_shedding_leader() and self._placement.is_preferred_gateway():
+                session.redirect(server_index=self._placement.select_gateway())
         self._enforce_session_limit()
 
     def _handle_hello(self, session: Session, hello: frames.Hello) -> None:

@@ -126,6 +126,10 @@ class Placement:
         workers = [item for item in self._list_active_workers(region) if item not in unreachable]
         return self._context.runtime.rng.choice(workers or [own_index])
 
+    def select_gateway(self) -> int:
+        """Return a random server of this region that takes roles."""
+        return self._context.runtime.rng.choice(self._list_active_workers(self._own_region))
+
     def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
         """Return up to `count` random live servers, spread over the regions.
 
