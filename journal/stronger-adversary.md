@@ -25,22 +25,30 @@ The earlier limit was higher at 6, 9 and 17 servers, but those seeds never wiped
 ## Does it find the double count in 0.3.0?
 
 The archive and the random sequences ran on a scratch copy of 0.3.0, with the leader's steps ported to one phase.
-To save time, only seeds with this attack and at most eight servers ran, and from the fourth row on mostly just their
-first 30 s, so the counts are upper bounds. Every row but the last failed to find it.
+To save time, the later rows ran only the seeds with this attack and at most eight servers, and mostly just their
+first 30 s. The counts include the skipped seeds. Only the last two rows found it.
 
 | Adversary | Seeds | Result |
 | --- | --- | --- |
-| Random terms, bases and slices of up to four entries | about 150 | A spliced verdict raises `KeyError` (seed 115). |
-| A start probability for each entry type; withheld branches are usually dropped | about 150 | Honest servers adopt spliced verdicts, of harmless entries. |
+| Random terms, bases and slices of up to four entries | over 110 | A spliced verdict raises `KeyError` (seed 115). |
+| A start probability for each entry type; withheld branches are usually dropped | over 110 | Honest servers adopt spliced verdicts, of harmless entries. |
 | Slices reach the end of their branch | about 1,400 | Three such `KeyError`s. A counted voter is told "closed" (seed 280). |
 | Attacks may wait until the election opens | about 3,100 | Only 12 of 173 attackers led when a subtotal arrived. |
 | A malicious server is made the leader; some seeds have few faults | about 2,200 | Its other attacks get it deposed first. |
 | One attack alone in 30% of the seeds; subtotals start an attack with probability 0.7 | **274** | Seed 273: every honest server publishes **35:43 for 50 ballots**. |
+| Half of the attackers withhold commits instead; see below. This is the committed version. | **975** | Seed 974: an honest server commits a subtotal twice. |
 
 No step names the faulty check or the order of entries that exploits it. But the adversary was tuned until it found
-a known fault, and one success is a poor estimate of a rate. The wrong guess was that richer attacks were needed:
-started at a subtotal, the third version succeeded in 1 of 14 runs. What it lacked was the leader's office at the right
+a known fault, and two successes are a poor estimate of a rate. The wrong guess was that richer attacks were needed:
+started at a subtotal, the third version succeeded within 14 runs. What it lacked was the leader's office at the right
 moment. An attacker that does everything at once is deposed before it matters.
+
+## Does it find faults in the new code?
+
+| Removed check | First failing seed |
+| --- | --- |
+| A seated device rejects an unproven refusal | 4 |
+| A view's base is at least as high as each vote | None of about 400 at first. The attacker mostly stopped after one round, which suits a splice, but a dropped commit needs two rounds in each of two terms. With one of two profiles for each attacker: 49. |
 
 ## Findings on the two-phase ledger
 
@@ -49,7 +57,24 @@ moment. An attacker that does everything at once is deposed before it matters.
 | 60 at 943747b, the only failure of 1,000 | 19 timely voters uncounted | The lobby's hold was capped only when raised. After a step of the clocks it outlasted the grace. It is now capped whenever the close is recomputed. |
 | 1298 | A recovery with `Q` consents never ends | A server with a replaced disk had fetched the highest lock. It could not lead, since it had no data, nor support a lower lock. It may now lead if any consenting server has data. |
 | 1250, 2062 | No progress for 900 s | The harness. With one empty disk of five, the malicious server is needed, and it led just often enough that the operators saw no outage. They now recover when a disk stays empty for 120 s. |
-| 1015 and five more | Voters without a receipt | The harness. A gateway may waste a cast, and these voters did not vote again. |
+| 1015 and three more | Voters without a receipt | The harness. A gateway may waste a cast, and these voters did not vote again. |
 
 Left open: in seed 1250 the status says "no leader is reachable" although only a recovery helps, because the
 malicious server claims to be a member.
+
+## The final runs
+
+No seed of 1,700 failed, which is far short of the intended 10,000: a seed takes 6.4 s of CPU. They ran on five
+successive versions from 812be20 on, the last 360 (70000 to 70359) at c1e6af0. They include 493 recoveries, 133 restored
+key directories, 2,049 certificates that a malicious leader assembled, and 172 seeds at 10 or 14 servers, which use
+endorsers.
+
+| Timely voters | Honest servers, 143 seeds | Attacks, 1,557 seeds |
+| --- | --- | --- |
+| Counted | 15,499 | 140,682 |
+| Fewer than ten were left | 74, in 13 seeds | 723, in 303 seeds |
+| Exposed | 0 | 536, in 51 seeds |
+| Ten or more unexposed voters were left | 0; it fails the seed | 1,339, in 68 seeds |
+
+The attack seeds have a grace of 30 s, with faults and attacks throughout, and their last voters do not vote again. They
+require no receipt at the close, so the last row's causes were not traced.
