@@ -2,7 +2,7 @@
 
 A model that wrote none of the product brought the [independent check](independent-check-harness.md) up to the
 promises of 0.4.0 and ran it. It is no expert audit. Each figure is from one run on a shared 32-core machine, at
-a load average of 25 to 45. No run broke a promise. Two fault scenarios [miss their limits](#open-the-first-cluster-after-a-long-outage).
+a load average of 25 to 45. No run broke a promise. Two fault scenarios [missed their limits](#the-first-cluster-after-a-long-outage), and now pass.
 
 ## What is promised, and what checks it
 
@@ -95,7 +95,7 @@ Of 23 further scenarios on 8 servers, 21 passed. The other 16 faults of a coordi
 The 30 voters of `thirty-*` now wait 47 to 52 s, because they cast within the last minute and the lobby holds them
 past the close. Those faults therefore happen during the grace.
 
-### Open: the first cluster after a long outage
+### The first cluster after a long outage
 
 | Scenario | Required receipts missing | Longest gap, s (limit) | [Before](final-independent-check.md), also with one driver process |
 | --- | --- | --- | --- |
@@ -107,6 +107,13 @@ casts, and four or five of them reached the client's timeout within 3 s of the f
 over 25 s after other voters' receipts had resumed. The suspected cause is that the lobby seats the oldest first, whose
 devices then leave in the middle of the round. We did not trace why the rest could not dissolve. The single driver
 process peaked at 90% of a core, which may add to the gap. Neither scenario was repeated.
+
+**Cause.** A gateway gave a cast a ticket until it was 280 s old, but gave a device that had just arrived 5 s at any age. After an
+outage every device has just arrived. In virtual time, 20 casts that returned in their last second or two aborted
+their cluster (`test_casts_that_are_about_to_time_out_do_not_abort_a_cluster`). The limit now has no exception, and
+is 275 s, which leaves a device's timeout for the round. The lobby is unchanged. We did not measure the two changes separately.
+
+One run of each scenario then passed, with no required receipt missing. Receipts resumed after 4.0 s and 6.8 s.
 
 ## Not covered
 
