@@ -91,6 +91,7 @@ def test_listener_sees_each_committed_entry_and_may_append(ledger):
         TERM_STARTED + b"\0",
         b"\x01" + b"\x91" * 100_000,
         b"\x02\xdc\x00\x03" + TERM_STARTED[2:],
+        b"\x03\xdc\x00\x05" + encode_entry(entries.Recovered(1, 0, (), b"nonce"))[2:],
     ],
     ids=[
         "empty",
@@ -99,6 +100,7 @@ def test_listener_sees_each_committed_entry_and_may_append(ledger):
         "trailing_byte",
         "deep_nesting",
         "long_header",
+        "long_header_in_version_3",
     ],
 )
 def test_malformed_payload_is_rejected(payload):

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.amendments import AmendmentKind, AmendmentRejection, sign_resumption
-from ruvera.election.entries import Rejection
+from ruvera.election.entries import Rejection, TermStarted
 from tests.ledger.test_suspension_rules import append_opening
 from tests.support.elections import OFFICER_KEY, create_test_election
 from tests.support.ledgers import create_resumption, open_ledger
@@ -77,6 +77,13 @@ def test_confirmation_cannot_be_replayed_together_with_its_recovery(ledger):
     assert ledger.log[-1] == restored_ledger.log[-1]
     verdict = restored_ledger.append_entry(create_resumption(ledger.state))
     assert verdict.rejection == Rejection.WRONG_PHASE
+
+
+def test_consents_from_an_earlier_term_record_no_recovery(ledger):
+    # A candidate chooses the index that its voters sign, so it can name one that is still ahead.
+    assert ledger.append_entry(TermStarted(2, 2)).is_accepted
+    assert ledger.append_recovery(QUORUM, b"nonce").rejection == Rejection.DUPLICATE
+    assert not ledger.state.recoveries and ledger.state.unconfirmed_recovery is None
 
 
 def test_close_after_the_grace_needs_no_officer(ledger):

@@ -337,16 +337,15 @@ def decode_entry(payload: bytes) -> Entry:
             f"unsupported ledger entry version {version}; expected 1 to {ENTRY_VERSION}"
         )
     entry = _ENTRY_DECODERS[version].decode(payload[1:])
-    if version < ENTRY_VERSION:
-        _verify_older_encoding(entry, version, payload)
+    _verify_encoding(entry, version, payload)
     return entry
 
 
-def _verify_older_encoding(entry: Entry, version: int, payload: bytes) -> None:
+def _verify_encoding(entry: Entry, version: int, payload: bytes) -> None:
     # Replicas recognize the entries that only a leader may create by their first bytes.
     if isinstance(entry, ConsensusEntry) and payload != encode_entry(entry, version):
         raise VerificationError(f"{type(entry).__name__} entry is not canonically encoded")
-    if isinstance(entry, SubtotalCommitted):
+    if version < ENTRY_VERSION and isinstance(entry, SubtotalCommitted):
         _tag, *fields = _ARRAY_DECODER.decode(payload[1:])
         if len(fields) > _FIELD_COUNTS[2][SubtotalCommitted]:
             raise VerificationError(f"a subtotal of version {version} has no prefix_digest")

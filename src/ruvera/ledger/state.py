@@ -111,7 +111,7 @@ class ElectionState:
         self.legacy = LegacyState(manifest)
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
-        self._term = 0
+        self.term = 0
         self.recoveries: list[Recovery] = []
         # A recovery may have dropped amendments, so voting waits until the officer confirms it.
         self.unconfirmed_recovery: Recovered | None = None
@@ -160,7 +160,7 @@ class ElectionState:
     @property
     def leader(self) -> int:
         """The owner of the latest term, whichever leader its TermStarted entry names."""
-        return self._term % self.manifest.server_count
+        return self.term % self.manifest.server_count
 
     @property
     def closes_at_s(self) -> float:
@@ -286,7 +286,7 @@ class ElectionState:
             case AbortRequested():
                 self.abort_requests[entry.cluster_id] = entry
             case TermStarted():
-                self._term = max(self._term, entry.term)
+                self.term = max(self.term, entry.term)
             case Recovered():
                 self._record_recovery(entry)
             case VotingResumed():

@@ -10,9 +10,12 @@ from ruvera.ledger.state import ElectionState
 
 def judge_recovered(state: ElectionState, entry: entries.Recovered, _version: int) -> Verdict:
     manifest = state.manifest
-    if entry.index != state.size:
+    is_older_manifest = manifest.version < entries.ENTRY_VERSION
+    # A candidate chooses the index that its voters sign. Their votes end every earlier term.
+    is_outdated = entry.term < state.term and not is_older_manifest
+    if entry.index != state.size or is_outdated:
         return Verdict(Rejection.DUPLICATE)
-    quorum = manifest.majority if manifest.version < entries.ENTRY_VERSION else manifest.quorum
+    quorum = manifest.majority if is_older_manifest else manifest.quorum
     digest = entries.compute_recovery_digest(manifest.digest, entry.term, entry.index)
     verify_server_signatures(manifest, digest, entry.statements, quorum)
     return Verdict()
