@@ -37,6 +37,8 @@ class FailureDetector:
         # The same, but earlier for a slow disk. The servers with the latest time become relays.
         self.relay_ranks_s = list(self._last_round_s)
         self._last_contact_s = [now_s] * server_count
+        # Excludes replayed and late acknowledgements, with which a relay could prevent probes.
+        self._last_progress_s = [now_s] * server_count
         self._live_until_s = [-inf] * server_count
         # Until a server acknowledges, it is neither among the fastest nor lagging.
         self._lag_s = [CONGESTED_LAG_S] * server_count
@@ -51,6 +53,8 @@ class FailureDetector:
         if item.sent_at_s > self._last_round_s[item.server]:
             self._last_round_s[item.server] = self.relay_ranks_s[item.server] = item.sent_at_s
             self._lag_s[item.server] = now_s - item.sent_at_s
+            if self._lag_s[item.server] < MAX_LAG_S:
+                self._last_progress_s[item.server] = now_s
             if item.has_slow_disk:
                 self._slow_disk_servers.add(item.server)
                 self.relay_ranks_s[item.server] -= MAX_LAG_S
@@ -98,7 +102,7 @@ class FailureDetector:
     def list_silent_servers(self, now_s: float, round_duration_s: float) -> list[int]:
         """Return the peers whose acknowledgement is overdue, given the last round's duration."""
         oldest_s = now_s - min(max(SILENCE_TIMEOUT_S, 3 * round_duration_s), MAX_SILENCE_TIMEOUT_S)
-        return [peer for peer in self._context.peers if self._last_contact_s[peer] < oldest_s]
+        return [peer for peer in self._context.peers if self._last_progress_s[peer] < oldest_s]
 
     def has_quorum(self, now_s: float) -> bool:
         """Return whether a quorum, this server included, acknowledged recently."""

@@ -1,0 +1,59 @@
+"""Relays that keep their groups' acknowledgements arriving cannot cut those groups off."""
+
+import pytest
+
+from ruvera.consensus.liveness import MAX_LAG_S, SILENCE_TIMEOUT_S
+from ruvera.consensus.messages import AcknowledgementBatch
+from ruvera.runtime import call_periodically
+from tests.support.replicas import start_cluster
+
+SAMPLE_INTERVAL_S = 0.5
+
+
+def delay_rounds(runtime, context, relay):
+    """Raise the delay so gradually that the group's acknowledgements never pause."""
+    forward_request, delay_s, previous_s = relay.forward_request, 0.0, 0.0
+
+    def forward_late(request):
+        nonlocal delay_s, previous_s
+        interval_s, previous_s = runtime.get_monotonic_s() - previous_s, runtime.get_monotonic_s()
+        is_still_relay = interval_s < SILENCE_TIMEOUT_S
+        delay_s = min(delay_s + 0.8 * interval_s, 1.1 * MAX_LAG_S) if is_still_relay else 0.1
+        runtime.call_later(delay_s, lambda: forward_request(request))
+
+    relay.forward_request = forward_late
+
+
+def replay_acknowledgements(runtime, context, relay):
+    """Forward rounds until the group has acknowledged one, and then only repeat those replies."""
+    forward_request, items = relay.forward_request, {}
+
+    def send_items():
+        runtime.send(context.term_owner, AcknowledgementBatch(context.term, tuple(items.values())))
+
+    relay.add_acknowledgement = lambda sender, batch: items.update({sender: batch.items[0]})
+    relay.forward_request = lambda request: None if items else forward_request(request)
+    call_periodically(runtime, 0.1, lambda: send_items() if items else None)
+    context.term_listeners.append(items.clear)
+
+
+def acknowledge_directly(context):
+    """Reply to the leader at once, so that it keeps this server as the relay."""
+    acknowledge_append = context.acknowledge_append
+    context.acknowledge_append = lambda _, append: acknowledge_append(context.term_owner, append)
+
+
+@pytest.mark.parametrize("start_attack", [delay_rounds, replay_acknowledgements])
+def test_one_malicious_relay_in_each_region_leaves_the_honest_servers_live(start_attack):
+    cluster = start_cluster(25)
+    regions = {cluster.manifest.servers[index].region: index for index in cluster.list_followers()}
+    for index in regions.values():
+        context = cluster.get_context(index)
+        acknowledge_directly(context)
+        start_attack(context.runtime, context, cluster.get_replica(index)._relay)
+    replicas, live_counts = cluster.list_replicas(), []
+    for _ in range(80):
+        replicas[0].submit(cluster.create_payload())
+        cluster.world.run_for(SAMPLE_INTERVAL_S)
+        live_counts.append(sum(replica.is_live for replica in replicas))
+    assert sum(live_counts) >= 0.9 * len(replicas) * len(live_counts)
