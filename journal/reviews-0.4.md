@@ -208,3 +208,73 @@ By reading, unless a result is given.
 | One clock ends the grace early | A statement needs lasting readings of a majority, and the entry a majority's statements. |
 | "Closed" from honest Welcomes, for a seat that can still be counted | They prove the end of the grace only for a voter whom no cluster reserves. |
 | `ruvera verify` with an added, dropped or rejudged entry, or another result | It recomputes every verdict, the root and the decryption. |
+
+## Third review
+
+This reviewer, also a model, wrote none of the code. It read the changes since the second review, the relays, and the page's
+checks of receipts and outcomes. It found no fork, wrong count, second total or leaked ballot. It reproduced four faults.
+
+| | Fault | Claim | Test that failed before |
+| --- | --- | --- | --- |
+| 1 | The page refuses every receipt in the final files | A voter can fetch the receipt later | `web/tests/unit/final-lookup.test.ts` |
+| 2 | One server records a recovery that never happened | The record shows the recoveries | `test_consents_from_an_earlier_term_record_no_recovery`, `long_header_in_version_3` |
+| 3 | Relays cause outages, and have honest leaders deposed | Delays are bounded | `tests/consensus/test_malicious_relays.py` |
+| 4 | A dropped receipt answers a new cast | No wrong outcome | Open, and in the threat model |
+
+### 1. Final files
+
+The page built these receipts with version 1, and 91cf69e refused that version for a two-phase checkpoint. This needed no attacker.
+Only a browser test of two minutes covered the look-up.
+
+### 2. False recovery
+
+A voter signs the index that the candidate states. During a real recovery of eight servers, one asked for index 63 of a log
+of 23 entries, and got five consents. After the officer's resumption it padded the ledger and submitted that entry, which was accepted.
+Voting paused again. It did not have to lead: only older versions required the shortest encoding, by which a leader
+recognizes the entries that nobody may submit.
+
+Version 3 now requires that encoding too, and `recovered` is rejected once a later term has started. Requiring the *same* term would
+be wrong: a leader could then hide a real recovery behind a version 1 `term_started`, which the state machine rejects.
+
+### 3. Relays
+
+The relay is a server that has acknowledged the latest round, so one that delays its group stays the relay. The leader bypassed it only
+for a silent group. A delay that grows gradually causes no silence, and nor do repeated acknowledgements. At 3 s the group is no longer
+live, and the outage reports then depose the honest leader.
+
+An acknowledgement now ends a server's silence only if it is new, and less than 3 s late. These are single runs of 25 servers and
+120 voters, for 120 s:
+
+| Relays | Honest servers live, before | After | Receipts, before | After | Slowest receipt, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| No delay | 100% | 100% | 120 | 120 | 19 s | 19 s |
+| Three delay by 3.3 s | 46% | 100% | 100 | 120 | None for 20 voters | 21 s |
+| Four delay by 3.3 s | 33% | 100% | 100 | 120 | None for 20 voters | 28 s |
+| Four delay by 2.7 s | 100% | 100% | 120 | 120 | 43 s | 43 s |
+
+With 200 replicas, the two attacks of the test now leave 94% and 98% of the servers live.
+
+**Not fixed.** A delay below 3 s persists: it raised the fastest receipts from about 5 s to 20 s. Four relays that buffered acknowledgements,
+and then withheld rounds, caused six changes of term in 120 s, though all 120 voters got receipts. The cause is that a relay can keep
+its role. Rotating it changes the fan-out, and needs measurements under load.
+
+### 4. Dropped receipts
+
+After a recovery from backups, the ledger had no ballot. A new device was sent the voter's earlier receipt, and reported "An earlier
+ballot with this code is saved and counts". A receipt does not show which recoveries preceded it, and a device asks no second server.
+So a gateway that kept the dropped entries can keep those members from voting again.
+
+### Tried without success
+
+By reading, unless a result is given.
+
+| Attempt | Why it fails |
+| --- | --- |
+| `f` servers' own outage reports depose an honest leader | At 25 servers it stayed for 60 s, also while they dropped rounds or acknowledgements as relays. |
+| An old certificate makes a server discard its lock | A lock that contradicts a commit has an earlier term than that commit, which replaces it. |
+| The officer's resumption fits another recovery | The hash chain covers a nonce that an honest voter drew. |
+| A term above 2^31 breaks a format | Only the closing entries of older versions keep the narrow type. |
+| A signature that servers accept and a browser refuses | Servers use the strictest rule: cofactorless, canonical, and no small order. |
+| An accepted entry that omits a field which the page reads | None of those fields has a default. |
+| A prepared entry, or a single-phase checkpoint, as the page's receipt | The proof is checked against the committed size, and the manifest's version decides the kind. |
+| An export with a checkpoint that lacks the result | It continues until the ledger has a majority's decryption shares. |
