@@ -130,14 +130,14 @@ By reading, unless a result is given.
 
 This reviewer, also a model, wrote none of the code either. It read consensus, the ledger rules, the clocks, the lobby, the
 gateway, the Python device and the audit. It did not read the page's device. It found no fork, wrong count, second total or
-wrong outcome. It found four faults in which one server blocks progress, of which one remains.
+wrong outcome. It found four faults in which one server blocks progress.
 
 | | Fault | Claim | Test that failed before |
 | --- | --- | --- | --- |
 | 1 | A fetch source keeps its regional peer from catching up | The result is obtainable; P8 | `tests/consensus/test_fetch_sources.py` |
 | 2 | A leader lets too few servers be live, and is never deposed | Delays are bounded | `tests/simulation/test_outage_monitor.py` |
 | 3 | `ruvera export` accepts a checkpoint from before the result | The result is obtainable | Also found separately, and fixed in d726fb5 |
-| 4 | A replayed ticket displaces the voter's own | Delays are bounded | Open, and in the threat model |
+| 4 | A replayed ticket displaces the voter's own | Delays are bounded | `tests/simulation/test_replayed_joins.py` |
 
 ### 1. Fetch sources
 
@@ -176,7 +176,7 @@ majority's decryption shares. With `--without-result`, one server can still shor
 
 ### 4. Replayed tickets
 
-A lobby keeps one ticket for each voter, that of the latest join by its sender's own statement. A server saw three voters' tickets in its turn
+A lobby kept one ticket for each voter, that of the latest join by its sender's own statement. A server saw three voters' tickets in its turn
 as the root. It then sent them to each later root every 20 ms, as its own and silent. One voter a second kept arriving, and the three voted
 again whenever they were told to.
 
@@ -186,9 +186,7 @@ again whenever they were told to.
 | Replays and then withdraws them | 300 to 330 s |
 | Replays them as silent | One was still uncounted after 600 s |
 
-**Not fixed.** One ticket for each voter and sender would protect the root lobby. Under heavy traffic the liar could still have another lobby
-seat an old join, which reserves the voter. The cause is that a join is not fresh and names no gateway. The fix is a signature of the device on
-its gateway and a recent ledger size, which changes the protocol on both devices.
+[replayed-joins.md](replayed-joins.md) has the fix, and what it leaves.
 
 ### Tried without success
 

@@ -29,6 +29,7 @@ from ruvera.election.files import encode_json_document
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import Receipt, encode_receipt
 from ruvera.page.site import pin_manifest
+from ruvera.protocol.digests import compute_gateway_digest
 from ruvera.protocol.shares import encode_openings
 from tests.page.device_vectors import generate_device_vectors
 from tests.support.clusters import create_open_ledger, create_receipt
@@ -185,6 +186,9 @@ def generate_vectors() -> dict:
         "manifest": pin_manifest(manifest, [f"servers/{item.name}" for item in manifest.servers]),
         "valueGenerator": VALUE_GENERATOR.encode(),
         "electionKey": ledger.state.election_key.encode(),
+        "gatewayDigests": [
+            compute_gateway_digest(manifest.digest, server.name) for server in manifest.servers
+        ],
         "codes": generate_code_vectors(ledger),
         "points": generate_point_vectors(),
         "merkleTrees": generate_merkle_vectors(),

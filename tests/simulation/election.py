@@ -174,11 +174,12 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                 break
         return self._election_key
 
-    def create_hello(self, voter_index: int, response_time_ms: int = 70) -> Hello:
-        """Return the Hello of a new cast that no client drives."""
+    def create_hello(self, voter_index: int, response_time_ms: int = 70, gateway: int = 1) -> Hello:
+        """Return the Hello of a new cast that no client drives, signed for the server `gateway`."""
         credential = self.configuration.credentials[voter_index]
         device = Device(self.manifest, self.fetch_election_key(), credential, None, self.rng)
         device.wall_clock = lambda: self.manifest.opens_at_s
+        device.gateway_name = self.manifest.servers[gateway].name
         device.cast(0)
         return decode_device_frame(device.build_hello(response_time_ms))
 

@@ -31,7 +31,7 @@ export async function precomputeCoefficients(): Promise<void> {
 
 export async function castBallot(): Promise<string> {
   await device.cast(1);
-  return base64.encode(encodeDeviceFrame(device.buildHello(0)));
+  return base64.encode(encodeDeviceFrame(await device.buildHello(0)));
 }
 
 /** Returns the reply in base64, or the reason of the result. */

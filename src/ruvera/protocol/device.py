@@ -30,6 +30,7 @@ from ruvera.protocol.digests import (
     compute_coefficients_digest,
     compute_commitment_digest,
     compute_deal_digest,
+    compute_gateway_digest,
 )
 from ruvera.protocol.exclusion import is_exposed_by
 from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, Period, RefusalReason, WaitReason
@@ -81,7 +82,7 @@ class Device:
     VerificationError, after which the driver connects to another server.
 
     `status` is what the gateways have said since `open`. `wall_clock` returns Unix seconds.
-    The driver sets `gateway_name` to the name of the server whose frames it passes.
+    The driver sets `gateway_name` to the name of the server with which it exchanges frames.
     """
 
     def __init__(
@@ -192,6 +193,7 @@ class Device:
         self._response_time_ms = response_time_ms
         attempt, wait_s = self._get_attempt(), self.get_cast_duration_s()
         seated_s = min(wait_s, max(self.wall_clock() - self._dealt_at_s, 0.0))
+        gateway_digest = compute_gateway_digest(self._manifest.digest, self.gateway_name)
         hello = frames.Hello(
             frames.PROTOCOL_VERSION,
             self._manifest.digest,
@@ -200,6 +202,7 @@ class Device:
             response_time_ms,
             earlier_wait_ms=round(1000 * wait_s),
             seated_ms=0 if attempt.seat is None else round(1000 * seated_s),
+            gateway_signature=SigningKey(attempt.signing_seed).sign(gateway_digest),
         )
         return encode(hello)
 

@@ -30,6 +30,11 @@ def compute_join_id(manifest_digest: bytes, header: JoinHeader) -> bytes:
     )
 
 
+def compute_gateway_digest(manifest_digest: bytes, gateway_name: str) -> bytes:
+    """Return the digest that a join's key signs in a Hello for the server `gateway_name`."""
+    return hash_fields("gateway", manifest_digest, gateway_name.encode())
+
+
 def compute_ballot_context(manifest_digest: bytes, voter_index: int, signing_key: bytes) -> bytes:
     """Return the context of a join's proofs, so that no other voter or attempt can reuse them."""
     return hash_fields("ballot-context", manifest_digest, voter_index, signing_key)

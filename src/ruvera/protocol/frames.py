@@ -264,6 +264,8 @@ class Hello(Record, frozen=True, tag="hello"):
     `earlier_wait_ms` is the duration of the cast so far, across reloads and dissolves, and
     `seated_ms` the time since the deal. Unless its Welcome says otherwise, a gateway answers the
     first Hello after an Open at once, so that the device detects a dead connection.
+
+    The join's key makes `gateway_signature` for one gateway, so no other accepts it in a replay.
     """
 
     version: Index
@@ -273,6 +275,7 @@ class Hello(Record, frozen=True, tag="hello"):
     response_time_ms: Index
     earlier_wait_ms: Index = 0
     seated_ms: Index = 0
+    gateway_signature: bytes = b""
 
 
 class Deal(Record, frozen=True, tag="deal"):

@@ -186,7 +186,7 @@ export class VoterClient {
         if (!connection) this.#reportProgress(false);
         if (connection && connection !== helloConnection) {
           // This waits until a new join is durable.
-          const isSent = await this.#serialize(() => Promise.resolve(this.#sendHello(connection)));
+          const isSent = await this.#serialize(() => this.#sendHello(connection));
           if (isSent) helloConnection = connection;
           const isAfterOpen = connection === answeringConnection;
           if (isSent || !isAfterOpen) link.expectFrame(device.startHelloTimer(isAfterOpen));
@@ -204,10 +204,11 @@ export class VoterClient {
     }
   }
 
-  #sendHello(connection: Connection): boolean {
+  async #sendHello(connection: Connection): Promise<boolean> {
     if (!this.device.canBuildHello) return false;
     const responseTimeMs = Math.round(connection.roundTripMs + this.#dealTimeMs);
-    connection.send(encodeDeviceFrame(this.device.buildHello(responseTimeMs)));
+    this.device.gatewayName = connection.server.name;
+    connection.send(encodeDeviceFrame(await this.device.buildHello(responseTimeMs)));
     this.#reportProgress(true);
     return true;
   }

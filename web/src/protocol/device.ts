@@ -4,6 +4,7 @@ import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import { getWindowTable } from "../crypto/fixed-base.ts";
 import { BASE, type Point, VALUE_GENERATOR } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
+import { signMessage } from "../crypto/signing.ts";
 import { verifyProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
 import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
@@ -26,7 +27,7 @@ import {
   loadDeviceState,
   type Seat,
 } from "./device-state.ts";
-import { computeCommitmentDigest } from "./digests.ts";
+import { computeCommitmentDigest, computeGatewayDigest } from "./digests.ts";
 import { isExposedBy } from "./exclusion.ts";
 import {
   type ClusterRequest,
@@ -228,10 +229,12 @@ export class Device {
   }
 
   /** Returns the frame that starts the attempt on a connection. */
-  buildHello(responseTimeMs: number): DeviceFrame {
+  async buildHello(responseTimeMs: number): Promise<DeviceFrame> {
     this.#responseTimeMs = responseTimeMs;
     const { attempt } = this.#state;
     if (!attempt) throw new Error("the device has no cast in progress");
+    const signingKey = await importKeyPair("Ed25519", attempt.signingSeed);
+    const gatewayDigest = computeGatewayDigest(this.manifest.digest, this.gatewayName);
     const earlierWaitMs = this.getCastDurationMs();
     const seatedMs = Math.min(earlierWaitMs, Math.max(Date.now() - this.#dealtAtMs, 0));
     return {
@@ -243,6 +246,7 @@ export class Device {
       responseTimeMs,
       earlierWaitMs,
       seatedMs: attempt.seat ? seatedMs : 0,
+      gatewaySignature: await signMessage(signingKey, gatewayDigest),
     };
   }
 
@@ -421,7 +425,7 @@ export class Device {
     }
     await this.#startAttempt();
     this.startHelloTimer(false);
-    return { state: encodeDeviceState(state), frame: this.buildHello(this.#responseTimeMs) };
+    return { state: encodeDeviceState(state), frame: await this.buildHello(this.#responseTimeMs) };
   }
 
   async #handleRefusal({ reason, entry }: Refused): Promise<Step> {

@@ -29,6 +29,10 @@ export function computeJoinId(
   );
 }
 
+export function computeGatewayDigest(manifestDigest: Uint8Array, gatewayName: string): Uint8Array {
+  return hashFields("gateway", manifestDigest, new TextEncoder().encode(gatewayName));
+}
+
 export function computeBallotContext(
   manifestDigest: Uint8Array,
   voterIndex: number,

@@ -182,6 +182,7 @@ const DeviceFrame = z.union([
     responseTimeMs: Index,
     earlierWaitMs: Index,
     seatedMs: Index,
+    gatewaySignature: Bytes,
   }),
   Deal,
   defineClusterFrame("confirm", { signature: Signature, macs: Bytes }),

@@ -31,7 +31,7 @@ async function handleRequest(request: Request): Promise<Step> {
   const device = devices.get(request.id);
   if (!device) throw new Error(`device ${request.id} does not exist`);
   if ("frame" in request) return device.handleFrame(base64.decode(request.frame));
-  return { ...(await device.cast(request.choice)), frame: device.buildHello(0) };
+  return { ...(await device.cast(request.choice)), frame: await device.buildHello(0) };
 }
 
 for await (const line of createInterface(process.stdin)) {

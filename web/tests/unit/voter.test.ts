@@ -3,10 +3,12 @@
 import { decode, encode } from "@msgpack/msgpack";
 import { base64 } from "@scure/base";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { getItem } from "../../src/arrays.ts";
 import { MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
 import { Lookup } from "../../src/client/lookup.ts";
 import { StorageError } from "../../src/client/state-store.ts";
 import { VoterClient } from "../../src/client/voter.ts";
+import { verifySignature } from "../../src/crypto/signing.ts";
 import { decryptSecrets, minimizeDeviceState } from "../../src/protocol/device-state.ts";
 import { CAST_TIMEOUT_MS, Device } from "../../src/protocol/device.ts";
 import { credential, election, getDeviceVector, manifest, vectors } from "../support/vectors.ts";
@@ -141,7 +143,22 @@ test("leaves a silently dead connection 150 ms after the cast", async () => {
   await vi.advanceTimersByTimeAsync(150);
   expect(await result).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
-  expect(sockets[1]?.sent[0]?.at(-2)).toBe(150);
+  expect(sockets[1]?.sent[0]?.at(-3)).toBe(150);
+});
+
+test("signs each Hello for the server of its connection", async () => {
+  getReply = (tag) => (tag === "open" ? WELCOME : undefined);
+  await loadClient();
+  await client.open();
+  getReply = (_tag, socketIndex) => (socketIndex > 0 ? REFUSAL : undefined);
+  await waitForResult(client.cast(1, options));
+  expect(sockets).toHaveLength(2);
+  for (const { url, sent } of sockets) {
+    const hello = sent.at(-1) as [string, number, Uint8Array, [Uint8Array[]], ...Uint8Array[]];
+    const serverIndex = manifest.servers.findIndex((server) => url.includes(server.name));
+    const digest = base64.decode(getItem(vectors.gatewayDigests, serverIndex));
+    await verifySignature(getItem(hello[3][0], 2), digest, hello.at(-1) as Uint8Array);
+  }
 });
 
 test("reconnects when an idle connection closes", async () => {

@@ -1,11 +1,12 @@
 """The checks that a gateway applies to a device before its voter may take a seat."""
 
 from ruvera.crypto.channel import verify_exchange_key
+from ruvera.crypto.signing import verify_signature
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock, Period
-from ruvera.protocol.digests import compute_ballot_digest
+from ruvera.protocol.digests import compute_ballot_digest, compute_gateway_digest
 from ruvera.protocol.frames import PROTOCOL_VERSION, Hello, Open, RefusalReason, Refused
 from ruvera.protocol.join import verify_header, verify_sealed_ballot
 
@@ -72,6 +73,24 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
     except VerificationError as error:
         _verify_amendments_are_complete(context)
         raise RefusalError(RefusalReason.WRONG_CODE) from error
+
+
+def is_replayed_hello(context: NodeContext, hello: Hello, has_other_cast: bool) -> bool:
+    """Return whether `hello` is suspect, and its device has not signed it for this gateway.
+
+    A replay that harms a voter meets another cast here or causes an absence. Other voters do not
+    cost a verification.
+    """
+    manifest, header = context.manifest, hello.join.header
+    if not has_other_cast and not context.state.get_absence_count(header.voter_index):
+        return False
+    name = manifest.servers[context.runtime.server_index].name
+    digest = compute_gateway_digest(manifest.digest, name)
+    try:
+        verify_signature(header.signing_key, digest, hello.gateway_signature)
+    except VerificationError:
+        return True
+    return False
 
 
 def _verify_period_is_known(clock: ElectionClock) -> None:

@@ -246,6 +246,10 @@ class Gateway:
         self._availability.record_progress()
         if context.replica.is_ready and (receipt := build_receipt(context, cast.voter_index)):
             session.finish(frames.Counted(receipt))
+        elif admission.is_replayed_hello(
+            context, cast.hello, has_other_cast=cast.voter_index in self._sessions.casts_by_voter
+        ):
+            session.redirect()
         elif self._count_other_joins(cast) >= MAX_CASTS_PER_VOTER:
             session.redirect(frames.MAX_BACKOFF_S)
         elif not self._availability.is_available():

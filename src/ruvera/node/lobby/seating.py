@@ -22,7 +22,11 @@ SLOW_RESPONSE_TIME_S = 1.5
 
 @dataclass(slots=True, eq=False)
 class WaitingVoter:
-    """A ticket with its voter's history in the ledger, and its times on the lobby's clock."""
+    """A ticket with its voter's history in the ledger, and its times on the lobby's clock.
+
+    `source` is the ticket's gateway, or None while only other servers have sent the ticket.
+    `displaced` holds the voter's other tickets. `TicketPool` selects among them by `rank`.
+    """
 
     ticket: Ticket
     exposure_count: int
@@ -32,6 +36,10 @@ class WaitingVoter:
     arrived_s: float
     first_arrived_s: float
     expires_s: float
+    source: int | None = None
+    rank: float = 0.0
+    was_displaced: bool = False
+    displaced: tuple["WaitingVoter", ...] = ()
 
     @property
     def cast_s(self) -> float:

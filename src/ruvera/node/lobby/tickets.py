@@ -1,7 +1,6 @@
 """The verification of tickets, and the tickets that wait in one lobby."""
 
 from collections.abc import Callable
-from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -32,7 +31,12 @@ def verify_ticket(context: NodeContext, ticket: Ticket) -> None:
 
 
 class TicketPool:
-    """At most one ticket for each voter, in order of arrival."""
+    """The selected ticket of each voter, in order of arrival.
+
+    Any server can replay a join, so a ticket replaces only that of the same source. The latest
+    join is selected, since an earlier one may be from a page that was closed. A displaced ticket
+    that its gateway refreshes disproves that, and gets a random rank, which no sender can choose.
+    """
 
     def __init__(self, context: NodeContext, is_root: Callable[[], bool]) -> None:
         self.voters: dict[int, WaitingVoter] = {}
@@ -48,25 +52,28 @@ class TicketPool:
     def add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
         """Add or refresh `ticket`."""
         context, state, voter_index = self._context, self._context.state, ticket.voter_index
-        current = self.voters.get(voter_index)
+        voters = self._list_tickets(voter_index)
         joined_s = now_s - ticket.waited_ms / 1000
-        if current is None:
-            if not self._is_seatable(voter_index) or len(self.voters) >= MAX_TICKET_COUNT:
-                return
-        elif (ticket.join_id, ticket.gateway) == (current.ticket.join_id, current.ticket.gateway):
-            current.expires_s = now_s + TICKET_LIFETIME_S
-            if sender == ticket.gateway:  # The copy in a handover may be older.
-                current.ticket = replace(current.ticket, is_silent=ticket.is_silent)
+        source = sender if sender == ticket.gateway else None
+        if not voters and (
+            not self._is_seatable(voter_index) or len(self.voters) >= MAX_TICKET_COUNT
+        ):
             return
-        elif joined_s <= current.joined_s:
-            return  # The earlier join may be from a page that was closed.
+        for voter in voters:
+            if (ticket.join, ticket.gateway) == (voter.ticket.join, voter.ticket.gateway):
+                voter.expires_s = now_s + TICKET_LIFETIME_S
+                if source is not None:  # The copy in a handover may be older.
+                    self._refresh_ticket(voter, ticket)
+                return
+        if any(voter.source == source and joined_s <= voter.joined_s for voter in voters):
+            return
         if sender != context.runtime.server_index:
             verify_ticket(context, ticket)
         if len(self._first_arrivals_s) >= 2 * MAX_TICKET_COUNT:
             self._forget_departed_voters()
         if now_s - self._first_arrivals_s.get(voter_index, now_s) >= LOBBY_TIMEOUT_S:
             del self._first_arrivals_s[voter_index]  # That cast has ended.
-        self.voters[voter_index] = WaitingVoter(
+        voter = WaitingVoter(
             ticket,
             exposure_count=ticket.join.header.exposure_count,
             report_count=self._get_report_count(voter_index, now_s),
@@ -75,11 +82,13 @@ class TicketPool:
             arrived_s=now_s,
             first_arrived_s=self._first_arrivals_s.setdefault(voter_index, now_s),
             expires_s=now_s + TICKET_LIFETIME_S,
+            source=source,
         )
+        self._store_ticket(voter)
 
     def backdate_arrival(self, voter_index: int, arrived_s: float) -> None:
         """Count the time that a waiting voter has spent in the previous root lobby."""
-        if voter := self.voters.get(voter_index):
+        for voter in self._list_tickets(voter_index):
             voter.first_arrived_s = min(voter.first_arrived_s, arrived_s)
             voter.arrived_s = max(voter.first_arrived_s, min(voter.joined_s, voter.arrived_s))
             self._first_arrivals_s[voter_index] = voter.first_arrived_s
@@ -92,6 +101,9 @@ class TicketPool:
 
     def remove_stale_tickets(self, now_s: float) -> None:
         """Remove the tickets that have expired, or whose voters can no longer be seated."""
+        for voter_index in [key for key, voter in self.voters.items() if voter.displaced]:
+            voters = [voter for voter in self._list_tickets(voter_index) if voter.expires_s > now_s]
+            self._select_ticket(voter_index, voters)
         self.voters = {
             voter_index: voter
             for voter_index, voter in self.voters.items()
@@ -103,6 +115,8 @@ class TicketPool:
 
     def expire_penalties(self, now_s: float) -> bool:
         """Make each voter reliable after MAX_PENALTY_S, and return whether any became so."""
+        if not self._is_root():
+            return False  # Only the root gets every gateway's ticket during a voter's backoff.
         has_expired = False
         for voter in self.voters.values():
             overdue_s = now_s - voter.first_arrived_s - MAX_PENALTY_S
@@ -112,6 +126,36 @@ class TicketPool:
                 # Each later ticket of the voter has the ledger's counts again.
                 has_expired |= overdue_s < PEER_TIMEOUT_S
         return has_expired
+
+    def _list_tickets(self, voter_index: int) -> list[WaitingVoter]:
+        voter = self.voters.get(voter_index)
+        return [voter, *voter.displaced] if voter else []
+
+    def _refresh_ticket(self, voter: WaitingVoter, ticket: Ticket) -> None:
+        """Apply `ticket`, which its gateway has sent, to the stored copy in `voter`."""
+        voter.ticket = replace(
+            voter.ticket, response_time_ms=ticket.response_time_ms, is_silent=ticket.is_silent
+        )
+        voter.source = ticket.gateway
+        if voter.was_displaced and not voter.rank:
+            voter.rank = self._context.runtime.rng.random()
+        self._store_ticket(voter)
+
+    def _store_ticket(self, voter: WaitingVoter) -> None:
+        voter_index = voter.ticket.voter_index
+        others = [item for item in self._list_tickets(voter_index) if item.source != voter.source]
+        self._select_ticket(voter_index, [*others, voter])
+
+    def _select_ticket(self, voter_index: int, voters: list[WaitingVoter]) -> None:
+        """Make `voters` the tickets of `voter_index`. A silent ticket's rank does not count."""
+        if not voters:
+            self.voters.pop(voter_index, None)
+            return
+        voters.sort(key=lambda voter: (0 if voter.ticket.is_silent else voter.rank, voter.joined_s))
+        self.voters[voter_index] = selected = voters.pop()
+        for voter in voters:
+            voter.was_displaced, voter.displaced = True, ()
+        selected.displaced = tuple(voters)
 
     def _forget_departed_voters(self) -> None:
         """Forget the first arrival of each voter who is not waiting."""
@@ -142,7 +186,6 @@ class TicketPool:
         return state.amendments.has_key(voter_index) and state.is_free(voter_index)
 
     def _handle_withdrawal(self, sender: int, message: WithdrawTicket) -> None:
-        with suppress(KeyError):
-            ticket = self.voters[message.voter_index].ticket
-            if (ticket.join_id, ticket.gateway) == (message.join_id, sender):
-                del self.voters[message.voter_index]
+        key, voters = (message.join_id, sender), self._list_tickets(message.voter_index)
+        remaining = [item for item in voters if (item.ticket.join_id, item.ticket.gateway) != key]
+        self._select_ticket(message.voter_index, remaining)

@@ -1,0 +1,145 @@
+"""A malicious server replays a voter's abandoned joins, to the lobbies and to the gateways."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.node.lobby.messages import SubmitTickets, Ticket, WithdrawTicket
+from ruvera.node.lobby.tickets import MAX_PENALTY_S
+from ruvera.protocol.device import CAST_TIMEOUT_S
+from ruvera.protocol.digests import compute_join_id
+from ruvera.protocol.frames import Present, RetryAfter, Waiting
+from ruvera.runtime import call_periodically
+from ruvera.serialization import encode
+from tests.simulation.device_socket import DeviceSocket
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
+
+VOTER = MALICIOUS_SERVER = 0
+
+
+@pytest.fixture
+def election():
+    with MaliciousElection(0, 5, [MALICIOUS_SERVER], ()) as election:
+        election.wait_until_open()
+        election.world.run_for(5)
+        yield election
+
+
+def create_ticket(election, gateway=MALICIOUS_SERVER):
+    join = election.create_hello(VOTER, gateway=gateway).join
+    return Ticket(join, compute_join_id(election.manifest.digest, join.header), gateway, 70, 0)
+
+
+def send_hello(election, gateway, hello):
+    """Send `hello` on a connection that answers only heartbeats, and return its frames."""
+    received_frames = []
+
+    def answer_heartbeat(socket, frame):
+        received_frames.append(frame)
+        if isinstance(frame, Waiting) and frame.is_reply_required:
+            election.world.schedule(0, socket.deliver_to_server, encode(Present()))
+
+    DeviceSocket(election.world.hosts[gateway], answer_heartbeat).deliver_to_server(encode(hello))
+    return received_frames
+
+
+def verify_voter_is_counted(election, timeout_s):
+    """Let the voter cast once, while another voter arrives every second."""
+    election.world.run_for(0.5)
+    devices = election.add_devices(1, region=2)
+    election.add_devices(round(timeout_s), spread_s=timeout_s, region=3)
+    wait_for_receipts(election, devices, timeout_s=timeout_s)
+
+
+def get_root_pool(election):
+    root = election.list_honest_nodes()[0].placement.get_root_lobby()
+    return election.world.hosts[root].program.lobby._pool
+
+
+@pytest.mark.parametrize("mode", ["present", "silent", "withdrawn", "other_gateways"])
+def test_replayed_ticket_does_not_keep_the_voter_from_a_seat(election, mode):
+    ticket = replace(create_ticket(election), is_silent=mode != "present")
+    runtime = election.world.hosts[MALICIOUS_SERVER].runtime
+
+    def replay_ticket():
+        gateways = range(5) if mode == "other_gateways" else [MALICIOUS_SERVER]
+        tickets = tuple(replace(ticket, gateway=gateway) for gateway in gateways)
+        root = election.list_honest_nodes()[0].placement.get_root_lobby()
+        runtime.send(root, SubmitTickets(tickets))
+        if mode == "withdrawn":
+            runtime.send(root, WithdrawTicket(VOTER, ticket.join_id))
+
+    call_periodically(runtime, 0.02, replay_ticket)
+    # A replay that claims a present device wins half of the draws. The others must cost no roster.
+    verify_voter_is_counted(election, timeout_s=CAST_TIMEOUT_S if mode == "present" else 60)
+
+
+@pytest.mark.parametrize("join_count", [1, 3])
+def test_replayed_hello_does_not_keep_the_voter_from_a_seat(election, join_count):
+    hellos = [election.create_hello(VOTER, gateway=MALICIOUS_SERVER) for _ in range(join_count)]
+
+    def replay_hellos():
+        for gateway in range(5):
+            for hello in hellos:
+                send_hello(election, gateway, hello)
+        election.world.schedule(1, replay_hellos)
+
+    replay_hellos()
+    verify_voter_is_counted(election, timeout_s=CAST_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("signature", [None, b"", bytes(64)], ids=["other", "empty", "zero"])
+def test_hello_without_this_gateways_signature_does_not_end_the_voters_connection(
+    election, signature
+):
+    hello = election.create_hello(VOTER, gateway=1)
+    voter_frames = send_hello(election, 2, hello)
+    replayed = hello if signature is None else replace(hello, gateway_signature=signature)
+    replay_frames = send_hello(election, 2, replayed)
+    election.world.run_for(1)
+    assert isinstance(replay_frames[-1], RetryAfter)
+    assert not any(isinstance(frame, RetryAfter) for frame in voter_frames)
+
+
+@pytest.mark.parametrize(("signed_gateway", "is_admitted"), [(1, True), (0, False)])
+def test_hello_of_a_voter_with_an_absence_must_be_signed_for_its_gateway(
+    election, signed_gateway, is_admitted
+):
+    election.world.hosts[1].program.context.state._absences.counts[VOTER] = 1
+    received_frames = send_hello(election, 1, election.create_hello(VOTER, gateway=signed_gateway))
+    election.world.run_for(1)
+    assert any(isinstance(frame, RetryAfter) for frame in received_frames) != is_admitted
+
+
+def test_refreshed_tickets_of_two_gateways_are_selected_at_random(election):
+    pool, own_ticket, replayed = (
+        get_root_pool(election),
+        create_ticket(election, gateway=1),
+        create_ticket(election),
+    )
+    gateways = []
+    for _ in range(100):
+        pool.voters.clear()
+        for now_s, ticket in enumerate([own_ticket, replayed, own_ticket, *10 * [replayed]]):
+            pool.add_ticket(ticket.gateway, ticket, now_s)
+        gateways.append(pool.voters[VOTER].ticket.gateway)
+    assert 35 <= gateways.count(1) <= 65
+
+
+def test_silent_ticket_loses_its_rank(election):
+    pool, tickets = get_root_pool(election), [create_ticket(election, index) for index in (0, 1)]
+    for now_s, ticket in enumerate(3 * tickets):
+        pool.add_ticket(ticket.gateway, ticket, now_s)
+    selected = pool.voters[VOTER].ticket
+    pool.add_ticket(selected.gateway, replace(selected, is_silent=True), 6)
+    assert pool.voters[VOTER].ticket.gateway == 1 - selected.gateway
+
+
+def test_penalty_expires_only_in_the_root(election):
+    root_pool = get_root_pool(election)
+    for node in election.world.list_programs():
+        pool = node.lobby._pool
+        pool.add_ticket(MALICIOUS_SERVER, create_ticket(election), 0)
+        pool.voters[VOTER].absence_count = 3
+        pool.expire_penalties(MAX_PENALTY_S)
+        assert pool.voters[VOTER].is_reliable == (pool is root_pool)
