@@ -8,6 +8,8 @@ from matplotlib.figure import Figure
 
 RESULTS_DIRECTORY = Path(__file__).parent / "results"
 IMAGE_DIRECTORY = Path(__file__).parent.parent / "docs" / "images"
+FAULTS = ((45, "kill"), (75, "pause"), (104, "cut"), (125, "pause"), (154, "cut"), (175, "kill"))
+FAULT_DURATION_S = 10
 
 
 def plot_percentiles(file_name: str, x_column: str, marker: str) -> Axes:
@@ -30,8 +32,10 @@ def main() -> None:
     axes.figure.savefig(IMAGE_DIRECTORY / "latency-by-load.png")
 
     axes = plot_percentiles("region_loss.csv", "second", "")
-    axes.axvspan(65, 80, color="gray", alpha=0.2, label="busiest region killed")
-    axes.set(xlabel="Second of the cast", ylim=(0, None))
+    for start_s, name in FAULTS:
+        axes.axvspan(start_s, start_s + FAULT_DURATION_S, color="gray", alpha=0.2)
+        axes.text(start_s + FAULT_DURATION_S / 2, 0.2, name, ha="center")
+    axes.set(xlabel="Second of the cast", xlim=(15, 195), ylim=(0, 8))
     axes.legend()
     axes.figure.savefig(IMAGE_DIRECTORY / "latency-through-region-loss.png")
 
