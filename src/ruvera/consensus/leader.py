@@ -42,9 +42,6 @@ PROBE_INTERVAL_S = 0.25
 # A round costs every server an fsync, and the leader a quorum of signature checks. An entry that
 # finds the leader idle is sent at once. See journal/ledger-fan-out.md.
 BATCH_INTERVAL_S = 0.05
-# Under heavy load the entries themselves need the leader's CPU, so batches become less frequent.
-BATCH_INTERVAL_PER_ENTRY_S = 0.0013
-MAX_BATCH_INTERVAL_S = 0.18
 # A round waits this long after the previous one for that one's certificate.
 CERTIFICATE_WAIT_S = 0.2
 # All servers acknowledge a round at this interval. Only the fastest acknowledge those in between.
@@ -243,8 +240,7 @@ class Leader:
     def _start_round(self, now_s: float) -> None:
         payloads = self._queue.take_batch() if now_s >= self._next_batch_s else ()
         if payloads:
-            interval_s = BATCH_INTERVAL_S + BATCH_INTERVAL_PER_ENTRY_S * len(payloads)
-            self._next_batch_s = now_s + min(interval_s, MAX_BATCH_INTERVAL_S)
+            self._next_batch_s = now_s + BATCH_INTERVAL_S
         self._last_round_s, self._round_timer_s, self._is_round_starting = now_s, inf, True
         certificate = self._certificate
         self.endorsements.request_endorsements(

@@ -22,7 +22,8 @@ MIN_RELAY_GROUP_SIZE = 4
 FLUSH_DELAY_S = 0.005
 # Followers finish a large round at more different times, which would split it into many batches.
 FLUSH_DELAY_PER_ENTRY_S = 0.001
-MAX_FLUSH_DELAY_S = 0.1
+# Each commit waits for it twice, and a longer round has a larger batch.
+MAX_FLUSH_DELAY_S = 0.02
 # Keeps a batch, with its deferred payloads, within one peer frame.
 MAX_BATCH_ITEMS = 50
 
