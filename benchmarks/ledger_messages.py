@@ -31,7 +31,6 @@ VARIANTS = {
     "no-certificate-wait": ("leader.CERTIFICATE_WAIT_S", 0),
     "no-passive-servers": ("leader.FULL_ROUND_INTERVAL_S", 0),
     "no-deferred-submissions": ("submissions.MIN_ROUND_ENTRIES_TO_DEFER", inf),
-    "no-longer-rounds": ("leader.BATCH_INTERVAL_PER_ENTRY_S", 0),
     "no-longer-relay-batches": ("relay.FLUSH_DELAY_PER_ENTRY_S", 0),
     "no-longer-fetch-delay": ("catch_up.REORDER_DELAY_PER_ENTRY_S", 0),
 }
