@@ -67,6 +67,17 @@ they were overloaded. The interval now runs from the start of a round, and the t
 `benchmarks/ledger_trust.py` gives, for a ballot at peak: endorsers 0.75 ms, the followers' checks of endorsements
 0.73, signed rounds 0.27, the safety rules 0.21, and the leader's checks 0.10.
 
+On 8 real servers, the ledger alone (28e844e against 3dd1d26) cost little. Each side ran three times on a dedicated
+machine, at 40,000 a minute for 30 s with seed 9401, and every count was exact.
+
+| | Server CPU a ballot, ms | p50, s | p99, s |
+| --- | --- | --- | --- |
+| One phase | 7.1 to 7.8 | 1.005 to 1.028 | 2.03 to 2.14 |
+| Two phases | 7.3 to 8.0 | 0.995 to 1.038 | 1.93 to 2.15 |
+
+On 200 machines, the median ballot's last step rose from 0.36 to 0.51 s, and a surge at first
+[collapsed](surge-at-the-leader.md).
+
 ## Wrong guesses
 
 - A new leader picked its endorsers by the lowest lag, and a server that had never answered had lag 0. After the loss

@@ -20,6 +20,7 @@ from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import Credential, format_code
 from ruvera.election.receipt import encode_receipt
 from ruvera.election.roll import Roll
+from ruvera.server.api_types import Condition
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import HOST
@@ -115,6 +116,9 @@ async def test_status_without_a_leader_omits_the_live_counts(tmp_path, monkeypat
     output = (await asyncio.to_thread(run_command, cluster.election_directory, "status")).stdout
     assert "no ballot can be saved" in output and "2 of 3 servers are required" in output
     assert "are live" not in output
+    status = replace(status, blocker_details=[Condition("no_majority", "cold start", 3)])
+    output = (await asyncio.to_thread(run_command, cluster.election_directory, "status")).stdout
+    assert "3 of 3 servers are required" in output
 
 
 async def test_status_prefers_a_server_with_a_quorum(tmp_path, monkeypatch):

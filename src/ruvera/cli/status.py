@@ -144,8 +144,10 @@ def _print_servers(manifest: Manifest, status: StatusResponse) -> None:
     )
     if not status.has_quorum:
         # Only a leader with a quorum tracks liveness, so no server's state is known.
+        counts = [item.required_server_count or 0 for item in status.blocker_details]
+        required_count = max([manifest.quorum, *counts])  # A cold start needs more.
         print_line(
-            f"Quorum:   no; {manifest.quorum} of {status.server_count} servers are required; "
+            f"Quorum:   no; {required_count} of {status.server_count} servers are required; "
             "check each with --server NAME"
         )
         return

@@ -1,7 +1,7 @@
 """The rate of casts that an election needs, since a ballot is only counted with nine others."""
 
-# From this rate, no stop of the traffic leaves a voter without a cluster. See
-# benchmarks/lobby_sweep.py, which also measures the losses at lower rates.
+# From this rate, no stop of steady traffic leaves a voter without a cluster. See
+# benchmarks/lobby_sweep.py, which also measures the losses in bursty or slower traffic.
 MIN_CASTS_PER_MINUTE = 20
 
 
