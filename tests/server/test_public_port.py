@@ -1,7 +1,9 @@
 import asyncio
+import gc
 import socket
 import sys
 import time
+import weakref
 from contextlib import suppress
 from math import inf
 from types import SimpleNamespace
@@ -405,3 +407,23 @@ async def test_client_of_another_version_gets_the_refusal_of_version_1(deploymen
         await websocket.send_bytes(msgspec.msgpack.encode(frame))
         reply = await websocket.receive_bytes()
     assert msgspec.msgpack.decode(reply) == ["refused", "unsupported_version"]
+
+
+async def test_closed_device_connection_frees_its_tls_state_without_a_collection(
+    deployment, monkeypatch, request
+):
+    references = []
+    connection_made = public_port.RequestRouter.connection_made
+
+    def record_transport(router, transport):
+        references.append(weakref.ref(transport))
+        connection_made(router, transport)
+
+    await deployment.start_server(0)
+    monkeypatch.setattr(public_port.RequestRouter, "connection_made", record_transport)
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    _, writer = await open_raw_websocket(deployment)
+    writer.close()
+    assert len(references) == 1
+    await wait_until(lambda: references[0]() is None)

@@ -95,6 +95,7 @@ class DeviceConnection(WSListener):
         if self._close_timer is not None:
             self._close_timer.cancel()
         call_or_abort(self._session.handle_disconnect)
+        del self._session  # It refers back to this connection, and so to the TLS buffers.
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
         self._frame_count += 1
