@@ -104,7 +104,9 @@ class Operators:
             self.recover_ledger()
 
     def _replace_halted_server(self, host: Host) -> None:
-        if host in self._hosts and not self._election.ledger.is_recovering:
+        ledger = self._election.ledger
+        may_halt = ledger.is_recovering or host.index in ledger.servers_with_dropped_commits
+        if host in self._hosts and not may_halt:
             raise ViolationError("P1", f"server {host.index} halted outside a recovery")
         logger.info("server %d has halted, and gets an empty disk", host.index)
         host.exit_errors.clear()

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 from hashlib import sha256
 from math import inf
 
-from ruvera.consensus.messages import AcknowledgementBatch, Append, VoteReply
+from ruvera.consensus.messages import AcknowledgementBatch, Append, RelayRequest, VoteReply
 from ruvera.election import entries
 from ruvera.election.entries import Entry, Verdict
 from ruvera.election.manifest import Manifest
@@ -38,6 +38,9 @@ class TrustMonitor(LedgerMonitor):
         self._commit_times_s: dict[tuple[int, bytes], float] = {}
         self._opening_times_s: dict[bytes, float] = {}
         self._closing_roots: set[bytes] = set()
+        self._relayed_signatures: set[bytes] = set()
+        # Those that were started on a disk from before a recovery, and may halt for that.
+        self.servers_with_dropped_commits: set[int] = set()
         self._final_size = 0  # of the ledger at the end of the last recovery
 
     def attach_node(self, node: TallyNode) -> None:
@@ -139,11 +142,19 @@ class TrustMonitor(LedgerMonitor):
                 self._latest_commit_term = node.context.replica.term
                 self._record_entry(pair_index, pair[0], entries.decode_verdict(pair[1]))
             elif pair != self._pairs[pair_index]:
+                if not self.is_recovering and self._is_replaying_dropped(node, pair_index, pair):
+                    self.servers_with_dropped_commits.add(node.context.runtime.server_index)
+                    return
                 if not self.is_recovering:
                     raise ViolationError("P1", f"committed entry {pair_index} was replaced")
                 self._follow_log(node, pair_index + 1)
         if verdict.is_accepted:
             self._check_accepted_entry(node, entry)
+
+    def _is_replaying_dropped(self, node: TallyNode, index: int, pair: tuple[bytes, bytes]) -> bool:
+        """Return whether `node` is loading a commit that a finished recovery has dropped."""
+        was_committed = (index, pair[0]) in self._commit_times_s
+        return bool(self.recoveries) and was_committed and node.context.replica.is_replaying
 
     def _log_entry(self, index: int, pair: tuple[bytes, bytes]) -> None:
         if logger.isEnabledFor(logging.INFO):
@@ -188,6 +199,8 @@ class TrustMonitor(LedgerMonitor):
             raise ViolationError("closing", "honest servers decrypt two totals")
 
     def _check_message(self, sender: int, receiver: int, message: Record) -> bool:
+        if isinstance(message, RelayRequest):
+            self._relayed_signatures.add(message.message.signature)
         if sender in self._malicious_servers:
             return True
         host = self._world.get_endpoint(sender, receiver)
@@ -196,7 +209,7 @@ class TrustMonitor(LedgerMonitor):
         match message:
             case Append() if self.is_recovering:
                 return True
-            case Append() if message.previous_size < host.program.context.machine.size:
+            case Append() if message.signature in self._relayed_signatures:
                 return True  # A leader relays its own earlier round if a peer replays the request.
             case VoteReply() if message.vote is not None:
                 self._voters_by_term[message.status.term].add(sender)
