@@ -62,3 +62,10 @@ closing root, not on `GraceEnded`. That changes both clients and the gateway.
 Dropping the reserve below 80 voters a second met the target at 1,400 a minute, but up to nine voters were
 stranded when traffic stopped, which 0.2.0 had not allowed. The independent review flagged the weakened test.
 We restored the reserve and accept the slower figure.
+
+## Runs of 0.4.0
+
+[surge-at-the-leader.md](surge-at-the-leader.md) has the surges. At peak, a first run at 7ac1367 had p50 / p99 of
+1.35 / 2.19 s and 37 ms of server CPU, with the leader in the smallest region. Run A, with it in the busiest, had
+1.24 / 2.23 s and 34.7 ms. Run A predates the shorter batch interval, the signed `Hello` and the fix of the leak.
+The run with 800 small device hosts was not repeated, since the targets that it should confirm are not met.

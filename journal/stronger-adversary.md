@@ -78,3 +78,15 @@ endorsers.
 
 The attack seeds have a grace of 30 s, with faults and attacks throughout, and their last voters do not vote again. They
 require no receipt at the close, so the last row's causes were not traced.
+
+## 10,016 seeds
+
+Seeds 0 to 10,015 then ran at 8ee6a2d. **@N@ failed.** None showed a wrong count, a second total or a dropped receipt.
+
+| Seeds | Report | Cause |
+| --- | --- | --- |
+| 1397, 7460 | A leader lacks committed entries | The monitor. In 1397 a leader's second process relayed the first one's round. Both pass with the monitor corrected. |
+| 3882 | A committed entry was replaced | The monitor. A process replayed a disk from before a recovery. It passes with the monitor corrected. |
+| 8184 | An honest run's voter got `too_few_voters` | The scenario exposed 31 voters, and later bursts had too few companions for the last one. Not changed. |
+| 1815, 5099, 6929, 7602 | No recovery within 900 s | Open. In 6929 and 7602, one malicious server of five is present, and leaders are elected 60 to 90 times. Some servers no longer consent, and the simulated operators do not repeat `ruvera recover`. |
+| 2238, 2710, 8624 | Evidence is not on every holder within 120 s | Open, and not traced. In 2238 a second recovery had just begun. |

@@ -60,3 +60,10 @@ When the busiest region was killed at 400,000 a minute, 1,081 and 896 timely vot
 Nearly all heard `too_few_voters`. Traffic stopped 15 s after the kill, and the grace was 15 s. We suspect that they
 were exposed, since a gateway that coordinates its own cluster dies with it, and that the root lobby got too few
 unexposed companions for them. 0.3.0 lost nobody with the same trace.
+
+## A leak that only the whole roll showed
+
+At 300,000 a minute, gateways of the busiest region grew by 2 MB a second, to 795 MB, until the first full garbage
+collection after 300 s. A session and its connection referred to each other, which kept 50 KB of TLS state for each
+closed connection. On 8 servers the same cycle had raised 200 MB to 326 MB; without it, one run had 198 MB.
+@LEAK@
