@@ -86,5 +86,4 @@ The listed cases are built. Among 2,000,000 members a look-up takes 0.65 to 1.25
 - A step of the clocks takes up to four seconds for each server to be noticed.
 - A server reads its signed close only at start.
 - Failover after a paused coordinator can exceed 10 s.
-- The relay's delay of 20 ms and its growth with the batch have a measurement, but no test that fails without them.
 - Safari and phones are untested. All reviews were made by models, and are no expert audit.

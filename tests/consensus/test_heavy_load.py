@@ -1,5 +1,7 @@
 """Lag reports, submissions that travel with acknowledgements, and fetches of a gap."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from ruvera.consensus.messages import (
@@ -7,9 +9,11 @@ from ruvera.consensus.messages import (
     Append,
     FetchReply,
     FetchRequest,
+    RelayGroup,
     RelayRequest,
     Submit,
 )
+from ruvera.consensus.relay import Relay
 from ruvera.consensus.replica import CONGESTED_BATCH_ENTRY_COUNT
 from ruvera.consensus.submissions import MAX_DEFERRED_PAYLOADS, MIN_ROUND_ENTRIES_TO_DEFER
 from tests.support.replicas import start_cluster
@@ -144,3 +148,15 @@ def test_slow_rounds_do_not_make_the_leader_send_to_each_follower():
     for _ in range(5):
         cluster.commit_payloads()
     assert [receiver for sender, receiver, _ in appends if sender == leader] == []
+
+
+@pytest.mark.parametrize(("entry_count", "expected_s"), [(0, 0.005), (10, 0.015), (200, 0.02)])
+def test_relay_waits_a_bounded_time_for_a_missing_acknowledgement(entry_count, expected_s):
+    context = Mock(server_index=1, manifest=Mock(server_count=4))
+    relay, append = Relay(context), Mock(payloads=(b"",) * entry_count)
+    relay.forward_request(RelayRequest(RelayGroup(1, (1, 2, 3), 3), (), append))
+    relay.add_acknowledgement(2, AcknowledgementBatch(1, (Mock(server=2),)))
+    delay_s, flush_batch = context.runtime.call_later.call_args.args
+    assert delay_s == pytest.approx(expected_s) and not context.runtime.send.called
+    flush_batch()
+    assert len(context.runtime.send.call_args.args[1].items) == 1
