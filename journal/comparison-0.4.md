@@ -63,3 +63,5 @@ definition its whole-run p99 is also 300 s in every run. Its second run met a co
 
 The ratios of medians are 0.056 for the whole run's p50, 0.036 for its p99, 0.28 for server CPU and 0.33
 for device CPU.
+
+The higher memory was a [reference cycle](surge-at-the-leader.md#a-leak-that-only-the-whole-roll-showed), since removed.

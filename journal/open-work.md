@@ -8,7 +8,7 @@ Issues 9, 10, 12 and 15 to 18 are open. [docs/performance.md](../docs/performanc
 | --- | --- |
 | 1. No dropped receipt or wrong outcome, short of a recovery | Met in every test, seed and review. Not every scripted attack was also run on 0.3.0. |
 | 2. One pure module, model-checked | Met. The exhaustive search reaches 6 servers, two terms and one restart. |
-| 3. A stronger adversary, and 10,000 seeds | **Missed.** @N@ of 10,016 failed: three in the monitor, and the others in liveness ([seeds](stronger-adversary.md)). The adversary found 0.3.0's double count only after we tuned it. |
+| 3. A stronger adversary, and 10,000 seeds | **Missed.** 11 of 10,016 failed: three in the monitor, and the others in liveness ([seeds](stronger-adversary.md)). The adversary found 0.3.0's double count only after we tuned it. |
 | 4. A review that finds nothing | **Missed.** Each of [three reviews](reviews-0.4.md) found faults, though no fork, wrong count or leak. |
 | 5. Availability under crashes at 4, 6 and 8 servers | Met. |
 | 6. Old files, the upgrade, the demo and the cost | Met. |
@@ -48,25 +48,26 @@ Next, in this order:
 | Before a kill, pause, cut: 3.5, 3.5, 4 s | 4.28; 3.85; 3.87 and 4.04 s | **Missed**, except one cut |
 | The same with the leader: 4.5, 4.5, 5 s | 3.90; 4.41 s; cut not run on machines | Met for both measured |
 | During those faults: 2.5 s | Kill 2.32 and 2.503; pause 2.73 and 3.31; cut 2.21 and 2.94 s | **Missed** in four of six |
-| Server CPU: 18 ms at peak, 11 in a surge | 34.7; @CPU@ ms | **Missed** |
-| 25 packets and 60 KB in a surge | @PK@ and @KB@ KB, sent plus received | **Missed** |
-| 600,000 a minute over the roll at p99 5 s | @CP99@ s at 300,000; no lower rate was run over the roll | **Missed** |
+| Server CPU: 18 ms at peak, 11 in a surge | 34.7; 17.3 ms | **Missed** |
+| 25 packets and 60 KB in a surge | 42 and 90 KB, sent plus received | **Missed** |
+| 600,000 a minute over the roll at p99 5 s | 6.08 s at 300,000; no lower rate was run over the roll | **Missed** |
 | A region killed at 400,000: nobody lost, 6 s | 896 lost, 45 s | **Missed**, and worse than 0.3.0 |
 | Device CPU: 22 ms | 31 ms at peak | **Missed** |
 | Ready after a restart, 10 s; with an empty disk, 60 s | 17; 55 s | **Missed**; met |
 | p99 at 1,400 and 200 a minute: 3.2 and 15 s | 3.1 to 3.3; 13.4 to 14.6 s, in virtual time | **Missed** in two of three seeds; met |
-| Cold connections no worse than 3.11 s; 500 MB | 3.06 s; @MB@ MB | Met |
+| Cold connections no worse than 3.11 s; 500 MB | 3.06 s; 318 MB | Met |
 | Chromium: 1.8 and 3.5 s | 1.33 and 3.18 s | Met |
 | CPU on 8 servers no worse | 7.4 to 8.1 ms against 7.2 to 7.9 | Met, within the noise |
 | The three trade-offs, with their losers | [Roles](roles-on-few-servers.md), [slow devices](slow-devices.md), [detection](failure-detection.md) | Met, but primaries were not tried in a surge on machines |
 | 200 servers with 800 device hosts | | **Not run** |
+| The independent check, repeated | All 23 scenarios pass on the final protocol | Met |
 
 Levers that remain:
 
 - A fixed 8% of each core is 24 ms a ballot at peak. Only fewer servers in each round can remove it.
 - Each round waits for its endorsers. Endorsing the next batch during the current round would shorten both commits.
 - Nothing keeps the leader out of the busiest region.
-- Pings and region probes are 15% of the messages in a surge.
+- Pings and region probes are 14% of the messages at 250,000 a minute.
 - A snapshot of the state would shorten a restart.
 
 ## The officer (issues 12 and 18)

@@ -81,7 +81,7 @@ require no receipt at the close, so the last row's causes were not traced.
 
 ## 10,016 seeds
 
-Seeds 0 to 10,015 then ran at 8ee6a2d. **@N@ failed.** None showed a wrong count, a second total or a dropped receipt.
+Seeds 0 to 10,015 then ran at 8ee6a2d. **11 failed.** None showed a wrong count, a second total or a dropped receipt.
 
 | Seeds | Report | Cause |
 | --- | --- | --- |

@@ -66,4 +66,5 @@ unexposed companions for them. 0.3.0 lost nobody with the same trace.
 At 300,000 a minute, gateways of the busiest region grew by 2 MB a second, to 795 MB, until the first full garbage
 collection after 300 s. A session and its connection referred to each other, which kept 50 KB of TLS state for each
 closed connection. On 8 servers the same cycle had raised 200 MB to 326 MB; without it, one run had 198 MB.
-@LEAK@
+With the cycle broken, the same whole roll peaked at 318 MB, and its p99 fell from 7.66 to 6.08 s and p99.9 from 14.3 to
+7.7 s. That run also had the signed `Hello` and another leader. Run B predates this fix.
