@@ -86,5 +86,7 @@ The listed cases are built. Among 2,000,000 members a look-up takes 0.65 to 1.25
 - One server can shorten an export `--without-result`.
 - A step of the clocks takes up to four seconds for each server to be noticed.
 - A server reads its signed close only at start.
+- By reading: only followers update `batch_entry_count`. A server that is elected after a batch of 250 entries keeps
+  `is_leader_congested` for its term, which in a region of under five servers holds its gateway at 60 voters.
 - Failover after a paused coordinator can exceed 10 s.
 - Safari and phones are untested. All reviews were made by models, and are no expert audit.

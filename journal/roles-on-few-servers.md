@@ -84,7 +84,7 @@ tunnels included. Both runs ended before the close, so neither has a count.
 | Roles | Commit | Cores | MB a second | Packets a second |
 | --- | --- | --- | --- | --- |
 | On every server | 847c038 | 45.0 | 57.9 | 28,839 |
-| On primaries, with standby | a3d4194 | 40.3 | 53.1 | 24,422 |
+| On primaries, with standby | 917a1da, before its rebase | 40.3 | 53.1 | 24,422 |
 
 **Roles stay on every server.** The gain is 10% of the CPU, where the target needs 50%. It costs 640 lines, closes
 the API of a full primary, and was not tried in a surge on real machines. The losing side is in the history, at
