@@ -106,8 +106,8 @@ async def test_open_connection_does_not_keep_its_last_body(deployment, monkeypat
     writer.transport.abort()
 
 
-async def test_queued_request_ends_with_its_connection(deployment, monkeypatch):
-    await deployment.open_election()
+def block_scheduler(monkeypatch):
+    """Make each queued request wait forever, and return the list of their futures."""
     waiters = []
 
     async def wait_forever(*_):
@@ -115,6 +115,12 @@ async def test_queued_request_ends_with_its_connection(deployment, monkeypatch):
         await waiters[-1]
 
     monkeypatch.setattr(CpuScheduler, "wait_for_turn", wait_forever)
+    return waiters
+
+
+async def test_queued_request_ends_with_its_connection(deployment, monkeypatch):
+    await deployment.open_election()
+    waiters = block_scheduler(monkeypatch)
     _, writer = await deployment.open_stream()
     writer.write(LEDGER_REQUEST)
     await wait_until(lambda: waiters)
@@ -183,13 +189,7 @@ async def test_only_the_first_requests_of_a_status_page_skip_a_long_queue(
     deployment, monkeypatch, queued_count, paths, expected_count
 ):
     await deployment.open_election()
-    waiters = []
-
-    async def wait_forever(*_):
-        waiters.append(asyncio.Future())
-        await waiters[-1]
-
-    monkeypatch.setattr(CpuScheduler, "wait_for_turn", wait_forever)
+    waiters = block_scheduler(monkeypatch)
     monkeypatch.setattr(reader_budget, "LONG_QUEUE_LENGTH", 2)
     streams = [await deployment.open_stream() for _ in range(queued_count + 1)]
     for _, writer in streams[1:]:
