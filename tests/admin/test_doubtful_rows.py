@@ -27,7 +27,7 @@ def write_members(last_rows, column="", usual_value=""):
         ("Page 1 of 1,Register,", "non-member"),
         ("10,,", "non-member"),
         ("001001,Other,", "duplicate"),
-        ('"1,003",Other,', "duplicate"),
+        ("1.003,Other,", "duplicate"),
         ('2001,"1004, PERSON",P1004@example.org', "duplicate"),
         ('2001,"Ann,ann@example.org\n2002,Bo",bo@example.org', "quotes"),
         ('2001,"Ann\n2002,Bo",bo@example.org', "quotes"),
@@ -172,7 +172,17 @@ def test_ids_with_a_spreadsheets_decimal_zeros_equal_the_clean_ones(tmp_path, su
 
     members = read_members(suffix)
     assert members.encoded_members == read_members("").encoded_members
-    assert members.notes == ["IDs whose decimal zeros were removed: 10, the first on line 2"]
+    assert members.notes == ["IDs whose number format was removed: 10, the first on line 2"]
+
+
+@pytest.mark.parametrize("separator", [",", "'", "\u2019"])
+@pytest.mark.parametrize("suffix", ["", ".00"])
+def test_ids_with_a_spreadsheets_digit_groups_equal_the_clean_ones(tmp_path, separator, suffix):
+    numbers, path = [999, 1001, 1_234_567], tmp_path / "members.csv"
+    member_ids = [f"{number:_}{suffix}".replace("_", separator) for number in numbers]
+    path.write_text("member_id;name\n" + "".join(f"{item};Ana\n" for item in member_ids))
+    members = read_member_list(path, ReadOptions()).encoded_members
+    assert [decode_member(member).member_id for member in members] == list(map(str, numbers))
 
 
 def test_decimal_zeros_are_kept_beside_ids_with_other_decimals(tmp_path):

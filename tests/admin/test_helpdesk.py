@@ -58,6 +58,24 @@ def test_search_ignores_the_transliteration(run_command, name, query):
     assert [row.member.name for row in rows] == [name]
 
 
+@pytest.mark.parametrize(
+    ("member_id", "query"), [("1.001", "1001"), ("1 001", "1001"), ("1001", "1,001"), ("7", "007")]
+)
+def test_id_in_another_format_is_found_but_not_amended(run_command, member_id, query):
+    Path("members.csv").write_text(f"member_id,name\n1,Ann\n{member_id},Bo\n17,Cy\n")
+    run_command(IMPORT_COMMAND)
+    codes = CodesFile(Path("codes.csv"))
+    assert [row.member.name for row in search_members(codes, query)[0]] == ["Bo"]
+    with pytest.raises(InputError, match=f"is not in codes.csv; it has '{member_id}'"):
+        codes.find_members([query])
+
+
+def test_search_finds_each_row_of_each_block(codes, monkeypatch):
+    monkeypatch.setattr("ruvera.admin.codes_index.ROWS_PER_BLOCK", 5)
+    for row in codes.iterate_rows():
+        assert search_members(codes, row.member.name) == ([row], False)
+
+
 def test_search_reports_more_matches(codes, monkeypatch):
     monkeypatch.setattr("ruvera.admin.helpdesk.MAX_MATCH_COUNT", 2)
     rows, has_more = search_members(codes, "example")

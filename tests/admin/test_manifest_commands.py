@@ -205,6 +205,16 @@ def test_abstention_cannot_win_a_plurality_vote(run_command):
     assert build_result(load_manifest(Path("election")), (7, 2, 3, 0)).outcome.winning_option == 2
 
 
+def test_plurality_vote_needs_a_statement_of_the_options_that_cannot_win(run_command):
+    edit_file("election.toml", '["Yes", "No"]', '["A", "B", "Onthouding"]')
+    edit_file("election.toml", 'motion_option = "Yes"', "")
+    edit_file("election.toml", '"simple"\ntie = "reject"', '"plurality"')
+    assert "'B', 'Onthouding'] cannot win" in run_command(CREATE_COMMAND, 1).stderr
+    assert not Path("election/manifest.json").exists()
+    edit_file("election.toml", '"plurality"', '"plurality"\nabstention_options = []')
+    assert "- Onthouding (can win)" in run_command(CREATE_COMMAND).stdout
+
+
 def test_manifest_has_the_officer_key_member_list_digest_and_settings(run_command):
     edit_file("election.toml", "tie =", "grace_s = 60\nmalicious_server_count = 0\ntie =")
     assert "legal deadline is 2030-03-02 08:01:00 UTC+01:00" in run_command(CREATE_COMMAND).stdout

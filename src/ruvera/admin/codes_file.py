@@ -15,7 +15,7 @@ from msgspec.structs import astuple
 from ruvera.admin import csv_output
 from ruvera.admin.codes_index import CodesIndex, IndexEntry, RowLocation
 from ruvera.admin.csv_output import escape_cell, unescape_cell
-from ruvera.admin.member import Member, fold_search_text, normalize_text
+from ruvera.admin.member import Member, compute_id_key, fold_search_text, normalize_text
 from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.credentials import (
     Credential,
@@ -153,12 +153,13 @@ class CodesFile:
     def find_members(self, member_ids: Sequence[str]) -> list[CodeRow]:
         """Return the row of each ID, or else the one row that differs only in case."""
         expected_ids = dict.fromkeys(map(normalize_text, member_ids))
-        rows_by_key: dict[str, list[CodeRow]] = {item.casefold(): [] for item in expected_ids}
-        locations = {item for key in rows_by_key for item in self.index.find_by_keys(key, "")}
+        keys = {item: compute_id_key(item.casefold()) for item in expected_ids}
+        rows_by_key: dict[str, list[CodeRow]] = {key: [] for key in keys.values()}
+        locations = {location for item in keys for location in self.index.find_by_keys(item, "")}
         for row in self.read_candidates(sorted(locations)):
-            if (key := row.member.member_id.casefold()) in rows_by_key:
+            if (key := compute_id_key(row.member.member_id.casefold())) in rows_by_key:
                 rows_by_key[key].append(row)
-        return [self._select_row(item, rows_by_key[item.casefold()]) for item in expected_ids]
+        return [self._select_row(item, rows_by_key[key]) for item, key in keys.items()]
 
     def append_row(self, cells: list[str]) -> None:
         """Durably add the row of a committed amendment."""
@@ -182,10 +183,14 @@ class CodesFile:
             yield amended_rows.pop(row.cells[0], row)
         yield from amended_rows.values()
 
-    def _select_row(self, member_id: str, rows: list[CodeRow]) -> CodeRow:
+    def _select_row(self, member_id: str, similar_rows: list[CodeRow]) -> CodeRow:
+        key = member_id.casefold()
+        rows = [row for row in similar_rows if row.member.member_id.casefold() == key]
         rows = [row for row in rows if row.member.member_id == member_id] or rows
         if not rows:
-            raise InputError(f"member_id {member_id!r} is not in {self.path}")
+            # Another format may be another member, whose code must not be shown or withdrawn.
+            hints = "".join(f"; it has {row.member.member_id!r}" for row in similar_rows)
+            raise InputError(f"member_id {member_id!r} is not in {self.path}{hints}")
         if len(rows) > 1:
             member_ids = [row.member.member_id for row in rows]
             raise InputError(f"member_id {member_id!r} is ambiguous: {member_ids}")

@@ -7,6 +7,7 @@ import os
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
+from itertools import islice
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -15,9 +16,11 @@ from zlib import crc32
 from ruvera.admin.member import Member, compute_id_key
 from ruvera.errors import RuveraError
 
-INDEX_VERSION = 1
+INDEX_VERSION = 2
 # Smaller files are indexed in memory, in under 0.1 s.
 MIN_STORED_SOURCE_BYTES = 2**20
+# A search for words skips a block of this many rows with one substring test.
+ROWS_PER_BLOCK = 128
 
 
 class RowLocation(NamedTuple):
@@ -73,8 +76,14 @@ class CodesIndex:
 
     def find_by_words(self, words: Sequence[str]) -> Iterator[RowLocation]:
         """Yield the rows whose search text contains each of the alphanumeric `words`."""
-        patterns = [f"*{word}*" for word in words]
-        return self._select_rows(" AND ".join(["text GLOB ?"] * len(words)), patterns)
+        encoded_words = [word.encode() for word in words]
+        for first_rowid, text in self._connection.execute("SELECT * FROM blocks ORDER BY rowid"):
+            if all(map(text.__contains__, encoded_words)):
+                lines: Iterable[tuple[int, bytes]] = enumerate(text.split(b"\n"), first_rowid)
+                for word in encoded_words:
+                    lines = [item for item in lines if word in item[1]]
+                for rowid, _ in lines:
+                    yield from self._select_rows("rowid = ?", [rowid])
 
     def _select_rows(self, condition: str, values: Sequence[object]) -> Iterator[RowLocation]:
         query = f"SELECT part_index, offset FROM rows WHERE {condition} ORDER BY rowid"
@@ -109,13 +118,19 @@ def _write_index(path: Path, source_key: str, entries: Iterable[IndexEntry]) -> 
 def _fill_index(
     connection: sqlite3.Connection, source_key: str, entries: Iterable[IndexEntry]
 ) -> None:
-    rows = (
-        (*location, *_hash_keys(member.member_id, member.email), text)
-        for location, member, text in entries
-    )
+    remaining_entries, first_rowid = iter(entries), 1
     with connection:
-        connection.execute("CREATE TABLE rows (part_index, offset, id_hash, email_hash, text)")
-        connection.executemany("INSERT INTO rows VALUES (?, ?, ?, ?, ?)", rows)
+        connection.execute("CREATE TABLE rows (part_index, offset, id_hash, email_hash)")
+        connection.execute("CREATE TABLE blocks (first_rowid, text)")
+        while block := list(islice(remaining_entries, ROWS_PER_BLOCK)):
+            rows = (
+                (*location, *_hash_keys(member.member_id, member.email))
+                for location, member, _ in block
+            )
+            connection.executemany("INSERT INTO rows VALUES (?, ?, ?, ?)", rows)
+            text = "\n".join([entry.search_text.replace("\n", " ") for entry in block])
+            connection.execute("INSERT INTO blocks VALUES (?, ?)", [first_rowid, text.encode()])
+            first_rowid += len(block)
         connection.execute("CREATE INDEX rows_by_id ON rows (id_hash)")
         connection.execute("CREATE INDEX rows_by_email ON rows (email_hash)")
         connection.execute("CREATE TABLE source (key)")

@@ -66,7 +66,7 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     majority: str = MajorityRule.SIMPLE.value
     motion_option: str | None = None
     against_options: tuple[str, ...] = ()
-    abstention_options: tuple[str, ...] = ()
+    abstention_options: tuple[str, ...] | None = None
     tie: str | None = None
     quorum_percent: int | float | str = 0
     organization: str = ""
@@ -96,7 +96,7 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             raise InputError(
                 f"closes_at ({self.closes_at}) is not after opens_at ({self.opens_at})"
             )
-        if len(set(self.options) - {self.blank_option, *self.abstention_options}) < 2:
+        if len(set(self.options) - {self.blank_option, *self._abstentions}) < 2:
             raise InputError(
                 "options needs at least 2 distinct values besides blank_option and "
                 "abstention_options"
@@ -117,6 +117,10 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             return self.options
         return (*(item for item in self.options if item != self.blank_option), self.blank_option)
 
+    @property
+    def _abstentions(self) -> tuple[str, ...]:
+        return self.abstention_options or ()
+
     def build_rules(self, roll_size: int) -> Rules:
         """Return the rules for a roll of `roll_size` members. The quorum is rounded up."""
         majority, majority_fraction, is_of_all_members = _parse_majority(self.majority)
@@ -135,7 +139,7 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             abstention_options=tuple(
                 index
                 for index, option in enumerate(self.ballot_options)
-                if option in self.abstention_options
+                if option in self._abstentions
             ),
             is_of_all_members=is_of_all_members,
         )
@@ -149,10 +153,10 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             )
 
     def _check_roles(self) -> None:
-        """Raise InputError unless each option of a motion has one stated or implied role."""
+        """Raise InputError unless each option has one stated or implied role."""
         keys_by_option = {self.motion_option: "motion_option", self.blank_option: "blank_option"}
         for key in ("against_options", "abstention_options"):
-            for option in getattr(self, key):
+            for option in getattr(self, key) or ():
                 if option not in self.options:
                     raise InputError(f"{key} has {option!r}, expected one of {list(self.options)}")
                 if keys_by_option.setdefault(option, key) != key:
@@ -166,6 +170,13 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 "the motion in against_options = [...], and those that count like a blank vote in "
                 "abstention_options = [...]"
             )
+        # A vote needs two options that can win, so only further ones may be abstentions.
+        if self.abstention_options is None and len(unstated_options) > 2:
+            raise InputError(
+                f"state which of the options {unstated_options} cannot win: list those that count "
+                "like a blank vote in abstention_options = [...], or write abstention_options = [] "
+                "if each one can win"
+            )
 
     def _find_motion_option(self, majority: MajorityRule) -> int:
         if majority is MajorityRule.PLURALITY:
@@ -175,7 +186,7 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 )
             # The rule ignores this index, but it must not be an abstention's.
             options = enumerate(self.ballot_options)
-            return next(index for index, item in options if item not in self.abstention_options)
+            return next(index for index, item in options if item not in self._abstentions)
         # A default of the first option would invert the outcome of options = ["No", "Yes"].
         if self.motion_option not in self.options:
             raise InputError(

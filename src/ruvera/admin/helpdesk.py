@@ -8,7 +8,7 @@ from pathlib import Path
 
 from ruvera.admin.codes_file import CodeRow, CodesFile, remove_secrets
 from ruvera.admin.csv_output import format_rows, write_csv_parts
-from ruvera.admin.member import fold_search_text, normalize_text, split_name
+from ruvera.admin.member import compute_id_key, fold_search_text, normalize_text, split_name
 from ruvera.election.amendments import AmendmentLog
 from ruvera.election.credentials import parse_code
 from ruvera.errors import InputError
@@ -29,16 +29,18 @@ class CodeStatus(Enum):
 def search_members(codes: CodesFile, query: str) -> tuple[list[CodeRow], bool]:
     """Return the first rows that match `query`, and whether there are more.
 
-    These are the rows with that ID or email, or else the rows that contain each of its words.
+    These are the rows with that email or that ID in any format, or else those with all its words.
     """
     text = normalize_text(query).casefold()
     words = {word.lstrip("0") or word for word in split_name(fold_search_text(query))}
     if not 0 < len(words) <= _MAX_WORD_COUNT:
         raise InputError(f"query has {len(words)} words, expected 1 to {_MAX_WORD_COUNT}")
+    id_key = compute_id_key(text)
     exact_matches = (
         row
         for row in codes.read_candidates(codes.index.find_by_keys(text, text))
-        if text in (row.member.member_id.casefold(), row.member.email.casefold())
+        if text == row.member.email.casefold()
+        or id_key == compute_id_key(row.member.member_id.casefold())
     )
     rows = list(islice(exact_matches, MAX_MATCH_COUNT + 1))
     if not rows:

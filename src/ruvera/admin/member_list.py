@@ -21,8 +21,11 @@ from ruvera.errors import InputError
 DEFAULT_ENCODING = "utf-8-sig"
 # Excel saves a long numeric ID as 1.23457E+11, which `roll lookup` then cannot find.
 _ROUNDED_ID_PATTERN = re.compile(r"\d[.,]\d+E\+\d+")
-# A spreadsheet or a data frame saves the ID 101 as 101.0 or 101,00.
-_DECIMAL_ID_PATTERN = re.compile(r"(0|[1-9][0-9]*)[.,]([0-9]{1,2})")
+# A spreadsheet or a data frame saves the ID 1001 as 1001.0, 1001,00, 1,001 or 1'001.00. Registers
+# write 1.001 and 1 001 themselves, so those stay, and look-ups ignore the separator.
+_FORMATTED_ID_PATTERN = re.compile(
+    r"(?!\d+$)(0|[1-9]\d*|[1-9]\d{0,2}(?:[,'\u2019]\d{3})+)(?:[.,](\d{1,2}))?", re.ASCII
+)
 # A repeated header, or a total, comment or separator row, would otherwise receive a voting code.
 _NON_MEMBER_ID_PATTERN = re.compile(
     r"member.?id$|(grand |sub)?totals?($|[ :])|#( |$)|[\W_]+$", re.I
@@ -196,11 +199,12 @@ class _RowParser:
                 f"around a value that contains {delimiter!r}"
             )
         member, other_cells = self._columns.split_row(cells)
-        if not self._keeps_decimals and (match := _DECIMAL_ID_PATTERN.fullmatch(member.member_id)):
-            if int(match[2]):
+        match = _FORMATTED_ID_PATTERN.fullmatch(member.member_id)
+        if match and not self._keeps_decimals:
+            if int(match[2] or 0):
                 raise _DecimalIdError
-            member = Member(match[1], member.name, member.email)
-            self._line_numbers_by_note["IDs whose decimal zeros were removed"].append(line_number)
+            member = Member(re.sub(r"\D", "", match[1]), member.name, member.email)
+            self._line_numbers_by_note["IDs whose number format was removed"].append(line_number)
         if doubt := self._find_invalid_id(member, len(cells)):
             self.table.add_row(line_number, member, other_cells, [doubt])
             return
