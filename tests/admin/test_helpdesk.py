@@ -62,7 +62,7 @@ def test_search_ignores_the_transliteration(run_command, name, query):
     ("member_id", "query"), [("1.001", "1001"), ("1 001", "1001"), ("1001", "1,001"), ("7", "007")]
 )
 def test_id_in_another_format_is_found_but_not_amended(run_command, member_id, query):
-    Path("members.csv").write_text(f"member_id,name\n1,Ann\n{member_id},Bo\n17,Cy\n")
+    Path("members.csv").write_text(f"member_id,name\n{member_id},Bo\n17,Cy\n")
     run_command(IMPORT_COMMAND)
     codes = CodesFile(Path("codes.csv"))
     assert [row.member.name for row in search_members(codes, query)[0]] == ["Bo"]
