@@ -7,6 +7,7 @@ from random import Random
 
 import pytest
 
+from ruvera.client.tls import get_pinned_context
 from ruvera.election.identity import (
     CERTIFICATE_FILE,
     TLS_KEY_FILE,
@@ -16,9 +17,14 @@ from ruvera.election.identity import (
 from ruvera.errors import InputError
 from ruvera.server.logs import log_loop_exception
 from ruvera.server.sockets import TlsListener, create_listening_socket
-from ruvera.server.tls import BrowserCertificate, CertificateFiles, create_public_context
+from ruvera.server.tls import (
+    BrowserCertificate,
+    CertificateFiles,
+    create_peer_contexts,
+    create_public_context,
+)
 from tests.server.support import TIMEOUT_S, wait_for_disconnect
-from tests.support.elections import HOST
+from tests.support.elections import HOST, create_test_election
 
 PINNED_NAME, BROWSER_NAME = "pinned.test", "browser.test"
 
@@ -117,3 +123,17 @@ async def test_failed_handshake_is_freed_without_a_garbage_collection(
         with socket.create_connection(listening_socket.getsockname()) as client:
             client.sendall(data)
         await asyncio.wait_for(freed.wait(), TIMEOUT_S)
+
+
+def test_devices_and_peers_offer_only_p256_whatever_the_system_prefers(tmp_path, files):
+    manifest = create_test_election(1, 1).manifest
+    # Extension 10 of 4 bytes: a list of 2 bytes with the group 23.
+    supported_groups = bytes.fromhex("000a 0004 0002 0017")
+    for context in (
+        get_pinned_context(manifest.servers[0].certificate),
+        create_peer_contexts(manifest, tmp_path / PINNED_NAME).client,
+    ):
+        client_hello = ssl.MemoryBIO()
+        with pytest.raises(ssl.SSLWantReadError):
+            context.wrap_bio(ssl.MemoryBIO(), client_hello).do_handshake()
+        assert supported_groups in client_hello.read()

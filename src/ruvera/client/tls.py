@@ -3,7 +3,7 @@
 import ssl
 from functools import lru_cache
 
-from ruvera.crypto.tls import prefer_x25519
+from ruvera.crypto.tls import KEY_EXCHANGE_CURVE
 from ruvera.election.manifest import MAX_SERVER_COUNT, ServerInfo
 
 
@@ -23,7 +23,7 @@ def get_pinned_context(certificate: str) -> ssl.SSLContext:
     """Return a TLS context that trusts only the PEM `certificate`."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    prefer_x25519(context)
+    context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
     # The only trusted certificate identifies the server, whatever its address.
     context.check_hostname = False
     context.load_verify_locations(cadata=certificate)

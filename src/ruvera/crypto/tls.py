@@ -1,14 +1,5 @@
 """The TLS key exchange that clients and peers offer."""
 
-import ssl
-from contextlib import suppress
-
-
-def prefer_x25519(context: ssl.SSLContext) -> None:
-    """Make the client `context` offer an X25519 key share, if this Python can select one.
-
-    The default follows the system's OpenSSL configuration, and P-384 costs 3 ms a side.
-    """
-    # Python 3.11.2 (Debian 12) rejects the name; `context` then keeps the default groups.
-    with suppress(ssl.SSLError):
-        context.set_ecdh_curve("X25519")
+# Every TLS 1.3 server supports P-256, and every Python can select it. OpenSSL's default group
+# follows the system's configuration, and P-384 costs 3 ms a side. See journal/tls-group.md.
+KEY_EXCHANGE_CURVE = "prime256v1"

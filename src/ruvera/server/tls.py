@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from cryptography import x509
 
-from ruvera.crypto.tls import prefer_x25519
+from ruvera.crypto.tls import KEY_EXCHANGE_CURVE
 from ruvera.election.files import read_bounded_file
 from ruvera.election.identity import CERTIFICATE_FILE, TLS_KEY_FILE
 from ruvera.election.manifest import Manifest
@@ -39,7 +39,7 @@ def create_peer_contexts(manifest: Manifest, key_directory: Path) -> PeerContext
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(cadata=certificates)
-    prefer_x25519(contexts.client)
+    contexts.client.set_ecdh_curve(KEY_EXCHANGE_CURVE)
     return contexts
 
 
