@@ -1,7 +1,7 @@
 """The ledger's rules for reservations, subtotals and aborts."""
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import (
@@ -44,7 +44,7 @@ def test_only_free_voters_are_reserved(ledger):
     other_id = ledger.open_cluster(range(10, 20))
     entry = ClusterOpened(CLUSTER_ID, 2, (30, 9, 10, 31), (2, 3))
     assert ledger.append_signed_entry(entry, 2).unreserved_voters == (9, 10)
-    assert ledger.state.open_clusters[CLUSTER_ID][:4] == (2, 0, (30, 31), (2, 3))
+    assert astuple(ledger.state.open_clusters[CLUSTER_ID])[:4] == (2, 0, (30, 31), (2, 3))
     assert ledger.append_signed_entry(entry, 2).rejection == Rejection.DUPLICATE
     abort_cluster(ledger, CLUSTER_ID)
     assert ledger.append_signed_entry(entry, 2).rejection == Rejection.DUPLICATE
@@ -161,7 +161,12 @@ def test_each_epoch_has_one_successor(ledger):
         for coordinator, epoch in [(1, 2), (2, 1), (3, 1), (4, 2)]
     ]
     assert rejections == [Rejection.WRONG_EPOCH, None, Rejection.WRONG_EPOCH, None]
-    assert ledger.state.open_clusters[cluster_id][:4] == (4, 2, tuple(range(10)), (0, 1, 2))
+    assert astuple(ledger.state.open_clusters[cluster_id])[:4] == (
+        4,
+        2,
+        tuple(range(10)),
+        (0, 1, 2),
+    )
     abort_cluster(ledger, cluster_id)
     verdict = ledger.append_entry(ClusterReassigned(cluster_id, 1, 1))
     assert verdict.rejection == Rejection.CLUSTER_NOT_OPEN

@@ -29,6 +29,7 @@ def get_state_fields(state):
         "legacy": vars(state.legacy) | {"exposures": vars(state.legacy.exposures)},
         "_absences": vars(state._absences),
         "_reports": vars(state._reports),
+        "_voters": vars(state._voters),
         "encrypted_total": state.encrypted_total.get_ciphertexts(),
     }
 

@@ -2,10 +2,12 @@
 
 from array import array
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 from copy import copy
 from enum import Enum
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from ruvera.crypto.elgamal import encode_ciphertexts
 from ruvera.crypto.group import Point
@@ -47,6 +49,8 @@ from ruvera.ledger.suspensions import (
     FailureScores,
 )
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
+from ruvera.ledger.voters import NO_CLUSTER, VoterTable
+from ruvera.serialization import Record
 
 # An abort names the most reported dealers first. Any others are reported in their next cluster.
 MAX_REPORTS_PER_ABORT = 4
@@ -62,6 +66,7 @@ _MUTABLE_TYPES = (
     OutageLog,
     EncryptedTotal,
     TurnoutHistogram,
+    VoterTable,
 )
 
 
@@ -74,11 +79,11 @@ class Phase(Enum):
     DECRYPTED = "decrypted"
 
 
-class OpenCluster(NamedTuple):
+class OpenCluster(Record, frozen=True):
     """A cluster that is neither committed nor aborted. `epoch` counts its reassignments.
 
     An adopted cluster has no `opening`. `prefix_digest` is that of the state at the opening, from
-    which on the keys of `reserved_voters` cannot change.
+    which on the keys of `reserved_voters` cannot change. `number` is its key in the VoterTable.
     """
 
     coordinator: int
@@ -87,6 +92,7 @@ class OpenCluster(NamedTuple):
     holders: tuple[int, ...] = ()
     opening: ClusterOpened | None = None
     prefix_digest: bytes = bytes(32)
+    number: int = NO_CLUSTER
 
 
 class Recovery(NamedTuple):
@@ -138,8 +144,7 @@ class ElectionState:
         self.encrypted_total = EncryptedTotal(manifest.slot_count)
         self._cluster_end_indexes: dict[bytes, int] = {}
 
-        self._reserving_clusters: dict[int, bytes] = {}
-        self._receipt_indexes = array("i", [-1]) * manifest.roll_size
+        self._voters = VoterTable(manifest.roll_size)
         self._absences = IncidentCounts(manifest)
         self._reports = IncidentCounts(manifest)
 
@@ -205,12 +210,11 @@ class ElectionState:
 
     def get_reserving_cluster(self, voter_index: int) -> bytes | None:
         """Return the ID of the open cluster that reserves the voter, if any."""
-        return self._reserving_clusters.get(voter_index)
+        return self._voters.get_reserving_cluster(voter_index)
 
     def get_receipt_index(self, voter_index: int) -> int | None:
         """Return the ledger index of the subtotal that counts the voter, if any."""
-        index = self._receipt_indexes[voter_index]
-        return index if index >= 0 else None
+        return self._voters.get_receipt_index(voter_index)
 
     def get_cluster_end_index(self, cluster_id: bytes) -> int | None:
         """Return the ledger index of the entry that committed or aborted the cluster, if any."""
@@ -218,19 +222,11 @@ class ElectionState:
 
     def is_free(self, voter_index: int) -> bool:
         """Return whether the voter is neither reserved nor counted."""
-        return (
-            self._receipt_indexes[voter_index] < 0 and voter_index not in self._reserving_clusters
-        )
+        return self._voters.is_free(voter_index)
 
-    def list_unavailable_voters(self, voter_indexes: Iterable[int]) -> list[int]:
+    def list_unavailable_voters(self, voter_indexes: Sequence[int]) -> list[int]:
         """Return those of `voter_indexes` who are counted, are reserved or have no key."""
-        receipt_indexes, reserved = self._receipt_indexes, self._reserving_clusters
-        keyless = self.amendments.keyless_voters
-        return [
-            voter
-            for voter in voter_indexes
-            if receipt_indexes[voter] >= 0 or voter in reserved or voter in keyless
-        ]
+        return self._voters.list_unavailable(voter_indexes, self.amendments.keyless_voters)
 
     def get_absence_count(self, voter_index: int) -> int:
         """Return how many clusters recorded the voter as absent."""
@@ -322,7 +318,7 @@ class ElectionState:
         self.amendment_indexes.append(self.size)
         self._update_prefix_digest()
         if entry.kind is AmendmentKind.ADD:
-            self._receipt_indexes.append(-1)
+            self._voters.add_voter()
         elif entry.kind is AmendmentKind.EXTEND:
             self.grace_started_index, self.grace_ballot_count = None, 0
             self._grace_clusters.clear()
@@ -336,9 +332,7 @@ class ElectionState:
         cluster_id, voters = entry.cluster_id, entry.voter_indexes
         if verdict.unreserved_voters:
             voters = tuple(voter for voter in voters if voter not in verdict.unreserved_voters)
-        reserving_clusters = self._reserving_clusters
-        for voter in voters:
-            reserving_clusters[voter] = cluster_id
+        number = self._voters.reserve_voters(cluster_id, voters)
         opening = None
         if self.min_entry_version > 1:
             opening = entry
@@ -346,7 +340,7 @@ class ElectionState:
         if self.min_entry_version == 2:
             self.legacy.opening_leaders[cluster_id] = self.leader
         self.open_clusters[cluster_id] = OpenCluster(
-            entry.coordinator, 0, voters, entry.holders, opening, self.prefix_digest
+            entry.coordinator, 0, voters, entry.holders, opening, self.prefix_digest, number
         )
         if self.grace_started_index is not None:
             self._grace_clusters.add(entry.cluster_id)
@@ -354,25 +348,25 @@ class ElectionState:
     def _reassign_cluster(self, entry: ClusterReassigned) -> None:
         # An unknown ID belongs to a coordinator that failed before ClusterOpened committed.
         cluster = self.open_clusters.get(entry.cluster_id, OpenCluster(entry.coordinator, 0))
-        self.open_clusters[entry.cluster_id] = cluster._replace(
-            coordinator=entry.coordinator, epoch=entry.epoch
+        self.open_clusters[entry.cluster_id] = replace(
+            cluster, coordinator=entry.coordinator, epoch=entry.epoch
         )
 
     def _count_subtotal(self, entry: SubtotalCommitted) -> None:
-        subtotal, receipt_indexes, index = entry.subtotal, self._receipt_indexes, self.size
-        for voter in subtotal.voter_indexes:
-            receipt_indexes[voter] = index
-        if subtotal.cluster_id in self._grace_clusters:
-            self.grace_ballot_count += len(subtotal.voter_indexes)
-        cluster = self._end_cluster(subtotal.cluster_id)
-        if len(cluster.reserved_voters) > len(subtotal.voter_indexes):
+        subtotal, cluster_id = entry.subtotal, entry.subtotal.cluster_id
+        cluster, ballot_count = self.open_clusters[cluster_id], len(subtotal.voter_indexes)
+        if cluster_id in self._grace_clusters:
+            self.grace_ballot_count += ballot_count
+        absent_voters: Collection[int] = ()
+        if len(cluster.reserved_voters) > ballot_count:
             absent_voters = set(cluster.reserved_voters).difference(subtotal.voter_indexes)
             self._absences.add_incidents(cluster.opening, absent_voters)
+        self._end_cluster(cluster_id, absent_voters)
         self.subtotal_indexes.append(self.size)
         if len(self.subtotal_indexes) % SUBTOTALS_PER_DISCOUNT == 0:
             self._failure_scores = self._failure_scores.apply_discount(1)
-        self.ballot_count += len(subtotal.voter_indexes)
-        self.turnout.add_ballots(entry.wall_time_s, len(subtotal.voter_indexes))
+        self.ballot_count += ballot_count
+        self.turnout.add_ballots(entry.wall_time_s, ballot_count)
         self.encrypted_total.add_subtotal(subtotal.ciphertexts)
 
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
@@ -389,13 +383,13 @@ class ElectionState:
                 if server is not None:
                     self._failure_scores = self._failure_scores.add_failure(server, score)
             self.abort_count += 1
-        self._end_cluster(entry.cluster_id)
+        self._end_cluster(entry.cluster_id, cluster.reserved_voters)
         self._absences.add_incidents(opening, voters.intersection(entry.absent_voters))
         reported_voters = entry.reported_voters[:MAX_REPORTS_PER_ABORT]
         self._reports.add_incidents(opening, voters.intersection(reported_voters))
 
-    def _end_cluster(self, cluster_id: bytes) -> OpenCluster:
-        """Remove an open cluster and its reservations, and return it."""
+    def _end_cluster(self, cluster_id: bytes, freed_voters: Iterable[int]) -> None:
+        """Remove an open cluster. Its reserved voters are counted, except for `freed_voters`."""
         cluster = self.open_clusters.pop(cluster_id)
         if cluster.opening is not None:
             self.opening_counts[cluster.opening.coordinator] -= 1
@@ -403,14 +397,11 @@ class ElectionState:
         self.abort_requests.pop(cluster_id, None)
         self._grace_clusters.discard(cluster_id)
         self.legacy.remove_cluster(cluster_id)
-        reserving_clusters = self._reserving_clusters
-        for voter in cluster.reserved_voters:
-            del reserving_clusters[voter]
-        return cluster
+        self._voters.end_cluster(cluster.number, freed_voters, self.size)
 
     def _close_election(self, entry: ElectionClosed) -> None:
-        for cluster_id in list(self.open_clusters):
-            self._end_cluster(cluster_id)
+        for cluster_id, cluster in list(self.open_clusters.items()):
+            self._end_cluster(cluster_id, cluster.reserved_voters)
         self.phase = Phase.CLOSED
         self.closed_index, self.closing_entry = self.size, entry
 
