@@ -16,7 +16,7 @@ from zlib import crc32
 from ruvera.admin.member import Member, compute_id_key
 from ruvera.errors import RuveraError
 
-INDEX_VERSION = 2
+INDEX_VERSION = 1
 # Smaller files are indexed in memory, in under 0.1 s.
 MIN_STORED_SOURCE_BYTES = 2**20
 # A search for words skips a block of this many rows with one substring test.
@@ -76,14 +76,14 @@ class CodesIndex:
 
     def find_by_words(self, words: Sequence[str]) -> Iterator[RowLocation]:
         """Yield the rows whose search text contains each of the alphanumeric `words`."""
-        encoded_words = [word.encode() for word in words]
         for first_rowid, text in self._connection.execute("SELECT * FROM blocks ORDER BY rowid"):
-            if all(map(text.__contains__, encoded_words)):
-                lines: Iterable[tuple[int, bytes]] = enumerate(text.split(b"\n"), first_rowid)
-                for word in encoded_words:
-                    lines = [item for item in lines if word in item[1]]
-                for rowid, _ in lines:
-                    yield from self._select_rows("rowid = ?", [rowid])
+            if all(map(text.__contains__, words)):
+                matches = lines = text.split("\n")
+                for word in words:
+                    matches = [line for line in matches if word in line]
+                for rowid, line in enumerate(lines, first_rowid) if matches else ():
+                    if line in matches:
+                        yield from self._select_rows("rowid = ?", [rowid])
 
     def _select_rows(self, condition: str, values: Sequence[object]) -> Iterator[RowLocation]:
         query = f"SELECT part_index, offset FROM rows WHERE {condition} ORDER BY rowid"
@@ -129,7 +129,7 @@ def _fill_index(
             )
             connection.executemany("INSERT INTO rows VALUES (?, ?, ?, ?)", rows)
             text = "\n".join([entry.search_text.replace("\n", " ") for entry in block])
-            connection.execute("INSERT INTO blocks VALUES (?, ?)", [first_rowid, text.encode()])
+            connection.execute("INSERT INTO blocks VALUES (?, ?)", [first_rowid, text])
             first_rowid += len(block)
         connection.execute("CREATE INDEX rows_by_id ON rows (id_hash)")
         connection.execute("CREATE INDEX rows_by_email ON rows (email_hash)")
