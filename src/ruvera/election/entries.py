@@ -1,7 +1,7 @@
 """The entries of the ledger, their verdicts and their encoding."""
 
 from enum import StrEnum
-from typing import Annotated, Any
+from typing import Annotated, Any, get_args
 
 import msgspec
 
@@ -304,13 +304,14 @@ _ENTRY_DECODERS: dict[int, Decoder[Entry]] = {
     2: Decoder(Version2Entry, "ledger entry"),
     3: Decoder(Version3Entry | Recovered, "ledger entry"),
 }
+_CONSENSUS_TYPES = frozenset(get_args(ConsensusEntry))
 _ARRAY_DECODER: Decoder[list[msgspec.Raw]] = Decoder(list[msgspec.Raw], "ledger entry")
 _VERDICT_DECODER: Decoder[Verdict] = Decoder(Verdict, "verdict")
 
 
 def get_entry_version(payload: bytes) -> int:
     """Return the version byte of `payload`, or 0 if it is empty."""
-    return int.from_bytes(payload[:1])
+    return payload[0] if payload else 0
 
 
 def get_entry_fields(entry: Entry, version: int) -> dict[str, Any]:
@@ -337,7 +338,8 @@ def decode_entry(payload: bytes) -> Entry:
             f"unsupported ledger entry version {version}; expected 1 to {ENTRY_VERSION}"
         )
     entry = _ENTRY_DECODERS[version].decode(payload[1:])
-    _verify_encoding(entry, version, payload)
+    if version < ENTRY_VERSION or type(entry) in _CONSENSUS_TYPES:
+        _verify_encoding(entry, version, payload)
     return entry
 
 

@@ -29,7 +29,8 @@ class IncidentCounts:
             is_exhausted = totals[opening.coordinator] * voters_per_incident > manifest.roll_size
             if is_exhausted and not is_first:
                 return
-        self.counts.update(voters)
+        for voter in voters:
+            self.counts[voter] = self.counts.get(voter, 0) + 1
 
     def __copy__(self) -> "IncidentCounts":
         result = IncidentCounts(self._manifest)

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
+from functools import lru_cache
 from typing import get_args
 
 from ruvera.election.entries import (
@@ -20,6 +21,9 @@ from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState
 
 Listener = Callable[[int, Entry, Verdict], None]
+
+# Nearly all verdicts are equal.
+_decode_known_verdict = lru_cache(maxsize=16)(decode_verdict)
 
 
 class ElectionMachine:
@@ -94,7 +98,7 @@ class ElectionMachine:
         if known_verdict is None:
             verdict = judge_entry(self._get_speculative_state(), entry, version, is_vouched)
         else:
-            verdict = decode_verdict(known_verdict)
+            verdict = _decode_known_verdict(known_verdict)
         if self._speculative is not None:
             self._speculative.apply_entry(entry, verdict, version)
         self._uncommitted.append((entry, verdict, version))

@@ -249,16 +249,19 @@ class ElectionState:
     ) -> None:
         """Apply the next entry under its `verdict`. `entry` is None for a malformed payload."""
         if verdict.is_accepted:
-            self.min_entry_version = max(self.min_entry_version, version)
-            self._apply_accepted_entry(entry, verdict)
+            if version > self.min_entry_version:
+                self.min_entry_version = version
+            # Every server applies these two twice for each cluster, and `match` is slower.
+            if type(entry) is ClusterOpened:
+                self._open_cluster(entry, verdict)
+            elif type(entry) is SubtotalCommitted:
+                self._count_subtotal(entry)
+            else:
+                self._apply_other_entry(entry, verdict)
         self.size += 1
 
-    def _apply_accepted_entry(self, entry: Entry | None, verdict: Verdict) -> None:
+    def _apply_other_entry(self, entry: Entry | None, verdict: Verdict) -> None:
         match entry:
-            case ClusterOpened():
-                self._open_cluster(entry, verdict)
-            case SubtotalCommitted():
-                self._count_subtotal(entry)
             case ClusterReassigned():
                 self._reassign_cluster(entry)
             case ClusterAborted():

@@ -102,12 +102,16 @@ def check_membership(state: ElectionState, subtotal: entries.Subtotal) -> Reject
     """Enforce the minimum set size and disjoint sets."""
     cluster = state.open_clusters.get(subtotal.cluster_id)
     voters = subtotal.voter_indexes
-    verify_indexes(voters, state.amendments.index_count)
+    reserved_voters = cluster.reserved_voters if cluster else ()
+    # A counted voter is never reserved again, so this check excludes every overlap. It also
+    # implies that `voters` are distinct and valid.
+    is_reserved = voters == reserved_voters or (
+        len(set(reserved_voters).difference(voters)) == len(reserved_voters) - len(voters)
+    )
+    if not is_reserved:
+        verify_indexes(voters, state.amendments.index_count)
     if cluster is None:
         return Rejection.CLUSTER_NOT_OPEN
     if len(voters) < MIN_SET_SIZE:
         return Rejection.SET_TOO_SMALL
-    # A counted voter is never reserved again, so this check excludes every overlap.
-    if not set(cluster.reserved_voters).issuperset(voters):
-        return Rejection.VOTER_NOT_RESERVED
-    return None
+    return None if is_reserved else Rejection.VOTER_NOT_RESERVED

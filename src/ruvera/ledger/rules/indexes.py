@@ -7,5 +7,5 @@ from ruvera.errors import VerificationError
 
 def verify_indexes(indexes: Sequence[int], limit: int) -> None:
     """Raise VerificationError unless `indexes` are distinct and less than `limit`."""
-    if max(indexes, default=-1) >= limit or len(set(indexes)) != len(indexes):
+    if indexes and (max(indexes) >= limit or len(set(indexes)) != len(indexes)):
         raise VerificationError(f"indexes must be distinct and less than {limit}")
