@@ -19,6 +19,7 @@ from tests.support.amendments import append_amendment
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import HOST, OFFICER_KEY
 from tests.support.https import start_https_server
+from tests.support.ledgers import LedgerBuilder, sign_checkpoint
 
 NOT_READY = ErrorResponse("not_ready", "")
 NO_RECEIPT = ErrorResponse("no_receipt", "")
@@ -92,7 +93,7 @@ async def test_result_compares_all_servers(
 async def test_one_server_cannot_deny_a_receipt(ledger, bodies):
     ledger.count_ballots(range(10))
     receipt = create_receipt(ledger, 3)
-    bodies["/v1/receipts/3"] = [NO_RECEIPT, receipt]
+    bodies["/v1/receipts/3"] = [NO_RECEIPT, receipt, receipt]
     bodies["/v1/receipts/4"] = [NO_RECEIPT]
     bodies["/v1/receipts/20"] = [NO_RECEIPT, NOT_READY, NO_RECEIPT]
     async with ApiClient(ledger.manifest) as api:
@@ -100,6 +101,32 @@ async def test_one_server_cannot_deny_a_receipt(ledger, bodies):
         assert await api.get_receipt(20) is None
         with pytest.raises(UnreachableError, match="2 servers must agree"):
             await api.get_receipt(4)
+
+
+async def test_one_server_cannot_present_a_dropped_receipt(ledger, bodies, run_command):
+    dropped_ledger = LedgerBuilder(ledger.election)
+    dropped_ledger.open_election()
+    dropped_ledger.count_ballots(range(10))
+    ledger.count_ballots(range(4, 14))
+    receipt = create_receipt(ledger, 4)
+    bodies["/v1/receipts/3"] = [create_receipt(dropped_ledger, 3), NO_RECEIPT, NO_RECEIPT]
+    bodies["/v1/receipts/4"] = [create_receipt(dropped_ledger, 4), receipt, receipt]
+    result = await asyncio.to_thread(run_command, "receipt --election election --voter 3", 1)
+    assert "no saved ballot" in result.stderr
+    async with ApiClient(ledger.manifest) as api:
+        assert await api.get_receipt(4) == receipt
+
+
+@pytest.mark.parametrize("false_size_offset", [-2, 2], ids=["old", "dropped"])
+async def test_one_server_cannot_choose_the_checkpoint_of_an_export(
+    ledger, bodies, false_size_offset
+):
+    checkpoint = ledger.create_checkpoint()
+    size = checkpoint.size + false_size_offset
+    false_checkpoint = sign_checkpoint(ledger.election, 1, size, bytes(32))
+    bodies["/v1/checkpoint"] = [false_checkpoint, checkpoint, checkpoint]
+    async with ApiClient(ledger.manifest) as api:
+        assert await api.get_checkpoint() == checkpoint
 
 
 @pytest.mark.parametrize("false_flags", [b"\1\1\1", b"\0\0\1", b"\0\2\1", b"\1"])

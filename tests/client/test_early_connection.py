@@ -45,7 +45,7 @@ class MockGateway(MockConnection):
 
 @pytest.fixture
 def network():
-    ledger = create_open_ledger(server_count=5)
+    ledger = create_open_ledger(server_count=5, fault_limit=0)
     ledger.count_ballots(range(10))
     return MockNetwork(ledger)
 
@@ -148,7 +148,8 @@ def test_status_has_the_receipt_of_an_earlier_ballot(network, create_gateway):
 
     status, result = network.run_coroutine(run_client())
     assert (status.receipt, result.reason) == (network.counted.receipt, "already_voted")
-    assert list_sent_types(network) == [[frames.Open]]
+    # The stored receipt does not answer a new cast.
+    assert list_sent_types(network) == [[frames.Open], [frames.Hello]]
 
 
 def test_error_before_the_cast_is_raised_by_the_cast(network):

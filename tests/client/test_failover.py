@@ -61,7 +61,10 @@ class MockConnection:
 
 
 class MockNetwork:
-    """Runs casts from region 0. The ledger already counts the voter, so `counted` ends a cast."""
+    """Runs casts from region 0. The ledger already counts the voter, so `counted` ends a cast.
+
+    It must come from f + 1 servers, so tests that count connections use a `fault_limit` of 0.
+    """
 
     def __init__(self, ledger):
         self.ledger = ledger
@@ -108,7 +111,7 @@ class MockNetwork:
 
 @pytest.fixture(scope="module")
 def ledger():
-    open_ledger = create_open_ledger(server_count=9)
+    open_ledger = create_open_ledger(server_count=9, fault_limit=0)
     open_ledger.count_ballots(range(10))
     return open_ledger
 
@@ -289,15 +292,26 @@ def test_server_that_redirects_to_itself_refuses_only_once(network):
 
 def test_only_server_of_the_preferred_region_cannot_lock_a_voter_out(network):
     refusal = frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)
-    client = network.create_client(
+    result = network.cast_ballot(
         lambda server: MockConnection([network.counted if server.region else refusal])
     )
+    assert result.receipt and len(network.connections) == 2
+
+
+def test_cast_after_a_failed_one_need_not_begin_in_the_preferred_region(network):
+    first_regions = []
+
+    def create_connection(server):
+        if len(network.connections) % 2 == 0:
+            first_regions.append(server.region)
+        return MockConnection([frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)])
 
     async def cast_repeatedly():
-        return [await client.cast(0) for _ in range(5)]
+        client = network.create_client(create_connection)
+        return {(await client.cast(0)).reason for _ in range(5)}
 
-    first, *_, last = network.run_coroutine(cast_repeatedly())
-    assert first.reason == "too_few_voters" and last.receipt
+    assert network.run_coroutine(cast_repeatedly()) == {"too_few_voters"}
+    assert first_regions[0] == 0 and any(first_regions)
 
 
 def test_reset_before_tls_is_never_retried_at_once(network):

@@ -13,7 +13,7 @@ from ruvera.election.entries import ClusterAborted
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.confirmation_macs import MAC_SIZE
-from ruvera.protocol.device import Device
+from ruvera.protocol.device import MIN_EXPIRED_CAST_S, Device
 from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
 from tests.support.clusters import (
@@ -141,6 +141,10 @@ def record_lobby(recorder: Recorder) -> None:
     recorder.add_invalid("delay out of range", ["retry_after", 60_001])
     recorder.add_invalid("truncated array", msgspec.Raw(b"\xdd\xff\xff\xff\xff"))
     recorder.add_invalid("request before the roster", frames.Poll(cluster.cluster_id))
+    too_few_voters = frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)
+    recorder.add_valid("too few voters on two gateways", too_few_voters, too_few_voters)
+    recorder.voters[0].wall_time_s += MIN_EXPIRED_CAST_S
+    recorder.add_valid("too few voters after the wait", too_few_voters)
 
 
 def record_welcomes(recorder: Recorder) -> None:
@@ -197,6 +201,8 @@ def record_welcomes(recorder: Recorder) -> None:
     recorder.add_valid("end of the grace", ended, ended)
     recorder.add_valid("one proven refusal", refusal, choice=1)
     recorder.add_valid("proven refusal", refusal, refusal, choice=1)
+    too_few_voters = replace(refusal, reason=frames.RefusalReason.TOO_FEW_VOTERS)
+    recorder.add_valid("too few voters after the grace", too_few_voters, choice=1)
 
 
 def record_grants(recorder: Recorder) -> None:
@@ -246,6 +252,7 @@ def record_complete_round(recorder: Recorder) -> None:
     poll, dissolve = frames.Poll(cluster.cluster_id), frames.DissolveRequest(cluster.cluster_id)
     wrong_code = frames.Refused(frames.RefusalReason.WRONG_CODE)
     recorder.add_valid("one refusal before the deal", wrong_code, cluster.roster, wrong_code)
+    recorder.add_valid("roster of the counted cluster", cluster.roster)
     cluster.collect_deals()
     proposal = cluster.build_proposal(positions, 1)
     recorder.add_valid("repeated roster", cluster.roster)

@@ -78,7 +78,7 @@ def test_stage_survives_a_restart(cluster):
     assert voter.deliver_frame(frames.DissolveRequest(cluster.cluster_id)).has_released
 
 
-def test_receipt_erases_the_choice_and_answers_later_casts(cluster):
+def test_receipt_erases_the_choice_and_answers_a_resumption(cluster):
     cluster.assemble_subtotal()
     cluster.commit_subtotal()
     voter = cluster.members[2]
@@ -86,8 +86,12 @@ def test_receipt_erases_the_choice_and_answers_later_casts(cluster):
     receipt = voter.result.receipt
     state = msgspec.msgpack.decode(voter.state)
     assert (state["encrypted_choice"], state["attempt"]) == (b"", None)
-    voter.cast_ballot(0)
-    assert (voter.result.outcome, voter.result.receipt) == (Outcome.ALREADY_VOTED, receipt)
+    voter.cast_ballot(None)
+    assert (voter.result.outcome, voter.result.receipt) == (Outcome.RECEIPT, receipt)
+    for _ in range(2):
+        voter.cast_ballot(0)
+        assert (voter.result, voter.join.header.exposure_count) == (None, 1)
+        assert (deliver_receipt(voter), voter.result.receipt) == (Outcome.ALREADY_VOTED, receipt)
 
 
 def test_second_device_and_changed_choice_get_already_voted(cluster, ledger):

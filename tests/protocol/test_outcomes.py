@@ -1,10 +1,10 @@
-"""No f gateways can make a device tell a counted voter that the ballot is not saved."""
+"""No f gateways can make a device report a wrong outcome, or end a cast that could succeed."""
 
 import pytest
 
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
-from ruvera.protocol.device import Stage
+from ruvera.protocol.device import CAST_TIMEOUT_S, Stage
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
 from tests.support.clusters import (
@@ -62,7 +62,66 @@ def test_gateways_that_withhold_the_receipt_cannot_end_the_cast(cluster, device_
         lies.append(frames.Refused(frames.RefusalReason.CLOSED, entry))
     for lie in lies:
         assert deliver_from_gateways(device, lie, ledger.manifest.fault_limit).result is None
-    assert device.handle_frame(encode(counted)).result.receipt == counted.receipt
+    step = deliver_from_gateways(device, counted, ledger.manifest.fault_limit + 1)
+    assert step.result.receipt == counted.receipt
+
+
+@pytest.mark.parametrize(
+    "device_kind", ["old_seat", "stored_receipt", "second_cast", "second_page"]
+)
+def test_receipt_that_a_recovery_may_have_dropped_needs_an_honest_gateway(device_kind):
+    ledger = create_open_ledger(SERVER_COUNT)
+    fault_limit, voters = ledger.manifest.fault_limit, start_voters(ledger, range(12))
+    cluster, device = ScriptedCluster(voters), voters[0].load_device()
+    voters[0].load_device = lambda: device
+    cluster.assemble_subtotal()
+    cluster.commit_subtotal()
+    receipt = create_receipt(ledger, 0)
+    frame = frames.Counted(receipt)
+    if device_kind == "old_seat":
+        voters[0].wall_time_s += CAST_TIMEOUT_S
+    elif device_kind == "stored_receipt":
+        assert deliver_from_gateways(device, frame, 1).result.reason == "saved"
+    else:
+        device = LocalVoter(ledger, 0).load_device()
+    if device_kind == "second_page":
+        frame = create_welcome(ledger, receipt=receipt)
+    else:
+        assert device.cast(1).result is None
+    step = deliver_from_gateways(device, frame, fault_limit)
+    assert (step.result, step.retry_after_s) == (None, 0)
+    assert deliver_from_gateways(device, frame, fault_limit + 1).result.receipt == receipt
+
+
+def test_gateways_must_agree_on_the_entry_of_a_receipt():
+    ledgers = [create_open_ledger(SERVER_COUNT) for _ in range(2)]
+    ledgers[1].open_cluster([])
+    for ledger in ledgers:
+        ledger.count_ballots(range(10))
+    dropped, current = (frames.Counted(create_receipt(ledger, 0)) for ledger in ledgers)
+    device = LocalVoter(ledgers[0], 0).load_device()
+    device.gateway_name = "honest"
+    assert device.handle_frame(encode(current)).result is None
+    assert deliver_from_gateways(device, dropped, ledgers[0].manifest.fault_limit).result is None
+
+
+@pytest.mark.parametrize(
+    ("wait_s", "is_grace_ended", "required_count"), [(264, False, 3), (265, False, 1), (0, True, 1)]
+)
+def test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed(
+    wait_s, is_grace_ended, required_count
+):
+    ledger = create_open_ledger(SERVER_COUNT)
+    [voter] = start_voters(ledger, [0])
+    voter.wall_time_s += wait_s
+    entry = prove_close(ledger) if is_grace_ended else None
+    device, refusal = (
+        voter.load_device(),
+        frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS, entry),
+    )
+    if required_count > 1:
+        assert deliver_from_gateways(device, refusal, required_count - 1).retry_after_s == 0
+    assert deliver_from_gateways(device, refusal, required_count).result.reason == "too_few_voters"
 
 
 def test_seat_in_a_cluster_that_never_opened_ends_once_an_honest_gateway_says_so():

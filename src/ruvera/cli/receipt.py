@@ -99,7 +99,7 @@ def show_receipt(
     if use_json:
         print_json(summary)
     else:
-        print_line("The receipt is valid: a majority of the servers stores this ballot.")
+        print_line("The receipt is valid: a majority of the servers has stored this ballot.")
         print_receipt(summary)
     if output_path is not None:
         save_receipt(receipt, output_path)

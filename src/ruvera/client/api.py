@@ -89,9 +89,10 @@ class ApiClient:
     """An async context manager that queries server `server_index`, or else any available server.
 
     A server that is not ready, or whose response fails verification, counts as unavailable. A
-    refusal or a result has no proof, so `required_agreement_count` servers must give it: one more
-    than may be malicious, or only server `server_index`. Each method raises UnreachableError if
-    too few servers are available, or if a response takes more than `timeout_s`.
+    refusal or a result has no proof, and a recovery may have dropped a receipt, so
+    `required_agreement_count` servers must give those: one more than may be malicious, or only
+    server `server_index`. Each method raises UnreachableError if too few servers are available, or
+    if a response takes more than `timeout_s`.
     """
 
     def __init__(
@@ -143,14 +144,22 @@ class ApiClient:
         )
 
     async def get_checkpoint(self) -> Checkpoint:
-        """Return the server's latest checkpoint, verified."""
+        """Return a verified checkpoint whose size lies between those of two honest servers.
 
-        def parse_checkpoint(data: bytes) -> Checkpoint:
-            checkpoint = _decode_json(data, Checkpoint)
-            verify_checkpoint(self._manifest, checkpoint)
-            return checkpoint
+        An old checkpoint verifies too, and so does a longer one that a recovery has dropped.
+        """
 
-        return await self._fetch_value(_Request("/v1/checkpoint"), parse_checkpoint)
+        def find_median(checkpoints: list[Checkpoint]) -> Checkpoint | None:
+            for candidate in reversed(checkpoints):
+                lower_count = sum(item.size <= candidate.size for item in checkpoints)
+                upper_count = sum(item.size >= candidate.size for item in checkpoints)
+                if min(lower_count, upper_count) >= self.required_agreement_count:
+                    return candidate
+            return None
+
+        return await self.fetch_agreed_value(
+            "/v1/checkpoint", Checkpoint, partial(verify_checkpoint, self._manifest), find_median
+        )
 
     async def is_on_roll(self, credential: Credential) -> bool:
         """Return whether the roll has the key of `credential`. Only its voter index is sent."""
@@ -175,15 +184,20 @@ class ApiClient:
     async def get_receipt(self, voter_index: int) -> Receipt | None:
         """Return the verified receipt of `voter_index`, or None if the servers have none."""
 
-        def parse_receipt(data: bytes) -> Receipt:
-            receipt = _decode_json(data, Receipt)
+        def check_receipt(receipt: Receipt) -> None:
             if receipt.voter_index != voter_index:
                 raise VerificationError(f"it sent the receipt of voter {receipt.voter_index}")
             verify_receipt(self._manifest, receipt)
-            return receipt
+
+        def find_agreed_receipt(receipts: list[Receipt]) -> Receipt | None:
+            entries = [(receipt.entry.index, receipt.entry.payload) for receipt in receipts]
+            is_agreed = entries.count(entries[-1]) >= self.required_agreement_count
+            return receipts[-1] if is_agreed else None
 
         try:
-            return await self._fetch_value(_Request(f"/v1/receipts/{voter_index}"), parse_receipt)
+            return await self.fetch_agreed_value(
+                f"/v1/receipts/{voter_index}", Receipt, check_receipt, find_agreed_receipt
+            )
         except ApiError as error:
             if error.code == "no_receipt":
                 return None

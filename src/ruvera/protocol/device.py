@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import replace
 from enum import Enum
+from math import inf
 from random import Random
 
 from msgspec import Struct, structs
@@ -18,6 +19,7 @@ from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import (
     Receipt,
+    ReceiptDetails,
     verify_election_key,
     verify_proven_entry,
     verify_receipt,
@@ -44,6 +46,8 @@ from ruvera.protocol.welcome import BallotStatus, verify_period, verify_welcome
 from ruvera.serialization import encode
 
 CAST_TIMEOUT_S = 285.0
+# A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
+MIN_EXPIRED_CAST_S = 265.0
 # An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 QUEUED_SLACK_S = 5.0
 # From an honest server, each of these shows that the voter's cluster never opened or has ended.
@@ -107,9 +111,11 @@ class Device:
         self.is_casting = self._state.cast_at_s is not None
         self._closes_at_s: float = manifest.closes_at_s
         self._prepared_join: PreparedJoin | None = None
-        self._refusing_servers: defaultdict[RefusalReason, set[str]] = defaultdict(set)
+        self._agreeing_servers: defaultdict[RefusalReason | ReceiptDetails, set[str]]
+        self._agreeing_servers = defaultdict(set)
         self._response_time_ms = 0
-        self._dealt_at_s = self._busy_next_frame_s = 0.0
+        self._dealt_at_s = -inf
+        self._busy_next_frame_s = 0.0
         self._default_next_frame_s = DEFAULT_NEXT_FRAME_S
 
     @property
@@ -149,21 +155,23 @@ class Device:
     def open(self) -> Step:
         """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""
         self.status, self.is_casting = None, False
-        self._refusing_servers.clear()
+        self._agreeing_servers.clear()
         self._get_begin_time_s()
         return Step(encode(self._state))
 
     def cast(self, choice: int | None) -> Step:
         """Start a cast for the option index `choice`, or resume the stored one if it is None.
 
-        An attempt that has dealt is always resolved first, since it may still be counted.
+        An attempt that has dealt is always resolved first, since it may still be counted. A stored
+        receipt answers only a resumption, since a recovery may have dropped its ballot.
         """
         state = self._state
         if choice is not None and not 0 <= choice <= self._manifest.slot_count:
             raise InputError(f"choice is {choice}, expected 0 to {self._manifest.slot_count}")
-        if state.receipt is not None:
-            reason = "saved" if choice is None and state.cast_digests else "already_voted"
+        if choice is None and state.receipt is not None:
+            reason = "saved" if state.cast_digests else "already_voted"
             return Step(result=build_result(reason, state.receipt))
+        state.archive_receipt()
         if choice is None:
             if state.attempt is None and not state.encrypted_choice:
                 raise InputError("there is no unfinished ballot to resume; give a choice")
@@ -268,8 +276,8 @@ class Device:
         self._closes_at_s = max(self._closes_at_s, closes_at_s)
         self._busy_next_frame_s = welcome.busy_next_frame_ms / 1000
         is_own_key = welcome.voter_key == self._voter_key.public_key
-        if receipt := state.receipt or (welcome.receipt if is_own_key else None):
-            return self._handle_receipt(receipt, welcome.period)
+        if is_own_key and welcome.receipt is not None:
+            return self._handle_receipt(welcome.receipt, welcome.period)
         if self._election_key is None and welcome.opening_entry is not None:
             self._election_key = verify_election_key(manifest, welcome.opening_entry)
         status = BallotStatus(welcome.period, self._closes_at_s)
@@ -365,7 +373,7 @@ class Device:
         )
         attempt.seat, attempt.encrypted_secrets = Seat(cluster, position, pair_keys, deal), b""
         self._dealt_at_s = self.wall_clock()
-        self._refusing_servers.clear()  # An earlier refusal says nothing about this seat.
+        self._agreeing_servers.clear()  # An earlier refusal says nothing about this seat.
         return Step(encode(self._state), (encode(deal),))
 
     def _split_ballot(
@@ -427,10 +435,13 @@ class Device:
         is_seated = attempt is not None and attempt.seat is not None
         if is_seated and frame.reason not in _REFUSALS_AFTER_DEAL:
             raise VerificationError(f"unproven refusal after the deal: {frame.reason.value}")
-        if frame.reason is RefusalReason.CLOSED and (
-            verify_period(self._manifest, frame.entry, self._closes_at_s) is not Period.CLOSED
-        ):
+        is_closed = verify_period(self._manifest, frame.entry, self._closes_at_s) is Period.CLOSED
+        if frame.reason is RefusalReason.CLOSED and not is_closed:
             raise VerificationError("unproven refusal: no ledger entry ends the grace")
+        # No other gateway could seat this join any more, so a false refusal would cost nothing.
+        is_expired = is_closed or self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
+        if frame.reason is RefusalReason.TOO_FEW_VOTERS and is_expired and self.can_build_hello:
+            return self._refuse(frame.reason)
         return self._refuse_if_confirmed(frame.reason)
 
     def _refuse_if_confirmed(self, reason: RefusalReason, period: Period | None = None) -> Step:
@@ -440,14 +451,28 @@ class Device:
 
     def _confirm_refusal(self, reason: RefusalReason) -> bool:
         """Count one server's refusal, and return whether an honest server is among those."""
-        manifest, servers = self._manifest, self._refusing_servers[reason]
-        servers.add(self.gateway_name)
-        return (
-            len(servers) >= min(max(2, manifest.fault_limit + 1), manifest.server_count)
-            # This one only tells the voter to vote again.
-            or (reason is RefusalReason.TOO_FEW_VOTERS and self.can_build_hello)
-            or (reason is RefusalReason.NOT_OPEN and self.wall_clock() < manifest.opens_at_s)
+        manifest = self._manifest
+        required_count = min(max(2, manifest.fault_limit + 1), manifest.server_count)
+        return self._count_agreement(reason) >= required_count or (
+            reason is RefusalReason.NOT_OPEN and self.wall_clock() < manifest.opens_at_s
         )
+
+    def _confirm_receipt(self, details: ReceiptDetails) -> bool:
+        """Count one server's receipt, and return whether the ledger has recently held its entry.
+
+        A receipt that a recovery has dropped still verifies. That of a recent deal is new.
+        """
+        attempt = self._state.attempt
+        seat = None if attempt is None else attempt.seat
+        is_recent = 0 <= self.wall_clock() - self._dealt_at_s < CAST_TIMEOUT_S
+        if seat is not None and seat.cluster.cluster_id == details.cluster_id and is_recent:
+            return True
+        return self._count_agreement(details) > self._manifest.fault_limit
+
+    def _count_agreement(self, claim: RefusalReason | ReceiptDetails) -> int:
+        """Record that the gateway has made `claim`, and return how many servers have."""
+        self._agreeing_servers[claim].add(self.gateway_name)
+        return len(self._agreeing_servers[claim])
 
     def _refuse(self, reason: RefusalReason, period: Period | None = None) -> Step:
         self.status = BallotStatus(period, self._closes_at_s, refusal=reason)
@@ -461,7 +486,10 @@ class Device:
             raise VerificationError(
                 f"receipt is for voter {receipt.voter_index}, expected {state.voter_index}"
             )
-        digest = verify_receipt(self._manifest, receipt).commitment_digest
+        details = verify_receipt(self._manifest, receipt)
+        if not self._confirm_receipt(details):
+            return Step(retry_after_s=0.0)
+        digest = details.commitment_digest
         is_from_this_cast = digest in state.cast_digests
         state.erase_cast()
         state.receipt, state.attempt, self.is_casting = receipt, None, False

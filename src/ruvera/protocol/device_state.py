@@ -56,6 +56,7 @@ class DeviceState(Struct):
 
     `began_at_s` is when the voter first opened the ballot. `cast_at_s`, `encrypted_choice` and
     `cast_digests`, which names the commitments made for the choice, exist only during a cast.
+    `earlier_receipt` is from before the latest cast, and a recovery may have dropped its ballot.
     """
 
     version: int
@@ -71,6 +72,14 @@ class DeviceState(Struct):
     commitment_digests: tuple[bytes, ...] = ()
     attempt: Attempt | None = None
     receipt: Receipt | None = None
+    earlier_receipt: Receipt | None = None
+
+    def archive_receipt(self) -> None:
+        """Move `receipt` to `earlier_receipt`, and count its sum once as an exposure."""
+        receipt, earlier = self.receipt, self.earlier_receipt
+        if receipt is not None:
+            self.exposure_count += earlier is None or earlier.entry.payload != receipt.entry.payload
+            self.receipt, self.earlier_receipt = None, receipt
 
     def erase_cast(self) -> None:
         """Erase the choice and an undealt attempt. A dealt one stays, since it may be counted."""

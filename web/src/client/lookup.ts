@@ -1,7 +1,9 @@
 /** Verified look-ups. A server whose response fails verification counts as unavailable. */
 
+import { bytesToHex } from "../bytes.ts";
 import type { Manifest } from "../election/manifest.ts";
 import { JsonReceipt, type Receipt, verifyVoterReceipt } from "../election/receipt.ts";
+import { fetchAgreedValue } from "./agreement.ts";
 import { fetchResource } from "./api.ts";
 import type { ServerRotation } from "./failover.ts";
 
@@ -11,17 +13,22 @@ export class Lookup {
     readonly rotation: ServerRotation,
   ) {}
 
-  /** Returns null if no ballot of `voterIndex` is stored. Throws UnreachableError at the timeout. */
+  /**
+   * Returns null if no ballot of `voterIndex` is stored. Throws UnreachableError at the timeout.
+   *
+   * The servers must agree, since a receipt that a recovery has dropped still verifies.
+   */
   fetchReceipt(voterIndex: number, timeoutMs: number): Promise<Receipt | null> {
-    return this.rotation.runHedged(async (server, signal) => {
-      const receipt = await fetchResource(
-        server,
-        `/v1/receipts/${voterIndex}`,
-        JsonReceipt,
-        signal,
-      );
-      if (receipt) await verifyVoterReceipt(this.manifest, receipt, voterIndex);
-      return receipt;
-    }, AbortSignal.timeout(timeoutMs));
+    return fetchAgreedValue(
+      this.manifest,
+      async (server, signal) => {
+        const path = `/v1/receipts/${voterIndex}`;
+        const receipt = await fetchResource(server, path, JsonReceipt, signal);
+        if (receipt) await verifyVoterReceipt(this.manifest, receipt, voterIndex);
+        return receipt;
+      },
+      (receipt) => (receipt ? `${receipt.entry.index}/${bytesToHex(receipt.entry.payload)}` : ""),
+      AbortSignal.timeout(timeoutMs),
+    );
   }
 }

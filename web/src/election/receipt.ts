@@ -26,6 +26,7 @@ export const JsonReceipt = defineReceipt(Base64Bytes);
 
 /** What a verified receipt proves. `ballotCount` is the size of the subtotal. */
 export interface ReceiptDetails {
+  clusterId: Uint8Array;
   commitmentDigest: Uint8Array;
   ledgerIndex: number;
   ballotCount: number;
@@ -59,7 +60,7 @@ export async function verifyReceipt(manifest: Manifest, receipt: Receipt): Promi
   if (entry.tag !== "subtotal_committed") {
     throw new VerificationError(`ledger entry ${ledgerIndex} is not a subtotal`);
   }
-  const { voterIndexes, commitmentDigests } = entry.subtotal;
+  const { clusterId, voterIndexes, commitmentDigests } = entry.subtotal;
   const digestSize = getCommitmentDigestSize(manifest);
   const offset = voterIndexes.indexOf(receipt.voter_index) * digestSize;
   if (offset < 0) {
@@ -68,7 +69,7 @@ export async function verifyReceipt(manifest: Manifest, receipt: Receipt): Promi
     );
   }
   const commitmentDigest = commitmentDigests.slice(offset, offset + digestSize);
-  return { commitmentDigest, ledgerIndex, ballotCount: voterIndexes.length };
+  return { clusterId, commitmentDigest, ledgerIndex, ballotCount: voterIndexes.length };
 }
 
 /** Like `verifyReceipt`, and requires that `receipt` is for `voterIndex`. */

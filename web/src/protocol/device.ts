@@ -1,6 +1,6 @@
 /** The state machine of a voter's device: a port of `ruvera.protocol.device`. */
 
-import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
+import { bytesToHex, EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import { getWindowTable } from "../crypto/fixed-base.ts";
 import { BASE, type Point, VALUE_GENERATOR } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
@@ -49,6 +49,8 @@ import { deriveCluster } from "./roster.ts";
 import { type BallotStatus, verifyPeriod, verifyWelcome } from "./welcome.ts";
 
 export const CAST_TIMEOUT_MS = 285_000;
+// A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
+const MIN_EXPIRED_CAST_MS = 265_000;
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
 // From an honest server, each of these shows that the voter's cluster never opened or has ended.
@@ -93,14 +95,14 @@ export class Device {
   isActive = false;
   /** The driver sets this to the name of the server whose frames it passes. */
   gatewayName = "";
-  readonly #refusingServers = new Map<RefusalReason, Set<string>>();
+  readonly #agreeingServers = new Map<string, Set<string>>();
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
   #state: DeviceState;
   #closesAtS: number;
   #choice: number | null = null;
   #preparedJoin: PreparedJoin | null = null;
   #responseTimeMs = 0;
-  #dealtAtMs = 0;
+  #dealtAtMs = -Infinity;
   #busyNextFrameMs = 0;
   #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
 
@@ -173,7 +175,7 @@ export class Device {
   open(): void {
     this.status = null;
     this.isActive = false;
-    this.#refusingServers.clear();
+    this.#agreeingServers.clear();
   }
 
   /** Does one short part of the work that needs no choice. Returns false if none is left. */
@@ -292,15 +294,8 @@ export class Device {
 
   /** Verifies and stores `receipt`, and erases the choice and every secret of the attempt. */
   async handleReceipt(receipt: Receipt): Promise<FinalStep> {
-    const state = this.#state;
-    const details = await verifyVoterReceipt(this.manifest, receipt, state.voter_index);
-    const isFromThisCast = this.#isFromThisCast(details.commitmentDigest);
-    state.cast_digests = isFromThisCast ? [details.commitmentDigest] : [];
-    state.receipt = receipt;
-    state.attempt = state.cast_at_s = this.#choice = null;
-    this.isActive = false;
-    const reason = isFromThisCast ? "saved" : "already_voted";
-    return { state: encodeDeviceState(state), result: { reason, receipt, details } };
+    const details = await verifyVoterReceipt(this.manifest, receipt, this.credential.voterIndex);
+    return this.#storeReceipt(receipt, details);
   }
 
   /** Ends the cast at the client's own deadline. */
@@ -391,7 +386,7 @@ export class Device {
     attempt.seat = await createSeat(election, attempt, secrets, roster, cluster);
     attempt.encryptedSecrets = EMPTY_BYTES;
     this.#dealtAtMs = Date.now();
-    this.#refusingServers.clear(); // An earlier refusal says nothing about this seat.
+    this.#agreeingServers.clear(); // An earlier refusal says nothing about this seat.
     return { state: encodeDeviceState(this.#state), frame: attempt.seat.deal };
   }
 
@@ -432,11 +427,14 @@ export class Device {
     if (this.#state.attempt?.seat && !REFUSALS_AFTER_DEAL.includes(reason)) {
       throw new VerificationError(`unproven refusal after the deal: ${reason}`);
     }
-    if (
-      reason === "closed" &&
-      (await verifyPeriod(this.manifest, entry, this.#closesAtS)) !== "closed"
-    ) {
+    const isClosed = (await verifyPeriod(this.manifest, entry, this.#closesAtS)) === "closed";
+    if (reason === "closed" && !isClosed) {
       throw new VerificationError("unproven refusal: no ledger entry ends the grace");
+    }
+    // No other gateway could seat this join any more, so a false refusal would cost nothing.
+    const isExpired = isClosed || this.getCastDurationMs() >= MIN_EXPIRED_CAST_MS;
+    if (reason === "too_few_voters" && isExpired && this.canBuildHello) {
+      return this.#refuse(reason, null);
     }
     return this.#refuseIfConfirmed(reason, null);
   }
@@ -448,14 +446,31 @@ export class Device {
   /** Counts one server's refusal, and returns whether an honest server is among those. */
   #confirmRefusal(reason: RefusalReason): boolean {
     const { faultLimit, servers } = this.manifest;
-    const names = new Set(this.#refusingServers.get(reason)).add(this.gatewayName);
-    this.#refusingServers.set(reason, names);
     return (
-      names.size >= Math.min(Math.max(2, faultLimit + 1), servers.length) ||
-      // This one only tells the voter to vote again.
-      (reason === "too_few_voters" && this.canBuildHello) ||
+      this.#countAgreement(reason) >= Math.min(Math.max(2, faultLimit + 1), servers.length) ||
       (reason === "not_open" && Date.now() < 1000 * this.manifest.opensAtS)
     );
+  }
+
+  /**
+   * Counts one server's receipt, and returns whether the ledger has recently held its entry.
+   *
+   * A receipt that a recovery has dropped still verifies. That of a recent deal is new.
+   */
+  #confirmReceipt({ clusterId, ledgerIndex }: ReceiptDetails): boolean {
+    const seat = this.#state.attempt?.seat;
+    const seatedMs = Date.now() - this.#dealtAtMs;
+    const isRecent = seatedMs >= 0 && seatedMs < CAST_TIMEOUT_MS;
+    if (seat && equalBytes(seat.cluster.clusterId, clusterId) && isRecent) return true;
+    const claim = `${ledgerIndex}/${bytesToHex(clusterId)}`;
+    return this.#countAgreement(claim) > this.manifest.faultLimit;
+  }
+
+  /** Records that the gateway has made `claim`, and returns how many servers have. */
+  #countAgreement(claim: string): number {
+    const names = new Set(this.#agreeingServers.get(claim)).add(this.gatewayName);
+    this.#agreeingServers.set(claim, names);
+    return names.size;
   }
 
   #refuse(refusal: RefusalReason, period: Period | null): Step {
@@ -464,10 +479,22 @@ export class Device {
   }
 
   async #acceptReceipt(receipt: Receipt, period: Period | null): Promise<Step> {
-    if (this.isActive) return this.handleReceipt(receipt);
-    await verifyVoterReceipt(this.manifest, receipt, this.credential.voterIndex);
+    const details = await verifyVoterReceipt(this.manifest, receipt, this.credential.voterIndex);
+    if (!this.#confirmReceipt(details)) return { retryAfterMs: 0 };
+    if (this.isActive) return this.#storeReceipt(receipt, details);
     this.#setStatus(period, { receipt });
     return { isFinalStatus: true };
+  }
+
+  #storeReceipt(receipt: Receipt, details: ReceiptDetails): FinalStep {
+    const state = this.#state;
+    const isFromThisCast = this.#isFromThisCast(details.commitmentDigest);
+    state.cast_digests = isFromThisCast ? [details.commitmentDigest] : [];
+    state.receipt = receipt;
+    state.attempt = state.cast_at_s = this.#choice = null;
+    this.isActive = false;
+    const reason = isFromThisCast ? "saved" : "already_voted";
+    return { state: encodeDeviceState(state), result: { reason, receipt, details } };
   }
 
   #finishCast(reason: FailureReason): FinalStep {

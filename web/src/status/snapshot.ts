@@ -1,7 +1,7 @@
 /** The state of the election, from the site's final files or, but for the result, one server. */
 
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { fetchAgreedResult } from "../client/agreed-result.ts";
+import { fetchAgreedResult } from "../client/agreement.ts";
 import { type Conduct, type Result, Status, Turnout } from "../client/api-types.ts";
 import { fetchResource } from "../client/api.ts";
 import { fetchCertificate, fetchFinalFile } from "../client/final-data.ts";

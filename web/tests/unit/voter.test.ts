@@ -15,7 +15,7 @@ import { credential, election, getDeviceVector, manifest, vectors } from "../sup
 
 const WELCOME = getDeviceVector("welcome").frame;
 const OPENING_ENTRY_INDEX = 8;
-const REFUSAL = getDeviceVector("refusal too_few_voters").frame;
+const REFUSAL = getDeviceVector("too few voters after the grace").frame;
 const options = { signal: new AbortController().signal, onProgress: () => undefined };
 const setRealTimeout = setTimeout;
 
@@ -80,12 +80,19 @@ afterEach(() => {
   vi.useRealTimers();
 });
 
-async function loadClient(state: Uint8Array | null = null, electionKey: Uint8Array | null = null) {
+async function loadClient(
+  state: Uint8Array | null = null,
+  electionKey: Uint8Array | null = null,
+  faultLimit = 0,
+) {
   const save = vi.fn((data: Uint8Array) => {
     savedState = data;
     return Promise.resolve();
   });
-  const lookup = new Lookup({ ...manifest, electionKey }, new ServerRotation(manifest.servers));
+  const lookup = new Lookup(
+    { ...manifest, electionKey, faultLimit },
+    new ServerRotation(manifest.servers),
+  );
   client = new VoterClient(lookup, credential);
   await client.load({ save }, state);
   return save;
@@ -234,6 +241,38 @@ test("looks up the receipt at the deadline, and skips a server with an invalid o
   await loadClient(getDeviceVector("roster").state);
   expect(await waitForResult(client.resume(options))).toMatchObject({ reason: "already_voted" });
   expect(files).toEqual([]);
+});
+
+test("does not believe one server's receipt at the deadline", async () => {
+  const noReceipt = () => Response.json({ error: "no_receipt", message: "" }, { status: 404 });
+  const responses = [new Response(vectors.receipts[0]?.file), noReceipt(), noReceipt()];
+  vi.stubGlobal("fetch", () => Promise.resolve(responses.shift()));
+  vi.setSystemTime(CAST_TIMEOUT_MS);
+  await loadClient(getDeviceVector("roster").state, null, 1);
+  expect(await waitForResult(client.resume(options))).toEqual({ reason: "no_receipt" });
+});
+
+test("shows the receipt of an earlier cast only once an honest server has sent it", async () => {
+  const counted = getDeviceVector("receipt").frame;
+  getReply = (_tag, socketIndex) => (socketIndex === 0 ? counted : WELCOME);
+  await loadClient(null, null, 1);
+  expect(await waitForResult(client.open())).toMatchObject({ receipt: null, refusal: null });
+  client.close();
+  getReply = () => counted;
+  expect((await waitForResult(client.open())).receipt).not.toBeNull();
+  expect(sockets).toHaveLength(4);
+});
+
+test.for([
+  { delayMs: CAST_TIMEOUT_MS - 1, expected: { result: { reason: "saved" } } },
+  { delayMs: CAST_TIMEOUT_MS, expected: { retryAfterMs: 0 } },
+])("one gateway's receipt $delayMs ms after the deal", async ({ delayMs, expected }) => {
+  const { frame, state } = getDeviceVector("roster of the counted cluster");
+  await loadClient(state, base64.decode(vectors.electionKey), 1);
+  client.device.resume();
+  await client.device.handleFrame(frame);
+  vi.setSystemTime(delayMs);
+  expect(await client.device.handleFrame(getDeviceVector("receipt").frame)).toMatchObject(expected);
 });
 
 test("an aborted cast throws the signal's reason and closes its connection", async () => {

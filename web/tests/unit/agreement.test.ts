@@ -1,5 +1,5 @@
 import { afterEach, expect, test, vi } from "vitest";
-import { fetchAgreedResult } from "../../src/client/agreed-result.ts";
+import { fetchAgreedResult } from "../../src/client/agreement.ts";
 import { UnreachableError } from "../../src/client/failover.ts";
 import { manifest } from "../support/vectors.ts";
 

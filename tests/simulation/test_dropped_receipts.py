@@ -1,0 +1,60 @@
+"""A malicious gateway has kept the receipts that a recovery from backups dropped."""
+
+import pytest
+
+from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.election.entries import encode_entry
+from ruvera.protocol.frames import Counted
+from ruvera.serialization import encode
+from tests.simulation.device_socket import DeviceSocket
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
+from tests.support.ledgers import create_resumption
+
+MALICIOUS_SERVER = 0
+
+
+def recover_from_backups(election, backups):
+    election.ledger.start_recovery()
+    for host, backup in zip(election.world.hosts, backups, strict=True):
+        election.crash_server(host.index)
+        host.restore_disk(backup)
+        record_recovery_consent(host.disk, election.manifest)
+    for host in election.world.hosts:
+        host.start()
+    election.wait_until_open(timeout_s=60)
+    node = election.list_honest_nodes()[0]
+    election.ledger.finish_recovery(node)
+    node.context.replica.submit(encode_entry(create_resumption(node.context.state)))
+
+
+@pytest.mark.parametrize("has_stored_state", [False, True])
+def test_voters_of_dropped_ballots_can_vote_again(monkeypatch, has_stored_state):
+    send_to_device, lies = DeviceSocket.send_to_device, []
+
+    def send_dropped_receipt(socket, data):
+        voter_index = socket.hello and socket.hello.join.header.voter_index
+        if socket.host.index == MALICIOUS_SERVER and voter_index in receipts:
+            lies.append(Counted(receipts[voter_index]))
+            data = encode(lies[-1])
+        send_to_device(socket, data)
+
+    with MaliciousElection(0, 5, [MALICIOUS_SERVER], ()) as election:
+        election.wait_until_open()
+        election.world.run_for(1)
+        backups = [host.disk.create_snapshot() for host in election.world.hosts]
+        devices = election.add_devices(12, region=0)
+        wait_for_receipts(election, devices)
+        receipts = {device.row.voter_index: device.result.receipt for device in devices}
+        recover_from_backups(election, backups)
+        assert election.get_state().ballot_count == 0
+
+        monkeypatch.setattr(DeviceSocket, "send_to_device", send_dropped_receipt)
+        election.add_devices(60, region=1)
+        if has_stored_state:
+            election.cast_again(devices)
+        else:
+            devices = [election.add_devices(1, voter_index=item, region=0)[0] for item in receipts]
+        election.wait_for_devices(devices)
+        assert all(election.get_state().get_receipt_index(voter) for voter in receipts)
+        assert lies and {device.result.reason for device in devices} == {"saved"}
