@@ -272,6 +272,18 @@ def test_readiness_waits_while_live_holders_do_not_answer(election):
     assert not repair.missing_clusters
 
 
+def test_lost_copy_is_restored_while_the_ledger_has_no_quorum(election):
+    entry = commit_subtotal(election)
+    election.world.run_for(5)
+    for host in election.world.hosts:
+        if host.index not in entry.holders[:2]:
+            election.crash_server(host.index)
+    repair = restart_without_evidence(election, entry.holders[0])
+    host = election.world.hosts[entry.holders[0]]
+    election.wait_until(lambda: has_valid_copy(host, entry), 30, "restored copy")
+    assert not repair.is_restored
+
+
 @pytest.mark.parametrize("server_count", [17])
 @pytest.mark.parametrize("attestation", [None, bytes(64)])
 def test_f_holders_that_withhold_or_forge_attestations_are_replaced(election, attestation):

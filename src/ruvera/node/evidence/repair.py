@@ -42,6 +42,8 @@ class EvidenceRepair:
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
         self._fetching_clusters: set[bytes] = set()
         self._is_scan_successful = False
+        # On the runtime's clock, and None while the ledger is live.
+        self._outage_scan_s: float | None = None
         context.runtime.subscribe(EvidenceMissing, self._handle_missing_evidence)
 
     def start(self) -> None:
@@ -50,22 +52,40 @@ class EvidenceRepair:
 
     def _handle_tick(self) -> None:
         now_s, context = self._clock.get_time_s(), self._context
-        if not context.replica.is_live:
-            return
         live_servers = set(context.replica.live_servers)
-        self._update_lost_servers(live_servers, now_s)
-        if not self._unscanned and not self._fetching_clusters:
-            self.is_restored |= self._is_scan_successful
-        if not self._unscanned and self._scan_times_s and self._scan_times_s[0] <= now_s:
-            self._scan_times_s.pop(0)
-            self._is_scan_successful = True
-            self._unscanned = range(len(context.state.subtotal_indexes))
+        if context.replica.is_live:
+            self._update_lost_servers(live_servers, now_s)
+            self._start_due_scan(now_s)
+        else:
+            self._start_outage_scan()
         scan_count = SUBTOTALS_PER_TICK if self.is_restored else FIRST_SCAN_SUBTOTALS_PER_TICK
         for ordinal in self._unscanned[:scan_count]:
             if len(self._fetching_clusters) >= MAX_CONCURRENT_FETCH_COUNT:
                 return
             self._unscanned = self._unscanned[1:]
             self._repair_subtotal(context.state.subtotal_indexes[ordinal], live_servers)
+
+    def _start_due_scan(self, now_s: float) -> None:
+        self._outage_scan_s = None
+        if not self._unscanned and not self._fetching_clusters:
+            self.is_restored |= self._is_scan_successful
+        if not self._unscanned and self._scan_times_s and self._scan_times_s[0] <= now_s:
+            self._scan_times_s.pop(0)
+            self._is_scan_successful = True
+            self._unscanned = range(len(self._context.state.subtotal_indexes))
+
+    def _start_outage_scan(self) -> None:
+        """Scan at intervals during an outage, which may last until a recovery.
+
+        The scheduled scans stay due, since this server may lack the latest commits.
+        """
+        context = self._context
+        now_s = context.runtime.get_monotonic_s()
+        if self._outage_scan_s is None or context.replica.is_replaying:
+            self._outage_scan_s = now_s + RESCAN_DELAY_S
+        elif now_s >= self._outage_scan_s and self._scan_times_s and not self._unscanned:
+            self._outage_scan_s = now_s + RESCAN_DELAY_S
+            self._unscanned = range(len(context.state.subtotal_indexes))
 
     def _handle_missing_evidence(self, sender: int, message: EvidenceMissing) -> None:
         context = self._context
