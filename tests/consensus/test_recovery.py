@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus.errors import CorruptLedgerError, ForkError
 from ruvera.consensus.log import NO_VERDICT
-from ruvera.consensus.messages import LogRecord, VoteReply
+from ruvera.consensus.messages import LockOffer, LogRecord, VoteReply
 from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.recovery import verify_stored_log
 from ruvera.consensus.store import LedgerStore
@@ -76,6 +76,23 @@ def test_consent_of_a_minority_resumes_nothing(cluster):
     assert "4 of the 5 reachable servers have run" in cluster.get_replica(4).describe_blocker()
 
 
+def test_status_suggests_a_recovery_while_a_needed_member_withholds_its_votes():
+    cluster = start_cluster(5)
+    liar, wiped = cluster.find_leader(), cluster.list_followers()[0]
+
+    def filter_message(sender, _receiver, message):
+        return sender != liar or (isinstance(message, VoteReply) and message.vote is None)
+
+    cluster.world.message_filters.append(filter_message)
+    cluster.hosts[wiped].wipe_disk()
+    cluster.start_servers([wiped])
+    cluster.world.run_for(30)
+    for _ in range(60):
+        cluster.world.run_for(0.5)
+        for index in set(cluster.indexes) - {liar}:
+            assert "see `ruvera recover`" in cluster.get_replica(index).describe_blocker()
+
+
 def test_consent_is_used_once(cluster):
     cluster.recover_servers(SURVIVORS)
     cluster.wait_until_converged(timeout_s=20)
@@ -94,7 +111,8 @@ def test_vote_without_a_signed_consent_is_not_counted(cluster):
     assert not list_recoveries(cluster)
 
 
-def test_recovery_waits_for_higher_locks_without_consent(cluster):
+def test_recovery_waits_for_higher_locks_that_it_cannot_fetch(cluster):
+    cluster.world.message_filters.append(lambda *args: not isinstance(args[2], LockOffer))
     cluster.hosts[1].wipe_disk()
     cluster.recover_servers([0, 1, 5, 6, 7])
     cluster.crash_servers([4])

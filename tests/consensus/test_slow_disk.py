@@ -43,6 +43,22 @@ def test_slow_server_stays_live_if_the_quorum_needs_it(fsync_s):
     cluster.wait_until_live(timeout_s=SLOW_FSYNC_S + 1)
 
 
+def test_status_names_a_disk_that_is_too_slow_for_the_quorum():
+    cluster = start_cluster(5)
+    slow, failed, *_ = cluster.list_followers()
+    cluster.crash_servers([failed])
+    cluster.hosts[slow].extra_fsync_s = SLOW_FSYNC_S
+    cluster.get_replica(cluster.find_leader()).submit(b"payload")
+    cluster.world.run_for(20)
+    expected = f"slow disk: the quorum needs {cluster.manifest.servers[slow].name},"
+    for _ in range(60):
+        cluster.world.run_for(0.5)
+        for replica in cluster.list_replicas():
+            assert replica.describe_blocker().startswith(expected)
+    cluster.start_servers([failed])
+    cluster.world.run_until(lambda: cluster.get_replica(failed).is_live, 30)
+
+
 def test_slow_leader_is_replaced():
     cluster = start_cluster(5)
     leader = cluster.find_leader()

@@ -13,7 +13,7 @@ from tests.simulation.planted_bugs import Patch
 
 def adopt_fetched_verdicts() -> Patch:
     return patch(
-        "ruvera.consensus.catch_up._list_trusted_records", lambda reply: list(reply.records)
+        "ruvera.consensus.catch_up.list_trusted_records", lambda reply: list(reply.records)
     )
 
 

@@ -6,6 +6,8 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from ruvera.consensus.messages import PreVoteRequest
+from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import QuorumKind
@@ -91,6 +93,17 @@ class ScriptedElection(MaliciousElection):
         entry = entries.ClusterReassigned(cluster_id, FIRST_LEADER, 1)
         return entries.encode_entry(sign_entry(self.context, entry))
 
+    def consent_to_recovery(self, operators):
+        """Wait until the honest servers would vote in a recovery, and let none of them lead it."""
+
+        def filter_campaign(_sender, _receiver, message):
+            return not isinstance(message, PreVoteRequest)
+
+        operators.recover_ledger()
+        self.world.message_filters.append(filter_campaign)
+        self.world.run_for(COLD_START_DELAY_S + 0.1)
+        self.world.message_filters.remove(filter_campaign)
+
     def finish_voting(self):
         """Let more voters cast, and require one exact result of the devices' own choices."""
         self.leader.hand_back()
@@ -136,7 +149,7 @@ def test_verdicts_of_a_dropped_branch_count_no_subtotal_twice():
 
 def test_double_count_succeeds_if_verdict_proofs_are_not_checked():
     with (
-        patch("ruvera.consensus.catch_up.CatchUp._verify_records", lambda *_: True),
+        patch("ruvera.consensus.catch_up.verify_slice", lambda *_: True),
         pytest.raises(ViolationError, match=r"^verdicts: .* after the same entries"),
     ):
         run_double_count()
@@ -207,8 +220,7 @@ def test_subtotal_of_a_dropped_branch_counts_no_replaced_code():
         # Only a recovery can drop the opening, which reserves the voter against an amendment.
         for host, snapshot in snapshots.items():
             host.restore_disk(snapshot)
-        operators.recover_ledger()
-        election.world.run_for(0.1)
+        election.consent_to_recovery(operators)
         proposer = election.run_steps(election.leader.start_term(base, QuorumKind.RECOVERY))
         assert all(election.run_round(proposer) for _ in range(2))
         election.run_round(proposer)
@@ -260,8 +272,7 @@ def test_two_recoveries_by_one_leader_yield_one_total(sides):
         election.world.run_for(5)
         election.leader.take_over()
         base = election.branches[-1]
-        operators.recover_ledger()
-        election.world.run_for(0.1)
+        election.consent_to_recovery(operators)
         is_committed = []
         for side in sides:
             proposer = election.run_steps(election.leader.start_term(base, QuorumKind.RECOVERY))
@@ -270,6 +281,33 @@ def test_two_recoveries_by_one_leader_yield_one_total(sides):
             election.run_steps(election.leader.send_round(proposer, side[:1]))
         assert is_committed == [len(sides[0]) + 1 >= election.manifest.quorum, False]
         election.finish_voting()
+
+
+@pytest.mark.parametrize("is_delayed", [False, True])
+@pytest.mark.parametrize("kind", [QuorumKind.RECOVERY, QuorumKind.COLD_START])
+def test_leader_of_a_recovery_drops_no_receipt_that_a_reachable_server_holds(kind, is_delayed):
+    with ScriptedElection() as election:
+        operators = Operators(election)
+        election.wait_until_open()
+        election.world.run_for(1)
+        snapshots = {host: host.disk.create_snapshot() for host in election.list_honest_hosts()[1:]}
+        election.leader.archive_lock()
+        base, devices = election.branches[-1], election.add_devices(24, region=3)
+        wait_for_receipts(election, devices)
+        election.leader.take_over()
+        for host, snapshot in snapshots.items():
+            host.restore_disk(snapshot)
+        if is_delayed:
+            election.consent_to_recovery(operators)
+        else:
+            operators.recover_ledger()
+            election.world.run_for(0.1)
+        # The three restored servers and the leader are a quorum.
+        proposer = election.run_steps(election.leader.start_term(base, kind))
+        assert not election.run_round(proposer)
+        election.crash_server(FIRST_LEADER)
+        election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
+        assert election.get_state().ballot_count == len(devices)
 
 
 def test_entries_after_an_honest_servers_term_started_are_charged_to_their_leader():

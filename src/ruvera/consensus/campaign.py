@@ -45,9 +45,9 @@ class Campaign:
     # Started after deferring to other candidates, and so not given up for one again.
     is_overdue: bool = False
 
-    def list_voters(self) -> list[VoterStatus]:
+    def get_voters(self) -> dict[int, VoterStatus]:
         """Return the status of each server that has replied."""
-        return [reply.status for reply in self.replies.values()]
+        return {server: reply.status for server, reply in self.replies.items()}
 
     def add_reply(self, manifest: Manifest, sender: int, reply: VoteReply) -> None:
         """Add `reply`, which after the pre-vote must hold a valid vote."""

@@ -11,6 +11,7 @@ from ruvera.consensus.follower import Follower
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
 from ruvera.consensus.payloads import verify_payload_sizes
+from ruvera.consensus.tree import LogTree
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf, verify_checkpoint
 from ruvera.errors import VerificationError
 
@@ -97,7 +98,9 @@ class CatchUp:
         log, first_index = self._context.log, reply.request.first_index
         if reply.request not in self._recent_requests:
             return
-        is_connected = bool(reply.records) and self._verify_records(reply)
+        is_connected = bool(reply.records) and verify_slice(log.tree, reply)
+        if reply.verdict_proof is not None:
+            self._verify_checkpoint(reply.verdict_proof.checkpoint)
         if (checkpoint := reply.checkpoint) is not None:
             self._verify_checkpoint(checkpoint)
         is_usable = self._is_complete(reply) and not log.is_backlogged
@@ -108,30 +111,12 @@ class CatchUp:
                 # Requested before the merge, so that the transfer overlaps with it.
                 self._send_request(first_index + len(reply.records))
         if reply.records:
-            self._follower.merge_records(first_index, is_connected, _list_trusted_records(reply))
+            self._follower.merge_records(first_index, is_connected, list_trusted_records(reply))
         if checkpoint is not None:
             self._context.adopt_certificate(checkpoint)
             self._context.apply_commits()
         self._follower.apply_buffered_rounds()
         self.schedule_gap_check()
-
-    def _verify_records(self, reply: FetchReply) -> bool:
-        """Verify both proofs of a slice, and return whether it connects to this log."""
-        tree, request = self._context.log.tree, reply.request
-        first_index = request.first_index
-        verify_payload_sizes(record.payload for record in reply.records)
-        leaves = [hash_ledger_leaf(record.payload, record.verdict) for record in reply.records]
-        shared_size = tree.verify_slice(
-            first_index, leaves, request.end_index, reply.proof, request.end_root
-        )
-        if reply.verdict_proof is not None:
-            checkpoint, proof = reply.verdict_proof.checkpoint, reply.verdict_proof.proof
-            size = tree.verify_slice(first_index, leaves, checkpoint.size, proof, checkpoint.root)
-            # A verdict depends on every earlier entry.
-            if shared_size == first_index and size != first_index:
-                raise VerificationError(f"verdict_proof has another prefix before {first_index}")
-            self._verify_checkpoint(checkpoint)
-        return shared_size == first_index
 
     def _verify_checkpoint(self, checkpoint: Checkpoint) -> None:
         if checkpoint != self._verified_checkpoint:
@@ -146,7 +131,7 @@ class CatchUp:
         request, checkpoint = reply.request, reply.checkpoint
         if request.first_index < request.end_index:
             end_index = request.first_index + len(reply.records)
-            return end_index == request.end_index or _is_full(reply.records)
+            return end_index == request.end_index or is_full_slice(reply.records)
         return (
             checkpoint is not None
             and checkpoint.size > request.committed_size
@@ -156,7 +141,7 @@ class CatchUp:
     def _should_continue(self, reply: FetchReply) -> bool:
         """Return whether a large gap remains after a full slice."""
         gap_size = self._follower.leader_size - reply.request.first_index - len(reply.records)
-        return _is_full(reply.records) and gap_size >= LARGE_GAP_ENTRIES
+        return is_full_slice(reply.records) and gap_size >= LARGE_GAP_ENTRIES
 
     def _start_transfer(self) -> None:
         first_index, log_size = self._context.matched_size, self._context.log.size
@@ -208,14 +193,35 @@ class CatchUp:
             self.schedule_gap_check()
 
 
-def _list_trusted_records(reply: FetchReply) -> list[LogRecord]:
+def verify_slice(tree: LogTree, reply: FetchReply) -> bool:
+    """Verify both Merkle proofs of `reply`, and return whether its records connect to `tree`.
+
+    The caller verifies the signatures of the checkpoint in `verdict_proof`.
+    """
+    request, first_index = reply.request, reply.request.first_index
+    verify_payload_sizes(record.payload for record in reply.records)
+    leaves = [hash_ledger_leaf(record.payload, record.verdict) for record in reply.records]
+    shared_size = tree.verify_slice(
+        first_index, leaves, request.end_index, reply.proof, request.end_root
+    )
+    if reply.verdict_proof is not None:
+        checkpoint, proof = reply.verdict_proof.checkpoint, reply.verdict_proof.proof
+        size = tree.verify_slice(first_index, leaves, checkpoint.size, proof, checkpoint.root)
+        # A verdict depends on every earlier entry.
+        if shared_size == first_index and size != first_index:
+            raise VerificationError(f"verdict_proof has another prefix before {first_index}")
+    return shared_size == first_index
+
+
+def list_trusted_records(reply: FetchReply) -> list[LogRecord]:
     """Return the records of a verified `reply`, with verdicts only if they are committed."""
     if reply.verdict_proof is not None:
         return list(reply.records)
     return [LogRecord(record.term, record.payload, NO_VERDICT) for record in reply.records]
 
 
-def _is_full(records: tuple[LogRecord, ...]) -> bool:
+def is_full_slice(records: tuple[LogRecord, ...]) -> bool:
+    """Return whether `records` reach the limit of one reply."""
     byte_count = sum(len(record.payload) + len(record.verdict) for record in records)
     return len(records) >= MAX_FETCH_ENTRIES or byte_count >= MAX_FETCH_BYTES
 

@@ -22,7 +22,8 @@ class ForkDetector:
     """Halts only on a quorum's proofs.
 
     A recovery from backups can reuse terms, so a dropped commit may have the later term. Neither
-    the servers that still hold it nor the malicious ones may halt the recovered ledger.
+    the servers that still hold it nor the malicious ones may halt the recovered ledger. A server
+    that still consents is no part of that ledger, so one honest server's proof suffices for it.
     """
 
     def __init__(self, context: ReplicaContext) -> None:
@@ -30,12 +31,20 @@ class ForkDetector:
         # By server: the term of the contradicting commit that it has proved.
         self._proved_terms: dict[int, int] = {}
 
+    @property
+    def _own_term(self) -> int:
+        checkpoint = self._context.log.checkpoint
+        return checkpoint.term if checkpoint else 0
+
+    def list_provers(self) -> list[int]:
+        """Return the servers that have proved a contradicting commit later than this server's."""
+        return [server for server, term in self._proved_terms.items() if term > self._own_term]
+
     def handle_commit_proof(self, sender: int, message: CommitProof) -> None:
-        """Raise ForkError once a quorum has proved that a later term committed other entries."""
+        """Raise ForkError once enough servers prove that a later term committed other entries."""
         context, log = self._context, self._context.log
         other, index = message.checkpoint, message.index
-        own_term = log.checkpoint.term if log.checkpoint else 0
-        if other.term <= own_term or index >= log.committed_size:
+        if other.term <= self._own_term or index >= log.committed_size:
             return
         leaves = [message.leaf_hash]
         shared_size = log.tree.verify_slice(index, leaves, other.size, message.proof, other.root)
@@ -43,8 +52,9 @@ class ForkDetector:
             return
         verify_checkpoint(context.manifest, other)
         self._proved_terms[sender] = other.term
-        provers = {server for server, term in self._proved_terms.items() if term > own_term}
-        if len(provers) >= context.manifest.quorum:
+        provers = self.list_provers()
+        manifest, has_consent = context.manifest, context.safety.has_recovery_consent
+        if len(provers) >= (manifest.fault_limit + 1 if has_consent else manifest.quorum):
             raise ForkError(log.committed_size, other.term)
         if sender == context.term_owner:
             receivers = [peer for peer in context.peers if peer not in provers]

@@ -72,11 +72,17 @@ class VoterStatus(Record, frozen=True):
     has_leader: bool
     has_cold_start_delay_elapsed: bool
     has_recovery_consent: bool
+    has_slow_disk: bool = False
 
     @property
     def rank(self) -> tuple[int, int]:
         """The rank of the server's lock."""
         return self.lock_term, self.lock_size
+
+    @property
+    def is_collecting_locks(self) -> bool:
+        """Whether the server consents to a recovery, and may still learn of a higher lock."""
+        return self.has_recovery_consent and not self.has_cold_start_delay_elapsed
 
 
 class PreVoteRequest(Record, frozen=True, tag="ledger.pre_vote"):
@@ -231,7 +237,7 @@ class RelayRequest(Record, frozen=True, tag="ledger.relay"):
 class FetchRequest(Record, frozen=True, tag="ledger.fetch"):
     """Asks any server for the entries from `first_index` on of the log with `end_root`.
 
-    That is the leader's root at size `end_index`.
+    That is the root at size `end_index` of the leader's log, or of an offered lock.
     """
 
     first_index: Index
@@ -258,6 +264,21 @@ class FetchReply(Record, frozen=True, tag="ledger.fetch_reply"):
     proof: bytes = b""
     verdict_proof: VerdictProof | None = None
     checkpoint: Checkpoint | None = None
+
+
+class LockRequest(Record, frozen=True, tag="ledger.lock_request"):
+    """Asks for a LockOffer with a higher lock or a longer commit than the sender's."""
+
+    lock_term: Term
+    lock_size: Index
+    committed_size: Index
+
+
+class LockOffer(Record, frozen=True, tag="ledger.lock_offer"):
+    """The sender serves the entries that `certificate` commits, and maybe those it prepares."""
+
+    certificate: Checkpoint
+    has_prepared_entries: bool
 
 
 class CommitProofRequest(Record, frozen=True, tag="ledger.commit_proof_request"):

@@ -1,7 +1,8 @@
 """Predicts from the replies to a pre-vote which kind of election a candidate can win."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
+from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.messages import VoterStatus
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.election.manifest import Manifest
@@ -14,10 +15,16 @@ def can_win(
     manifest: Manifest, kind: QuorumKind, candidate: VoterStatus, voters: Collection[VoterStatus]
 ) -> bool:
     """Return whether enough of `voters` would give `candidate` a vote of `kind` that counts."""
-    supporters = [item for item in voters if not item.has_leader and item.rank <= candidate.rank]
+    supporters = [
+        voter
+        for voter in voters
+        if not (voter.has_leader or voter.is_collecting_locks) and voter.rank <= candidate.rank
+    ]
     is_unanimous = len(supporters) == manifest.server_count
     delayed = [voter for voter in supporters if voter.has_cold_start_delay_elapsed]
     match kind:
+        case _ if candidate.is_collecting_locks:
+            return False
         case QuorumKind.MEMBERS if candidate.is_member:
             vote_count = sum(voter.is_member for voter in supporters)
         case QuorumKind.COLD_START if candidate.has_data:
@@ -41,12 +48,27 @@ def count_required_servers(manifest: Manifest, voters: Collection[VoterStatus]) 
     return min(quorum + sum(not voter.has_data for voter in voters), manifest.server_count)
 
 
+def describe_slow_quorum(manifest: Manifest, voters: Mapping[int, VoterStatus]) -> str | None:
+    """Name the servers with a slow disk if `voters` are a quorum only with them."""
+    names = [manifest.servers[i].name for i, voter in sorted(voters.items()) if voter.has_slow_disk]
+    if not len(voters) - len(names) < manifest.quorum <= len(voters):
+        return None
+    return (
+        f"slow disk: the quorum needs {', '.join(names)}, whose writes take over {SLOW_WRITE_S} s; "
+        "check that storage, or start the missing servers"
+    )
+
+
 def describe_missing_quorum(manifest: Manifest, voters: Collection[VoterStatus]) -> str:
     """Say why the servers that replied have no leader, and what the operator must do."""
     server_count = manifest.server_count
     quorum = count_required_signers(manifest, QuorumKind.COLD_START)
     data_count = sum(voter.has_data for voter in voters)
-    if not voters or sum(voter.is_member for voter in voters) >= manifest.quorum:
+    member_count = sum(voter.is_member for voter in voters)
+    # Members that stay without a leader may include malicious ones, which withhold their votes.
+    if member_count < len(voters) and any(voter.has_cold_start_delay_elapsed for voter in voters):
+        member_count -= manifest.fault_limit
+    if not voters or member_count >= manifest.quorum:
         return "no leader is reachable; if this lasts, check the network between the servers"
     if len(voters) < manifest.quorum:
         return (

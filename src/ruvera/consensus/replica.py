@@ -25,6 +25,8 @@ from ruvera.consensus.messages import (
     FetchReply,
     FetchRequest,
     IgnoredEntry,
+    LockOffer,
+    LockRequest,
     PreVoteRequest,
     RejoinRequest,
     RelayRequest,
@@ -35,7 +37,11 @@ from ruvera.consensus.messages import (
     VoteRequest,
 )
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES, verify_submission
-from ruvera.consensus.quorum import count_required_servers, describe_missing_quorum
+from ruvera.consensus.quorum import (
+    count_required_servers,
+    describe_missing_quorum,
+    describe_slow_quorum,
+)
 from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest, ReadBarrier
 from ruvera.consensus.relay import RELAY_GROUP_SIZE, Relay
 from ruvera.consensus.store import initialize_storage
@@ -84,6 +90,7 @@ class Replica:
         self._catch_up = CatchUp(context, self._follower)
         self._view_change = ViewChange(context, self._become_leader)
         self._barrier = ReadBarrier(context)
+        self._fork_detector = ForkDetector(context)
         context.term_listeners += [
             self._step_down,
             self._follower.reset_term_state,
@@ -105,11 +112,13 @@ class Replica:
         self._subscribe(RelayRequest, self._handle_relay_request)
         self._subscribe(AcknowledgementBatch, self._handle_acknowledgements)
         self._subscribe(FetchRequest, self._catch_up.handle_fetch_request)
-        self._subscribe(FetchReply, self._catch_up.handle_fetch_reply)
+        self._subscribe(FetchReply, self._handle_fetch_reply)
+        self._subscribe(LockRequest, self._view_change.lock_transfer.handle_lock_request)
+        self._subscribe(LockOffer, self._view_change.lock_transfer.handle_lock_offer)
         self._subscribe(BarrierRequest, self._barrier.handle_request)
         self._subscribe(BarrierReply, self._barrier.handle_reply)
         self._subscribe(CommitProofRequest, partial(handle_proof_request, context))
-        self._subscribe(CommitProof, ForkDetector(context).handle_commit_proof)
+        self._subscribe(CommitProof, self._fork_detector.handle_commit_proof)
 
     @property
     def is_replaying(self) -> bool:
@@ -172,7 +181,8 @@ class Replica:
     @property
     def required_server_count(self) -> int:
         """How many servers must be reachable for the ledger to run, or to resume by itself."""
-        return count_required_servers(self._context.manifest, self._view_change.last_voters)
+        voters = self._view_change.last_voters
+        return count_required_servers(self._context.manifest, voters.values())
 
     @property
     def checkpoint(self) -> Checkpoint | None:
@@ -236,8 +246,17 @@ class Replica:
             return None
         if self.is_replaying:
             return f"replaying the stored ledger: {context.log.size} entries are loaded"
+        if provers := self._fork_detector.list_provers():
+            return (
+                f"a later commit contradicts this server's ledger, as {len(provers)} servers "
+                "prove; if this lasts after a recovery, keep the data directory as evidence and "
+                "start with an empty one"
+            )
+        voters = self._view_change.last_voters
+        if description := describe_slow_quorum(context.manifest, voters):
+            return description
         if not context.has_leader:
-            return describe_missing_quorum(context.manifest, self._view_change.last_voters)
+            return describe_missing_quorum(context.manifest, voters.values())
         if context.matched_size < self._follower.leader_size:
             return f"catching up: {context.matched_size} of {self._follower.leader_size} entries"
         required_prefix = context.safety.required_prefix
@@ -313,6 +332,10 @@ class Replica:
             and self._context.machine.is_admissible(message.payload)
         ):
             self._submissions.handle_complaint(sender, message.payload)
+
+    def _handle_fetch_reply(self, sender: int, reply: FetchReply) -> None:
+        self._catch_up.handle_fetch_reply(sender, reply)
+        self._view_change.lock_transfer.handle_fetch_reply(sender, reply)
 
     def _handle_view_request(self, sender: int, request: ViewRequest) -> None:
         if self._leader is not None and request.term == self.term:

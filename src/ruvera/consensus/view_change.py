@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus.campaign import Campaign, Mandate
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.lock_transfer import LockTransfer
 from ruvera.consensus.messages import (
     PreVoteRequest,
     TermEcho,
@@ -45,13 +46,15 @@ class ViewChange:
     """Decides when this server campaigns. `on_elected` is called when it wins the current term."""
 
     def __init__(self, context: ReplicaContext, on_elected: Callable[[Mandate], None]) -> None:
-        # The replies to the last pre-vote, while there is no leader.
-        self.last_voters: list[VoterStatus] = []
+        # The latest replies to pre-votes, by server, until a leader has a checkpoint.
+        self.last_voters: dict[int, VoterStatus] = {}
         self._context = context
         self._on_elected = on_elected
         self._terms = ReportedTerms(context)
-        self._policy = VotePolicy(context, self._terms)
+        self.lock_transfer = LockTransfer(context, self.cancel_campaign)
+        self._policy = VotePolicy(context, self._terms, self.lock_transfer)
         self._campaign: Campaign | None = None
+        self._won_pre_vote_id: int | None = None
         self._next_campaign_s: float | None = None
         self._deferred_until_s = 0.0
         # For each candidate: its request whose term lacks echoes, and the time of its arrival.
@@ -67,6 +70,7 @@ class ViewChange:
     def start(self) -> None:
         """Record that this server is reachable from now on."""
         self._policy.last_progress_s = self._context.clock.get_time_s()
+        self.lock_transfer.start()
 
     def handle_tick(self) -> None:
         """Detect the leader's failure, and start or expire a campaign."""
@@ -91,8 +95,8 @@ class ViewChange:
         """Record that the current term has a leader, which may be this server."""
         context, checkpoint = self._context, self._context.log.checkpoint
         self._campaign = self._next_campaign_s = None
-        self.last_voters = []
         if checkpoint is not None and checkpoint.term == context.term:
+            self.last_voters = {}
             self._policy.last_progress_s = context.last_append_s
             self._higher_lock_times_s.clear()
             self._supported_candidates.clear()
@@ -168,6 +172,8 @@ class ViewChange:
         """Count a reply, and advance the campaign if it completes a quorum."""
         context, campaign = self._context, self._campaign
         has_leader = self._policy.has_recent_leader()
+        if reply.request_id == self._won_pre_vote_id and self.last_voters:
+            self.last_voters[sender] = reply.status
         if campaign is None or reply.request_id != campaign.request_id or has_leader:
             return
         self._terms.record_term(sender, reply.status.term)
@@ -213,7 +219,7 @@ class ViewChange:
     def _expire_campaign(self, campaign: Campaign) -> None:
         self._campaign = None
         if campaign.kind is None:
-            self.last_voters = campaign.list_voters()
+            self.last_voters = campaign.get_voters()
             self._try_vote(campaign, is_complete=True)
         else:
             self._try_view(campaign, campaign.kind, is_complete=True)
@@ -225,9 +231,11 @@ class ViewChange:
         for kind in sorted(QuorumKind, key=lambda kind: kind is self._failed_kind):
             if kind is not QuorumKind.MEMBERS and not is_complete:
                 return
-            if can_win(manifest, kind, pre_vote.status, pre_vote.list_voters()) and (
+            if can_win(manifest, kind, pre_vote.status, pre_vote.get_voters().values()) and (
                 kind is QuorumKind.MEMBERS or not self._should_wait_for_higher_lock(pre_vote)
             ):
+                self.last_voters |= pre_vote.get_voters()
+                self._won_pre_vote_id = pre_vote.request_id
                 self._start_vote(kind)
                 return
 

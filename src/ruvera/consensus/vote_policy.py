@@ -4,6 +4,7 @@ from math import inf
 
 from ruvera.consensus.campaign import compute_consent_digest
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.lock_transfer import LockTransfer
 from ruvera.consensus.messages import Vote, VoteReply, VoteRequest, VoterStatus
 from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.terms import ReportedTerms
@@ -24,11 +25,14 @@ VOTE_BURST_COUNT = 3
 class VotePolicy:
     """Reports this server's status, and signs its votes."""
 
-    def __init__(self, context: ReplicaContext, terms: ReportedTerms) -> None:
+    def __init__(
+        self, context: ReplicaContext, terms: ReportedTerms, transfer: LockTransfer
+    ) -> None:
         # The start of this process, or the last round of a leader that had a checkpoint.
         self.last_progress_s = 0.0
         self._context = context
         self._terms = terms
+        self._transfer = transfer
         self._next_vote_s = [-inf] * context.manifest.server_count
 
     def has_recent_leader(self, lease_count: float = 1.0) -> bool:
@@ -41,7 +45,7 @@ class VotePolicy:
     def build_status(self) -> VoterStatus:
         """Return this server's current status."""
         context = self._context
-        now_s = context.clock.get_time_s()
+        is_overdue = context.clock.get_time_s() - self.last_progress_s >= COLD_START_DELAY_S
         safety, base = context.safety, context.base
         return VoterStatus(
             term=context.term,
@@ -51,8 +55,9 @@ class VotePolicy:
             is_member=context.is_ready,
             has_data=safety.has_data,
             has_leader=self.has_recent_leader(),
-            has_cold_start_delay_elapsed=now_s - self.last_progress_s >= COLD_START_DELAY_S,
+            has_cold_start_delay_elapsed=is_overdue and not self._transfer.is_pending,
             has_recovery_consent=safety.has_recovery_consent,
+            has_slow_disk=context.disk_monitor.is_slow,
         )
 
     def has_vote_budget(self, candidate: int) -> bool:
@@ -101,6 +106,7 @@ class VotePolicy:
         context, own, candidate = self._context, self.build_status(), request.status
         return (
             context.safety.may_vote(request.kind)
+            and not own.is_collecting_locks
             and candidate.term > own.term
             and candidate.term % context.manifest.server_count == sender
             and candidate.rank >= own.rank

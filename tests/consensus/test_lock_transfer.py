@@ -1,0 +1,172 @@
+"""Servers that consent to a recovery first fetch the most advanced reachable log."""
+
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.consensus.errors import ForkError
+from ruvera.consensus.lock_transfer import (
+    MAX_REQUEST_COUNT,
+    MAX_TRANSFERS_PER_PEER,
+    POLL_INTERVAL_S,
+)
+from ruvera.consensus.messages import (
+    Append,
+    FetchReply,
+    LockOffer,
+    PreVoteRequest,
+    RelayRequest,
+)
+from ruvera.consensus.quorum import COLD_START_DELAY_S
+from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.election.checkpoint import QuorumKind
+from tests.consensus.test_false_messages import request_vote
+from tests.consensus.test_forks import lock_one_follower
+from tests.consensus.test_recovery import drop_commit, list_recoveries
+from tests.consensus.test_replica_simulation import use_small_limits
+from tests.support.replicas import start_cluster
+
+HOLDER, RESTORED, EMPTY, LOST = 0, [1, 2], [3, 4, 5], [6, 7]
+STALE = [*RESTORED, *EMPTY]
+MAX_TRANSFER_DELAY_S = MAX_TRANSFERS_PER_PEER * MAX_REQUEST_COUNT * POLL_INTERVAL_S
+
+
+def lose_disks(payload_count=5):
+    """Return a cluster in which only HOLDER runs, and only it has the last commits."""
+    cluster = start_cluster(8)
+    backups = {index: cluster.hosts[index].disk.create_snapshot() for index in RESTORED}
+    cluster.commit_payloads(payload_count)
+    cluster.wait_until_converged()
+    cluster.world.run_for(1)
+    cluster.crash_servers([*STALE, *LOST])
+    for index, backup in backups.items():
+        cluster.hosts[index].restore_disk(backup)
+    for index in EMPTY:
+        cluster.hosts[index].wipe_disk()
+    return cluster
+
+
+def drop_messages(cluster, message_type):
+    """Return a function that reverts this call."""
+    filters = cluster.world.message_filters
+    filters.append(lambda _sender, _receiver, message: not isinstance(message, message_type))
+    return partial(filters.remove, filters[-1])
+
+
+@use_small_limits()
+def test_recovery_keeps_the_commits_of_a_server_without_consent():
+    cluster = lose_disks(payload_count=100)
+    size = len(cluster.committed)
+    cluster.recover_servers(STALE)
+    cluster.wait_until_converged(timeout_s=20)
+    [(index, _)] = list_recoveries(cluster)
+    assert index == size + 1
+
+
+def test_recovery_keeps_entries_that_only_one_server_has_locked():
+    cluster = start_cluster(8)
+    holder, *others = cluster.list_followers()
+    lock_one_follower(cluster, holder)
+    cluster.crash_servers(others)
+    for index in others[1:5]:
+        cluster.hosts[index].wipe_disk()
+    cluster.recover_servers(others[:5])
+    cluster.wait_until_converged(timeout_s=20)
+    assert b"locked" in cluster.committed_indexes
+
+
+def test_server_grants_no_vote_until_it_has_fetched_the_offered_lock():
+    cluster = lose_disks()
+    drop_messages(cluster, PreVoteRequest)
+    voter, heal_links = EMPTY[0], cluster.world.block_links([HOLDER], EMPTY)
+    cluster.recover_servers([voter])
+    cluster.world.run_for(COLD_START_DELAY_S - 2 * POLL_INTERVAL_S)
+    assert not request_vote(cluster, HOLDER, voter, QuorumKind.RECOVERY)
+    allow_replies = drop_messages(cluster, FetchReply)
+    heal_links()
+    cluster.world.run_for(3 * POLL_INTERVAL_S)
+    assert not request_vote(cluster, HOLDER, voter, QuorumKind.RECOVERY)
+    allow_replies()
+    cluster.world.run_for(POLL_INTERVAL_S + 0.2)
+    assert request_vote(cluster, HOLDER, voter, QuorumKind.RECOVERY)
+    assert cluster.get_context(voter).base.rank == cluster.get_context(HOLDER).base.rank
+
+
+def truncate_slice(reply):
+    return replace(reply, records=reply.records[:1])
+
+
+def forge_payloads(reply):
+    return replace(reply, records=tuple(replace(item, payload=b"x") for item in reply.records))
+
+
+def forge_checkpoint(reply):
+    return replace(reply, checkpoint=reply.checkpoint and replace(reply.checkpoint, signatures=b""))
+
+
+@pytest.mark.parametrize("lie", [None, truncate_slice, forge_payloads, forge_checkpoint, "offer"])
+def test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time(lie):
+    cluster = lose_disks()
+    del cluster.committed[cluster.get_replica(HOLDER).committed_size - 5 :]
+    cluster.dropped_branch_servers = {HOLDER}
+
+    def filter_message(sender, _receiver, message):
+        is_transfer = isinstance(message, LockOffer) or (lie and isinstance(message, FetchReply))
+        return sender != HOLDER or bool(is_transfer)
+
+    def forge_offer(sender, offer):
+        certificate = replace(offer.certificate, signatures=b"")
+        return replace(offer, certificate=certificate) if sender == HOLDER else offer
+
+    cluster.world.message_filters.append(filter_message)
+    if lie == "offer":
+        cluster.rewrite_messages(LockOffer, forge_offer)
+    elif lie:
+        cluster.rewrite_messages(FetchReply, lambda i, reply: lie(reply) if i == HOLDER else reply)
+    cluster.recover_servers(STALE)
+    cluster.world.run_until(lambda: list_recoveries(cluster), MAX_TRANSFER_DELAY_S + 10)
+    assert not any(payload.startswith((b"payload", b"x")) for payload, _ in cluster.committed)
+
+
+def test_server_whose_leader_withheld_the_commit_of_the_recovery_gets_it_from_a_peer():
+    """The others have used their consent, and without that commit its disk counts as empty."""
+    cluster = lose_disks()
+    victim, servers = EMPTY[0], [HOLDER, *RESTORED, *EMPTY[:2]]
+    cluster.crash_servers([HOLDER])
+
+    def filter_message(sender, receiver, message):
+        message = message.message if isinstance(message, RelayRequest) else message
+        if isinstance(message, Append) and message.committed_size:
+            return receiver != victim
+        return sender != victim or not isinstance(message, PreVoteRequest)
+
+    cluster.world.message_filters.append(filter_message)
+    cluster.recover_servers(servers)
+    cluster.world.run_until(lambda: list_recoveries(cluster), 20)
+    cluster.world.run_for(0.2)
+    leader = cluster.find_leader()
+    cluster.world.block_links([leader], servers)
+    assert not cluster.get_replica(victim).is_ready
+    cluster.world.run_until(lambda: cluster.get_replica(victim).is_ready, 5)
+
+
+@pytest.mark.parametrize("has_consent", [False, True])
+def test_dropped_commit_halts_a_consenting_server_on_the_proofs_of_f_plus_one(has_consent):
+    cluster, survivors, (server, *_), _ = drop_commit()
+    cluster.recover_servers(survivors)
+    cluster.wait_until_live(timeout_s=20)
+    leader = cluster.find_leader()
+    prover, *others = (index for index in survivors if index != leader)
+    cluster.world.expected_exits = (ForkError,)
+    cluster.world.block_links([server], others)
+    heal_link = cluster.world.block_links([server], [prover])
+    host = cluster.hosts[server]
+    if has_consent:
+        record_recovery_consent(host.disk, cluster.manifest)
+    host.start()
+    cluster.world.run_for(20)
+    assert "a later commit contradicts" in cluster.get_replica(server).describe_blocker()
+    heal_link()
+    cluster.world.run_for(20)
+    assert host.is_running != has_consent
