@@ -6,7 +6,6 @@ inside the call that registered them.
 """
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
 from enum import Enum
 from random import Random
 from typing import Protocol, TypeVar
@@ -58,8 +57,7 @@ class Table(Enum):
     EVIDENCE = "evidence"
 
 
-@dataclass(frozen=True, slots=True)
-class Put:
+class Put(Record, frozen=True):
     """Insert or replace the value of `key`."""
 
     table: Table
@@ -67,8 +65,7 @@ class Put:
     value: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class DeleteRange:
+class DeleteRange(Record, frozen=True):
     """Delete every key from `first_key` to `last_key`, both included."""
 
     table: Table

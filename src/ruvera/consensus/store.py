@@ -191,8 +191,9 @@ def _encode_row(table: Table, key: bytes, value: Record) -> Put:
 
 
 def _encode_records(first_index: int, records: Sequence[LogRecord]) -> list[Put]:
+    table = Table.LOG
     return [
-        _encode_row(Table.LOG, _encode_index(index), record)
+        _encode_row(table, _encode_index(index), record)
         for index, record in enumerate(records, first_index)
     ]
 

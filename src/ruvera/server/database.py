@@ -6,6 +6,8 @@ import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
+from itertools import groupby
+from operator import attrgetter
 from pathlib import Path
 
 from ruvera.errors import InputError, RuveraError
@@ -16,6 +18,8 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION = 1
 DATABASE_FILE_NAME = "tally.sqlite"
 LOCK_FILE_NAME = "lock"
+
+_get_statement_key = attrgetter("__class__", "table")
 
 
 class StorageError(RuveraError):
@@ -57,18 +61,12 @@ class Database:
         """Begin a transaction and apply `operations` to SQLite's page cache."""
         with self._translate_errors():
             self._writer.execute("BEGIN IMMEDIATE")
-            for operation in operations:
-                if isinstance(operation, Put):
-                    checksum = _compute_checksum(operation.key, operation.value)
-                    self._writer.execute(
-                        f"REPLACE INTO {operation.table.value} VALUES (?, ?, ?)",
-                        (operation.key, checksum, operation.value),
-                    )
+            for (kind, table), items in groupby(operations, _get_statement_key):
+                if kind is Put:
+                    statement = f"REPLACE INTO {table.value} VALUES (?, ?, ?)"
                 else:
-                    self._writer.execute(
-                        f"DELETE FROM {operation.table.value} WHERE key BETWEEN ? AND ?",
-                        (operation.first_key, operation.last_key),
-                    )
+                    statement = f"DELETE FROM {table.value} WHERE key BETWEEN ? AND ?"
+                self._writer.executemany(statement, map(_list_parameters, items))
 
     def commit(self) -> None:
         """Write and fsync the staged transaction. Any one thread may call this."""
@@ -162,6 +160,14 @@ class Database:
             f"data directory {self._directory} is corrupt ({cause}); move it away and restart "
             "the server without `ruvera init`, so that it catches up from the other servers"
         )
+
+
+def _list_parameters(operation: Put | DeleteRange) -> tuple[object, ...]:
+    # sqlite3 looks for an adapter for each `bytes` parameter, but not for a `bytearray`.
+    if isinstance(operation, Put):
+        key, value = operation.key, operation.value
+        return bytearray(key), _compute_checksum(key, value), bytearray(value)
+    return operation.first_key, operation.last_key
 
 
 def _compute_checksum(key: bytes, value: bytes) -> int:
