@@ -2,9 +2,10 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
+from queue import SimpleQueue
+from threading import Thread
 
 from ruvera.consensus.store import initialize_storage
 from ruvera.election.manifest import Manifest
@@ -26,7 +27,10 @@ class GroupCommitStorage:
         self.commit_count = 0
         self._database = database
         self._loop = asyncio.get_running_loop()
-        self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="commit")
+        # The callbacks of each staged transaction. An executor's futures cost 0.1 ms a commit.
+        self._staged: SimpleQueue[list[Callable[[], None]] | None] = SimpleQueue()
+        self._worker = Thread(target=self._run_worker, name="commit", daemon=True)
+        self._worker.start()
         self._operations: list[Put | DeleteRange] = []
         self._callbacks: list[Callable[[], None]] = []
         self._pending_bytes = 0
@@ -48,7 +52,7 @@ class GroupCommitStorage:
         self._operations.extend(operations)
         if on_durable is not None:
             self._callbacks.append(on_durable)
-        self._pending_bytes += sum(len(item.value) for item in operations if isinstance(item, Put))
+        self._pending_bytes += sum([len(item.value) for item in operations if type(item) is Put])
         if self._pending_bytes > MAX_PENDING_BYTES:
             abort_process(
                 StorageError(f"the disk has stalled with over {MAX_PENDING_BYTES} bytes unwritten")
@@ -60,14 +64,19 @@ class GroupCommitStorage:
     def close(self) -> None:
         """Wait for the running commit. Later writes are dropped and never reported durable."""
         self._is_closed = True
-        self._executor.shutdown()
+        self._staged.put(None)
+        self._worker.join()
 
     def _begin_commit(self) -> None:
         self._is_committing = bool(self._operations or self._callbacks) and not self._is_closed
         if self._is_committing:
             self._database.stage(self._operations)
-            self._executor.submit(call_or_abort, self._commit_on_worker, self._callbacks)
+            self._staged.put(self._callbacks)
             self._operations, self._callbacks, self._pending_bytes = [], [], 0
+
+    def _run_worker(self) -> None:
+        while (callbacks := self._staged.get()) is not None:
+            call_or_abort(self._commit_on_worker, callbacks)
 
     def _commit_on_worker(self, callbacks: list[Callable[[], None]]) -> None:
         self._database.commit()
