@@ -1,5 +1,7 @@
 """A server trusts neither the entries, the verdicts nor the checkpoints that it fetches."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,7 @@ from ruvera.consensus.catch_up import MIN_PROVED_VERDICTS
 from ruvera.consensus.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.consensus.tree import LogTree
+from ruvera.crypto.merkle import compute_root
 from tests.support.malicious_replica import sign_statement
 from tests.support.replicas import Server, start_cluster
 
@@ -167,3 +170,16 @@ def test_entry_over_the_size_limit_is_not_fetched():
     cluster.world.run_for(1)
     assert any(reply.records for _, _, reply in replies)
     assert not any(payload in cluster.hosts[index].program.accepted for index in followers)
+
+
+def test_cached_roots_follow_batches_and_truncations():
+    rng, tree, leaves = Random(0), LogTree(), []
+    for _ in range(100):
+        del leaves[rng.randint(max(len(leaves) - 5, 0), len(leaves)) :]
+        tree.truncate(len(leaves))
+        with pytest.raises(IndexError):
+            tree.get_root(len(leaves) + 1)
+        leaves += [rng.randbytes(32) for _ in range(rng.randint(1, 9))]
+        tree.extend(leaves[tree.size :])
+        for size in range(max(len(leaves) - 20, 1), len(leaves) + 1):
+            assert tree.get_root(size) == compute_root(leaves[:size])

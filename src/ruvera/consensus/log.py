@@ -10,7 +10,7 @@ from typing import Protocol
 
 from ruvera.consensus.errors import CorruptLedgerError
 from ruvera.consensus.messages import Lock, LogRecord, View
-from ruvera.consensus.payloads import decode_consensus_entry, read_started_term
+from ruvera.consensus.payloads import decode_consensus_entry, has_consensus_tag, read_started_term
 from ruvera.consensus.rejoin import Incarnations, compute_recovery_nonce
 from ruvera.consensus.safety import FIRST_LOCK
 from ruvera.consensus.store import LedgerStore, StoredLock
@@ -151,8 +151,8 @@ class Log:
     def replay_slice(self) -> bool:
         """Load the next stored records. Return whether the whole log is loaded."""
         records = self._store.read_records(self.size, REPLAY_SLICE_ENTRIES)
-        for record in records:
-            self._apply_record(record.term, record)
+        self._apply_records(records, is_vouched=False)
+        self._terms.extend([record.term for record in records])
         checkpoint = self._store.read_checkpoint(len(self._stored_checkpoint_sizes))
         if checkpoint is not None and (checkpoint.size <= self.size or not records):
             self._stored_checkpoint_sizes.append(checkpoint.size)
@@ -173,9 +173,11 @@ class Log:
         if not records:
             return
         first_index, term, judged_records = self.size, self.get_last_term(self.size), []
-        for record in records:
-            term = max(term, read_started_term(record.payload))
-            judged_records.append(self._apply_record(term, record, is_vouched))
+        for record, verdict in zip(records, self._apply_records(records, is_vouched), strict=True):
+            if has_consensus_tag(record.payload):
+                term = max(term, read_started_term(record.payload))
+            self._terms.append(term)
+            judged_records.append(LogRecord(term, record.payload, verdict))
         self._cache.extend(judged_records)
         self._unsynced_count += len(records)
         on_durable = partial(self._evict_records, len(records))
@@ -263,14 +265,18 @@ class Log:
         proof = self.tree.prove_inclusion(index, self.committed_size)
         return ProvenEntry(index, record.payload, record.verdict, proof, self.checkpoint)
 
-    def _apply_record(self, term: int, record: LogRecord, is_vouched: bool = False) -> LogRecord:
-        known_verdict = None if record.verdict == NO_VERDICT else record.verdict
-        verdict = self._machine.append(record.payload, known_verdict, is_vouched)
-        record = LogRecord(term, record.payload, known_verdict or verdict)
-        self.incarnations.record_entry(self.size, record.payload)
-        self.tree.append(hash_ledger_leaf(record.payload, record.verdict))
-        self._terms.append(record.term)
-        return record
+    def _apply_records(self, records: Sequence[LogRecord], is_vouched: bool) -> list[bytes]:
+        """Pass `records` to the state machine and the tree, and return their verdicts."""
+        verdicts, leaf_hashes = [], []
+        for index, record in enumerate(records, self.size):
+            payload, known_verdict = record.payload, record.verdict or None
+            verdict = self._machine.append(payload, known_verdict, is_vouched)
+            verdicts.append(verdict := known_verdict or verdict)
+            leaf_hashes.append(hash_ledger_leaf(payload, verdict))
+            if has_consensus_tag(payload):
+                self.incarnations.record_entry(index, payload)
+        self.tree.extend(leaf_hashes)
+        return verdicts
 
     def _is_recovered(self, view: View) -> bool:
         manifest, term, index = self._manifest, view.term, view.base.size + 1

@@ -19,9 +19,14 @@ _CONSENSUS_TAGS = tuple(
 )
 
 
+def has_consensus_tag(payload: bytes) -> bool:
+    """Return whether `payload` begins like an entry that only a leader may create."""
+    return payload.startswith(_CONSENSUS_TAGS, _TAG_OFFSET)
+
+
 def decode_consensus_entry(payload: bytes) -> Entry | None:
     """Return the entry in `payload` if it is well formed and only a leader may create it."""
-    return try_decode_entry(payload) if payload.startswith(_CONSENSUS_TAGS, _TAG_OFFSET) else None
+    return try_decode_entry(payload) if has_consensus_tag(payload) else None
 
 
 def read_started_term(payload: bytes) -> int:
@@ -32,8 +37,7 @@ def read_started_term(payload: bytes) -> int:
 
 def is_submittable(payload: bytes) -> bool:
     """Return whether any server may submit `payload`."""
-    is_consensus_entry = payload.startswith(_CONSENSUS_TAGS, _TAG_OFFSET)
-    return len(payload) <= MAX_PAYLOAD_BYTES and not is_consensus_entry
+    return len(payload) <= MAX_PAYLOAD_BYTES and not has_consensus_tag(payload)
 
 
 def verify_payload_sizes(payloads: Iterable[bytes]) -> None:

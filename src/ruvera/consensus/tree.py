@@ -1,13 +1,34 @@
 """The log's Merkle tree, with proofs for slices of consecutive entries."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from ruvera.crypto.hashing import DIGEST_SIZE
 from ruvera.crypto.merkle import MerkleTree, iterate_proof_nodes, verify_multiproof
 
+# A round asks for the roots of the sizes of the last few rounds, several times.
+MAX_CACHED_ROOTS = 16
+
 
 class LogTree(MerkleTree):
     """A slice's proof holds the subtree roots of everything before it, and so also the prefix."""
+
+    def __init__(self, leaf_hashes: Iterable[bytes] = ()) -> None:
+        super().__init__(leaf_hashes)
+        self._roots_by_size: dict[int, bytes] = {}
+
+    def get_root(self, size: int) -> bytes:
+        """Return the root of the tree of the first `size` leaves."""
+        roots = self._roots_by_size
+        if size not in roots:
+            roots[size] = super().get_root(size)
+            if len(roots) > MAX_CACHED_ROOTS:
+                del roots[next(iter(roots))]
+        return roots[size]
+
+    def truncate(self, size: int) -> None:
+        """Keep only the first `size` leaves."""
+        super().truncate(size)
+        self._roots_by_size.clear()
 
     def get_leaf(self, index: int) -> bytes:
         """Return the leaf hash at `index`."""

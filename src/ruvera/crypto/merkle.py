@@ -86,15 +86,23 @@ class MerkleTree:
 
     def append(self, leaf_hash: bytes) -> None:
         """Add `leaf_hash` at index `size`."""
-        levels = self._get_writable_levels()
-        self.size += 1
-        node, pair_size = leaf_hash, 2 * self._hash_size
-        for level in levels:
-            level.extend(node)
-            if len(level) % pair_size:
-                return
-            node = _hash_children(level[-pair_size:])
-        levels.append(bytearray(node))
+        self.extend((leaf_hash,))
+
+    def extend(self, leaf_hashes: Sequence[bytes]) -> None:
+        """Add `leaf_hashes` from index `size` on."""
+        levels, nodes, height = self._get_writable_levels(), leaf_hashes, 0
+        hash_size, pair_size = self._hash_size, 2 * self._hash_size
+        self.size += len(leaf_hashes)
+        while nodes:
+            if height == len(levels):
+                levels.append(bytearray())
+            level, height = levels[height], height + 1
+            first_offset = len(level) - len(level) % pair_size
+            level += b"".join(nodes)
+            nodes = [
+                sha256(_NODE_PREFIX + level[offset : offset + pair_size]).digest()[:hash_size]
+                for offset in range(first_offset, len(level) - hash_size, pair_size)
+            ]
 
     def truncate(self, size: int) -> None:
         """Keep only the first `size` leaves."""
