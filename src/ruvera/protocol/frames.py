@@ -30,6 +30,8 @@ CHALLENGE_SIZE = 16
 Position = Annotated[int, Meta(ge=1, le=MAX_CLUSTER_SIZE)]
 Positions = Annotated[tuple[Position, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 Grants = Annotated[tuple[Amended, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
+# Lobbies forward ballots unverified, in frames of a limited size. The largest part has 910 bytes.
+BallotPart = Annotated[bytes, Meta(max_length=1024)]
 DelayMs = Annotated[int, Meta(ge=0, le=60_000)]
 MemberSignatures = Annotated[tuple[MemberSignature, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 
@@ -53,10 +55,10 @@ class JoinHeader(Record, frozen=True):
 class SealedBallot(Record, frozen=True):
     """For each slot, the ballot commitment and the share sealed under the election key."""
 
-    commitments: bytes
-    validity_proof: bytes
-    sealed_share: bytes
-    sealed_share_proof: bytes
+    commitments: BallotPart
+    validity_proof: BallotPart
+    sealed_share: BallotPart
+    sealed_share_proof: BallotPart
 
 
 class Join(Record, frozen=True):

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from ruvera.crypto.channel import verify_exchange_key
 from ruvera.election.entries import ClusterAborted, Entry, Verdict
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import MAX_REPORTS_PER_ABORT
@@ -19,12 +20,13 @@ MAX_PENALTY_S = 2 * ROUND_TIMEOUT_S
 
 
 def verify_ticket(context: NodeContext, ticket: Ticket) -> None:
-    """Verify a peer's `ticket`. One forged header would make every device refuse the roster."""
+    """Verify a peer's `ticket`. One invalid header would make every device refuse the roster."""
     header, manifest = ticket.join.header, context.manifest
     if ticket.gateway >= manifest.server_count:
         raise VerificationError(f"the ticket's gateway {ticket.gateway} is not in the manifest")
     if header.voter_index >= context.state.amendments.index_count:
         raise VerificationError(f"the ticket's voter {header.voter_index} is not on the roll")
+    verify_exchange_key(header.exchange_key)
     key = context.electorate.find_signing_key(header.voter_index, ticket.join_id, header.signature)
     if verify_header(manifest, header, key) != ticket.join_id:
         raise VerificationError(f"the ticket of voter {header.voter_index} has a wrong join_id")
