@@ -2,9 +2,11 @@
 
 from collections import Counter
 
+from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.supervisor import CLUSTER_TIMEOUT_S
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.runtime import call_periodically
 
@@ -21,13 +23,26 @@ class LeaderMonitor:
         self._clock = clock
         self._interval_index = 0
         self._due_step: tuple[int | None, ...] | None = None
-        self._open_clusters: set[bytes] = set()
-        self._subtotal_count = self._abort_count = 0
+        # For each open cluster, the index of the interval at whose start it was first seen.
+        self._open_clusters: dict[bytes, int] = {}
+        # For each recently adopted cluster without an opening, the interval of its adoption.
+        self._adoptions: dict[bytes, int] = {}
+        self._subtotal_count = self._abort_count = self._preempted_count = 0
         self._failed_interval_counts: Counter[int | None] = Counter()
+        context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
 
     def start(self) -> None:
         """Start the timer."""
         call_periodically(self._context.runtime, timing.PEER_TIMEOUT_S, self._handle_tick)
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        """Count each opening that an adoption has preempted. A voter can invent only the latter."""
+        if isinstance(entry, ClusterReassigned) and verdict.is_accepted:
+            if self._context.state.open_clusters[entry.cluster_id].opening is None:
+                self._adoptions[entry.cluster_id] = self._interval_index
+        elif isinstance(entry, ClusterOpened) and entry.cluster_id in self._adoptions:
+            del self._adoptions[entry.cluster_id]
+            self._preempted_count += 1
 
     def _handle_tick(self) -> None:
         replica = self._context.replica
@@ -54,14 +69,24 @@ class LeaderMonitor:
 
     def _check_clusters(self) -> str | None:
         """Detect a leader that invents clusters, seizes them, or replaces no coordinator."""
-        state = self._context.state
-        open_clusters = {key for key, item in state.open_clusters.items() if item.reserved_voters}
-        stalled_count = len(open_clusters & self._open_clusters)
-        failure_count = stalled_count + state.abort_count - self._abort_count
+        state, index = self._context.state, self._interval_index
+        stalled_count = sum(
+            key in self._open_clusters and bool(item.reserved_voters or item.opening)
+            for key, item in state.open_clusters.items()
+        )
+        failure_count = stalled_count + self._preempted_count
+        failure_count += state.abort_count - self._abort_count
         success_count = len(state.subtotal_indexes) - self._subtotal_count
-        self._open_clusters = open_clusters
+        self._open_clusters = {
+            key: self._open_clusters.get(key, index) for key in state.open_clusters
+        }
+        # A leader that withholds an opening for a whole interval is deposed for ignoring it.
+        self._adoptions = {key: item for key, item in self._adoptions.items() if item >= index - 1}
+        self._preempted_count = 0
         self._subtotal_count, self._abort_count = len(state.subtotal_indexes), state.abort_count
-        if failure_count <= success_count:
+        # No success excuses a cluster that an honest leader would have aborted.
+        oldest_age_s = INTERVAL_S * (index - min(self._open_clusters.values(), default=index))
+        if failure_count <= success_count and oldest_age_s < CLUSTER_TIMEOUT_S:
             if success_count:
                 self._failed_interval_counts.clear()
             return None
@@ -69,4 +94,4 @@ class LeaderMonitor:
         self._failed_interval_counts[leader] += 1
         if self._failed_interval_counts[leader] < MAX_FAILED_INTERVAL_COUNT:
             return None
-        return f"most clusters failed in {MAX_FAILED_INTERVAL_COUNT} intervals of {INTERVAL_S:g} s"
+        return f"clusters failed in {MAX_FAILED_INTERVAL_COUNT} intervals of {INTERVAL_S:g} s"

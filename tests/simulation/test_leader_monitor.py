@@ -1,0 +1,90 @@
+"""A malicious leader commits every submission, and still keeps ballots from being counted."""
+
+import pytest
+
+from ruvera.election import entries
+from ruvera.node.coordinator.supervisor import CLUSTER_TIMEOUT_S
+from ruvera.node.lifecycle.leader_monitor import INTERVAL_S, MAX_FAILED_INTERVAL_COUNT
+from ruvera.node.submission import sign_entry
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.test_malicious_servers import FIRST_LEADER
+from tests.simulation.test_scripted_attacks import ScriptedElection
+
+# The first interval is partial, and the election of the next leader takes a part of another.
+DEPOSITION_TIMEOUT_S = (MAX_FAILED_INTERVAL_COUNT + 2) * INTERVAL_S
+VOTER = 1023
+
+
+@pytest.fixture
+def election():
+    """An open election, whose leader neither coordinates nor aborts the clusters that it gets."""
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        coordinator = election.attacker.node.coordinator
+        coordinator._start_round = coordinator._take_over_cluster = lambda *_: None
+        election.attacker.node.supervisor._submit_entry = lambda _: None
+        yield election
+
+
+def encode_signed_entry(election, entry):
+    return entries.encode_entry(sign_entry(election.context, entry))
+
+
+def wait_until_deposed(election, timeout_s):
+    election.wait_until(
+        lambda: election.find_leader() not in (None, FIRST_LEADER), timeout_s, "other leader"
+    )
+
+
+@pytest.mark.parametrize(
+    "create_entry",
+    [
+        lambda cluster_id: entries.ClusterReassigned(cluster_id, FIRST_LEADER, 1),
+        lambda cluster_id: entries.ClusterOpened(cluster_id, FIRST_LEADER, (), ()),
+    ],
+    ids=["adoption", "opening_without_voters"],
+)
+def test_leader_that_takes_each_cluster_before_its_opening_is_deposed(election, create_entry):
+    leader = election.context.replica._leader
+    enqueue_payload = leader.enqueue_payload
+
+    def take_cluster(sender, payload):
+        entry = entries.try_decode_entry(payload)
+        if isinstance(entry, entries.ClusterOpened):
+            own_payload = encode_signed_entry(election, create_entry(entry.cluster_id))
+            enqueue_payload(FIRST_LEADER, own_payload)
+        enqueue_payload(sender, payload)
+
+    leader.enqueue_payload = take_cluster
+    devices = election.add_devices(40)
+    election.add_devices(2 * round(DEPOSITION_TIMEOUT_S), DEPOSITION_TIMEOUT_S)
+    wait_until_deposed(election, DEPOSITION_TIMEOUT_S)
+    wait_for_receipts(election, devices)
+
+
+def test_leader_that_never_ends_one_cluster_is_deposed_although_the_others_succeed(election):
+    timeout_s = CLUSTER_TIMEOUT_S + DEPOSITION_TIMEOUT_S
+    opening = entries.ClusterOpened(bytes(32), FIRST_LEADER, (VOTER,), (FIRST_LEADER,))
+    election.context.replica.submit(encode_signed_entry(election, opening))
+    election.add_devices(round(1.5 * timeout_s), timeout_s)
+    election.wait_until(lambda: not election.get_state().is_free(VOTER), 5, "reservation")
+    wait_until_deposed(election, timeout_s)
+    election.wait_until(lambda: election.get_state().is_free(VOTER), 60, "end of the reservation")
+
+
+def test_replayed_openings_and_invented_clusters_depose_no_leader():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        replica = election.context.replica
+        wait_for_receipts(election, election.add_devices(20))
+        [opening] = [
+            record.payload
+            for record in replica._context.log.read_records(0, replica.committed_size)
+            if isinstance(entries.try_decode_entry(record.payload), entries.ClusterOpened)
+        ]
+        for _ in range(round(DEPOSITION_TIMEOUT_S / 10)):
+            adoption = entries.ClusterReassigned(election.rng.randbytes(32), 0, 1)
+            replica.submit(encode_signed_entry(election, adoption))
+            replica.submit(opening)
+            election.world.run_for(10)
+            assert election.find_leader() == FIRST_LEADER
