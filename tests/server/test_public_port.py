@@ -1,6 +1,7 @@
 import asyncio
 import gc
 import socket
+import ssl
 import sys
 import time
 import weakref
@@ -13,6 +14,7 @@ import msgspec
 import pytest
 from aiohttp import WSCloseCode, WSMsgType, WSServerHandshakeError
 
+from ruvera.client.transport import open_websocket
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
 from ruvera.protocol.upgrade import (
@@ -269,6 +271,68 @@ async def test_connection_that_waited_in_the_accept_queue_gets_no_handshake(depl
     time.sleep(admission.MAX_ACCEPT_DELAY_S + 0.05)  # Blocks the server's event loop.
     await wait_for_disconnect(*await asyncio.open_connection(sock=tcp_socket))
     assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body
+
+
+def send_client_hello(deployment, alpn_protocols):
+    """Return a connection that has sent a ClientHello, without running the event loop."""
+    context, client_hello = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO()
+    context.check_hostname = False
+    context.set_alpn_protocols(alpn_protocols)
+    with suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), client_hello).do_handshake()
+    tcp_socket = socket.create_connection((HOST, deployment.manifest.servers[0].port))
+    tcp_socket.sendall(client_hello.read())
+    return tcp_socket
+
+
+@pytest.fixture
+def handshake_ports(monkeypatch):
+    """The client's port of each handshake, in the order in which they start."""
+    ports, start_handshake = [], sockets.TlsListener._start_handshake
+
+    def record_handshake(listener, tcp_socket):
+        ports.append(tcp_socket.getpeername()[1])
+        start_handshake(listener, tcp_socket)
+
+    monkeypatch.setattr(sockets.TlsListener, "_start_handshake", record_handshake)
+    monkeypatch.setattr(admission, "MAX_ACCEPT_DELAY_S", inf)
+    return ports
+
+
+@pytest.mark.parametrize("reader_protocols", [["h2", "http/1.1"], []])
+async def test_websocket_overtakes_the_handshakes_of_readers_and_the_oldest_reader_is_closed(
+    deployment, sessions, handshake_ports, monkeypatch, reader_protocols
+):
+    monkeypatch.setattr(sockets, "MAX_DEFERRED_COUNT", 5)
+    evicted, *readers = [send_client_hello(deployment, reader_protocols) for _ in range(6)]
+    device = send_client_hello(deployment, ["http/1.1"])
+    await wait_until(lambda: len(handshake_ports) == 6)
+    assert handshake_ports == [client.getsockname()[1] for client in (device, *readers)]
+    await wait_for_disconnect(*await asyncio.open_connection(sock=evicted))
+    for client in (device, *readers):
+        client.close()
+
+
+async def test_one_reader_starts_its_handshake_in_each_iteration(
+    deployment, sessions, handshake_ports
+):
+    readers = [send_client_hello(deployment, []) for _ in range(10)]
+    while (previous_count := len(handshake_ports)) < len(readers):
+        await asyncio.sleep(0)
+        assert len(handshake_ports) <= previous_count + 1
+    for reader in readers:
+        reader.close()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_DEFER_ACCEPT")
+async def test_handshake_of_the_python_device_is_not_deferred(deployment, sessions, monkeypatch):
+    monkeypatch.setattr(sockets, "MAX_DEFERRED_COUNT", 0)
+    with pytest.raises(OSError):
+        await deployment.open_stream()
+    connection = await open_websocket(deployment.manifest.servers[0])
+    await connection.send(b"open")
+    await wait_until(lambda: sessions and sessions[0].frames == [b"open"])
+    await connection.close()
 
 
 @pytest.fixture

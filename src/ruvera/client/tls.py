@@ -3,7 +3,7 @@
 import ssl
 from functools import lru_cache
 
-from ruvera.crypto.tls import KEY_EXCHANGE_CURVE
+from ruvera.crypto.tls import KEY_EXCHANGE_CURVE, WEBSOCKET_ALPN_PROTOCOL
 from ruvera.election.manifest import MAX_SERVER_COUNT, ServerInfo
 
 
@@ -18,12 +18,14 @@ def build_url(server: ServerInfo, path: str) -> str:
     return f"https://{format_authority(server)}{path}"
 
 
-@lru_cache(maxsize=MAX_SERVER_COUNT)
-def get_pinned_context(certificate: str) -> ssl.SSLContext:
+@lru_cache(maxsize=2 * MAX_SERVER_COUNT)
+def get_pinned_context(certificate: str, is_websocket: bool = False) -> ssl.SSLContext:
     """Return a TLS context that trusts only the PEM `certificate`."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
+    if is_websocket:
+        context.set_alpn_protocols([WEBSOCKET_ALPN_PROTOCOL])
     # The only trusted certificate identifies the server, whatever its address.
     context.check_hostname = False
     context.load_verify_locations(cadata=certificate)

@@ -145,7 +145,7 @@ async def open_websocket(server: ServerInfo) -> Connection:
     loop = asyncio.get_running_loop()
     # With `ssl` here, uvloop would log the handshake's future if the connection fails before it.
     tcp_transport, receiver = await loop.create_connection(_Receiver, server.host, server.port)
-    context, transport = get_pinned_context(server.certificate), None
+    context, transport = get_pinned_context(server.certificate, is_websocket=True), None
     if not tcp_transport.is_closing():
         tcp_socket = tcp_transport.get_extra_info("socket")
         delay_acknowledgements(tcp_socket)

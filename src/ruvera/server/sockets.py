@@ -6,6 +6,7 @@ import random
 import socket
 import ssl
 import sys
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -25,6 +26,8 @@ LISTEN_BACKLOG = 4096
 # A handshake takes about 1 ms, so a burst of connections cannot delay peer messages for long.
 MAX_HANDSHAKES_PER_ITERATION = 8
 MAX_ACCEPTS_PER_ITERATION = 256
+# At about 2 ms each, the last is served before its client opens a second connection after 1 s.
+MAX_DEFERRED_COUNT = 256
 ACCEPT_RETRY_DELAY_S = 0.1
 # One TLS record. The default of 256 KiB each way is too much for thousands of connections.
 TLS_BUFFER_BYTES = 17 * 2**10
@@ -101,6 +104,9 @@ class TlsListener:
 
     `get_throttle` returns whether to pause, and how many connections the kernel may keep. It
     ignores the others' SYNs, which costs this process nothing.
+
+    A connection that `has_priority` rejects is deferred. Only one of those starts its handshake in
+    each iteration of the event loop, so they delay neither the others nor the accept queue.
     """
 
     def __init__(
@@ -111,6 +117,7 @@ class TlsListener:
         should_admit: Callable[[socket.socket], bool] = lambda _: True,
         max_pending_handshakes: int = 1024,
         get_throttle: Callable[[], tuple[bool, int]] = lambda: (False, LISTEN_BACKLOG),
+        has_priority: Callable[[socket.socket], bool] = lambda _: True,
     ) -> None:
         self._socket = listening_socket
         self._context = context
@@ -118,7 +125,9 @@ class TlsListener:
         self._should_admit = should_admit
         self._max_pending_handshakes = max_pending_handshakes
         self._get_throttle = get_throttle
+        self._has_priority = has_priority
         self._backlog = LISTEN_BACKLOG
+        self._deferred_sockets = deque[socket.socket]()
         self._handshakes: dict[asyncio.Task[None], socket.socket] = {}
         self._transports: WeakSet[asyncio.Transport] = WeakSet()
         self._loop = asyncio.get_running_loop()
@@ -133,6 +142,8 @@ class TlsListener:
         self._is_closed = True
         self._loop.remove_reader(self._socket)
         self._socket.close()
+        while self._deferred_sockets:
+            self._deferred_sockets.pop().close()
         for handshake in self._handshakes:
             handshake.cancel()
         for transport in list(self._transports):
@@ -167,11 +178,26 @@ class TlsListener:
                 return
             if not self._should_admit(tcp_socket):
                 tcp_socket.close()
-                continue
-            self._start_handshake(tcp_socket)
-            handshake_count += 1
-            if handshake_count >= MAX_HANDSHAKES_PER_ITERATION:
-                return
+            elif not self._has_priority(tcp_socket):
+                self._defer_handshake(tcp_socket)
+            else:
+                self._start_handshake(tcp_socket)
+                handshake_count += 1
+                if handshake_count >= MAX_HANDSHAKES_PER_ITERATION:
+                    return
+
+    def _defer_handshake(self, tcp_socket: socket.socket) -> None:
+        if not self._deferred_sockets:
+            self._loop.call_soon(self._start_deferred_handshake)
+        self._deferred_sockets.append(tcp_socket)
+        if len(self._deferred_sockets) > MAX_DEFERRED_COUNT:
+            self._deferred_sockets.popleft().close()
+
+    def _start_deferred_handshake(self) -> None:
+        if self._deferred_sockets:
+            self._start_handshake(self._deferred_sockets.popleft())
+        if self._deferred_sockets:
+            self._loop.call_soon(self._start_deferred_handshake)
 
     def _start_handshake(self, tcp_socket: socket.socket) -> None:
         if len(self._handshakes) >= self._max_pending_handshakes:
