@@ -80,6 +80,7 @@ class Follower:
         self.leader_size = max(self.leader_size, append.size)
         self.leader_committed_size = max(self.leader_committed_size, append.committed_size)
         self._buffer[append.previous_size, append.size, append.round_number] = item
+        self._discard_heartbeats()
         if len(self._buffer) > MAX_BUFFERED_ROUNDS:
             del self._buffer[min(self._buffer)]
         self.apply_buffered_rounds()
@@ -139,6 +140,15 @@ class Follower:
             if context.server_index not in append.passive_servers or context.deferred_payloads:
                 self._send_reply(sender, append)
             context.apply_commits()
+
+    def _discard_heartbeats(self) -> None:
+        """Keep only the first buffered heartbeat, which may end a running fetch, and the last.
+
+        After a pause, each of the others would cost a fetch, and the leader an acknowledgement.
+        """
+        keys = sorted(key for key, item in self._buffer.items() if not item.append.payloads)
+        for key in keys[1:-1]:
+            del self._buffer[key]
 
     def _is_following(self) -> bool:
         context = self._context

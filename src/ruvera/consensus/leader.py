@@ -132,7 +132,12 @@ class Leader:
             context.acknowledge_append(context.server_index, heartbeat)
         if self._silent_servers and now_s - self._last_probe_s >= PROBE_INTERVAL_S:
             self._last_probe_s = now_s
-            self._fan_out.send_probe(self._build_heartbeat(), self._silent_servers)
+            failed_servers = self._fan_out.list_failed_servers(self._silent_servers)
+            if failed_servers:
+                # Without a certificate, which each of them would have to verify after a pause.
+                self._fan_out.send_probe(self._build_append((), 0), failed_servers)
+            if late_servers := self._silent_servers - failed_servers:
+                self._fan_out.send_probe(self._build_heartbeat(), late_servers)
 
     def evict_servers(self, servers: Iterable[int]) -> None:
         """Remove `servers` from the live ones, and announce that at once."""

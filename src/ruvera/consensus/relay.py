@@ -32,6 +32,7 @@ class FanOut:
     """Sends the leader's messages to all followers: once to each region, then through relays."""
 
     def __init__(self, context: ReplicaContext, max_group_size: int) -> None:
+        self._context = context
         self._runtime = context.runtime
         self._groups_by_region: list[list[tuple[int, ...]]] = []
         self._direct_followers: list[int] = []
@@ -46,23 +47,38 @@ class FanOut:
                 groups = [tuple(servers[i::group_count]) for i in range(group_count)]
                 self._groups_by_region.append(groups)
 
+    def list_failed_servers(self, silent: Collection[int]) -> set[int]:
+        """Return the `silent` servers that are not live, unless a quorum needs them."""
+        live_servers = self._context.live_servers
+        has_quorum = len(live_servers) >= self._context.manifest.quorum
+        return set(silent).difference(live_servers) if silent and has_quorum else set()
+
     def send_message(
         self, message: Append, last_round_s: Sequence[float], silent: Collection[int]
     ) -> None:
-        """Send `message`, by way of servers that acknowledged their group's latest round."""
+        """Send `message`, by way of servers that acknowledged their group's latest round.
+
+        A group that has failed gets only probes. After a pause, it would otherwise relay and
+        acknowledge every queued round.
+        """
         rng = self._runtime.rng
+        failed = self.list_failed_servers(silent)
         silent = {*silent, *message.passive_servers}
         for region in self._groups_by_region:
             groups = []
             for servers in region:
+                if failed.issuperset(servers):
+                    continue
                 latest_s = max([last_round_s[server] for server in servers])
                 relay = rng.choice(
                     [server for server in servers if last_round_s[server] == latest_s]
                 )
                 reply_count = sum([server not in silent for server in servers])
                 groups.append(RelayGroup(relay, servers, reply_count))
-            groups.sort(key=lambda group: (-last_round_s[group.relay], rng.random()))
-            self._runtime.send(groups[0].relay, RelayRequest(groups[0], tuple(groups[1:]), message))
+            if groups:
+                groups.sort(key=lambda group: (-last_round_s[group.relay], rng.random()))
+                request = RelayRequest(groups[0], tuple(groups[1:]), message)
+                self._runtime.send(groups[0].relay, request)
         if self._direct_followers:
             self._runtime.broadcast(self._direct_followers, message)
 
