@@ -41,7 +41,7 @@ class CeremonyServer:
             identity,
             self.replica,
             machine,
-            LivenessMonitor(runtime, self.replica),
+            LivenessMonitor(runtime, manifest, self.replica),
             ConnectivityMonitor(runtime, manifest, self.replica, machine),
         )
         self.lifecycle = Lifecycle(self.context, ceremony.closing_stores[runtime.server_index])

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened
+from ruvera.node.liveness import WARM_UP_S
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.routing import Envelope
 from tests.simulation.final_checks import wait_for_receipts
@@ -100,3 +101,26 @@ def test_unreachable_server_is_chosen_as_neither_coordinator_nor_holder(election
     placement = election.world.hosts[1].program.placement
     assert {placement.select_coordinator([1]) for _ in range(50)} == {1, 9}
     assert 5 not in placement.select_holders(10, [1])
+
+
+@pytest.mark.parametrize("server_count", [12])
+def test_returning_region_gets_no_role_until_its_warm_up_has_ended(election):
+    world, region = election.world, (election.find_leader() + 1) % 4
+    node = world.hosts[election.find_leader()].program
+    servers = {host.index for host in world.hosts if host.region == region}
+
+    def list_roles():
+        placement = node.placement
+        coordinator = placement.select_coordinator(sorted(servers))
+        return {coordinator, placement.get_root_lobby(), *placement.select_holders(5, [])}
+
+    world.run_for(WARM_UP_S)
+    world.isolate_servers(servers)
+    world.run_for(5)
+    world.heal_partitions()
+    world.run_until(lambda: servers.issubset(node.context.replica.live_servers), 5, 0.001)
+    assert servers.isdisjoint(list_roles())
+    world.run_for(WARM_UP_S - 1)
+    assert servers.isdisjoint(list_roles())
+    world.run_for(1.5)
+    assert not servers.isdisjoint(list_roles())

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from math import ceil, inf
 
 from ruvera.consensus.replica import Replica
+from ruvera.election.manifest import Manifest
 from ruvera.node.timing import (
     DEVICE_TIMEOUT_S,
     FAILURE_DETECTION_S,
@@ -21,6 +22,9 @@ MAX_UNANSWERED_PING_COUNT = round(PEER_TIMEOUT_S / PING_INTERVAL_S) - 1
 LAG_PENALTY_S = 3 * DEVICE_TIMEOUT_S
 # If more servers lag, the load is the cause, and sparing them would overload the others.
 MAX_LAGGING_SHARE = 0.02
+# A server that returns is live once it reaches the leader. It may need this much longer to connect
+# to every peer, and any cluster that depends on it would stall.
+WARM_UP_S = 3 * PEER_TIMEOUT_S
 # The time allowed for reading the queued messages after a pause or a partition.
 BACKLOG_DURATION_S = PEER_TIMEOUT_S / 2
 
@@ -39,8 +43,9 @@ class LivenessMonitor:
     Probes are sent only on request, since pinging all pairs would cost more than the ballots.
     """
 
-    def __init__(self, runtime: Runtime, replica: Replica) -> None:
+    def __init__(self, runtime: Runtime, manifest: Manifest, replica: Replica) -> None:
         self._runtime = runtime
+        self._manifest = manifest
         self._replica = replica
         self._unanswered_counts: dict[int, int] = {}
         self._pong_times_s: dict[int, float] = {}
@@ -50,8 +55,12 @@ class LivenessMonitor:
         self._was_listed = False
         # The live servers that do not answer this server's pings.
         self.unreachable_servers: frozenset[int] = frozenset()
-        # The servers that get no role because they lagged recently.
+        # The servers that lagged recently.
         self.slow_servers: frozenset[int] = frozenset()
+        # The servers that get no role: the slow ones, and those that were recently not live.
+        self.exempt_servers: frozenset[int] = frozenset()
+        self._listed_servers: tuple[int, ...] = ()
+        self._return_times_s: dict[int, float] = {}
         self._pong_listeners: list[Callable[[int], None]] = []
         runtime.subscribe(Ping, lambda sender, _: runtime.send(sender, Pong()))
         runtime.subscribe(Pong, self._handle_pong)
@@ -100,6 +109,7 @@ class LivenessMonitor:
     def _handle_tick(self) -> None:
         self.detect_backlog()
         self._update_slow_servers()
+        self._update_exempt_servers()
         live_servers = self._replica.live_servers
         self._unanswered_counts = {
             server: count + 1
@@ -125,3 +135,19 @@ class LivenessMonitor:
         }
         is_minority = len(self._lag_times_s) <= max_count
         self.slow_servers = frozenset(self._lag_times_s if is_minority else ())
+
+    def _update_exempt_servers(self) -> None:
+        """Include the servers that are not live, so that each is exempt as soon as it returns."""
+        now_s, live_servers = self._runtime.get_monotonic_s(), self._replica.live_servers
+        manifest, times_s = self._manifest, self._return_times_s
+        if live_servers != self._listed_servers:
+            self._listed_servers = live_servers
+            times_s = {server: min(time_s, now_s) for server, time_s in times_s.items()}
+            times_s |= dict.fromkeys(set(range(manifest.server_count)) - set(live_servers), inf)
+        self._return_times_s = {
+            server: time_s for server, time_s in times_s.items() if now_s - time_s < WARM_UP_S
+        }
+        is_quorum_left = manifest.server_count - len(self._return_times_s) >= manifest.quorum
+        self.exempt_servers = self.slow_servers.union(
+            self._return_times_s if is_quorum_left else ()
+        )

@@ -46,7 +46,7 @@ class TallyNode:
             machine,
             required_checkpoint=closing_store.read_record().certificate,
         )
-        liveness = LivenessMonitor(runtime, replica)
+        liveness = LivenessMonitor(runtime, manifest, replica)
         connectivity = ConnectivityMonitor(runtime, manifest, replica, machine)
         runtime = RoutingRuntime(runtime, manifest, identity.signing_key, replica, liveness)
         context = NodeContext(

@@ -117,7 +117,9 @@ class Supervisor:
     def _select_successor(self, cluster: OpenCluster) -> int:
         context = self._context
         avoided = (
-            context.liveness.slow_servers | context.state.suspended_servers | {cluster.coordinator}
+            context.liveness.exempt_servers
+            | context.state.suspended_servers
+            | {cluster.coordinator}
         )
         candidates = [server for server in context.replica.live_servers if server not in avoided]
         holders = [holder for holder in cluster.holders if holder in candidates]

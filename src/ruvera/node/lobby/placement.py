@@ -143,7 +143,7 @@ class Placement:
         candidates = [server for sample in samples for server in sample[:first_count]]
         candidates += [server for row in zip_longest(*samples) for server in row]
         liveness = self._context.liveness
-        avoided = liveness.unreachable_servers | liveness.slow_servers
+        avoided = liveness.unreachable_servers | liveness.exempt_servers
         holders = [
             server
             for server in dict.fromkeys([*candidates, *self._context.replica.live_servers])
@@ -197,7 +197,7 @@ class Placement:
     def _refresh_workers(self) -> None:
         """Group the usable servers by region. The leader is last, or omitted in a large one."""
         replica = self._context.replica
-        excluded = self._context.liveness.slow_servers | self._context.state.suspended_servers
+        excluded = self._context.liveness.exempt_servers | self._context.state.suspended_servers
         turn = max(0, int(self._clock.get_time_s() // ROOT_TURN_S))
         view = (turn, replica.live_servers, replica.leader_index, excluded)
         if view == self._view:
