@@ -29,6 +29,8 @@ class ConnectivityMonitor:
     def __init__(
         self, runtime: Runtime, manifest: Manifest, replica: Replica, machine: ElectionMachine
     ) -> None:
+        # The region whose reply to the latest probes came first.
+        self.nearest_region: int | None = None
         self._runtime = runtime
         self._replica = replica
         self._regions = [server.region for server in manifest.servers]
@@ -41,7 +43,7 @@ class ConnectivityMonitor:
             runtime, TICK_INTERVAL_S, self._handle_tick, lambda: self._wait.is_pending
         )
         runtime.subscribe(RegionProbe, self._handle_probe)
-        runtime.subscribe(RegionReply, lambda *_: self._handle_reply())
+        runtime.subscribe(RegionReply, lambda sender, _: self._handle_reply(sender))
         machine.subscribe_commits(self._handle_commit)
 
     def is_isolated(self) -> bool:
@@ -87,7 +89,7 @@ class ConnectivityMonitor:
             if self._regions[server] != self._own_region:
                 remote_servers.setdefault(self._regions[server], []).append(server)
         if not remote_servers:
-            self._handle_reply()  # This region is a quorum by itself.
+            self._handle_reply(runtime.server_index)  # This region is a quorum by itself.
             return
         receivers = {runtime.rng.choice(group) for group in remote_servers.values()}
         is_overdue = self._wait.tick_count >= LEADER_PROBE_TICK_COUNT
@@ -114,7 +116,9 @@ class ConnectivityMonitor:
         if self._contact_s >= self._next_calibration_s and self._replica.is_ready:
             self._start_probes()
 
-    def _handle_reply(self) -> None:
+    def _handle_reply(self, sender: int) -> None:
+        if self._wait.is_pending and self._regions[sender] != self._own_region:
+            self.nearest_region = self._regions[sender]
         self._record_contact()
         self._wait.record_reply()
 

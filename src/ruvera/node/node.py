@@ -15,6 +15,7 @@ from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.repair import EvidenceRepair
 from ruvera.node.evidence.store import EvidenceStore
+from ruvera.node.evidence.submitter import SubtotalSubmitter
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.gateway.receipts import build_receipt
 from ruvera.node.lifecycle.services import Lifecycle
@@ -59,6 +60,7 @@ class TallyNode:
         self.placement = placement = Placement(context, self.clock)
         self.evidence = EvidenceFetcher(context)
         self.evidence_store = EvidenceStore(context)
+        self.submitter = SubtotalSubmitter(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
         self.lobby = Lobby(context, placement, self.clock)

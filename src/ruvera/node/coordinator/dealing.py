@@ -58,10 +58,7 @@ class CollectingDeals(RoundStage):
         self._timer_age_s = inf
         self._dissolve_request: bytes | None = None
         other_count = compute_holder_count(context.manifest) - 1
-        self._holders = (
-            own_index,
-            *cluster_round.placement.select_holders(other_count, [own_index]),
-        )
+        self._holders = (own_index, *cluster_round.placement.select_first_holders(other_count))
         entry = ClusterOpened(
             cluster_round.cluster_id, own_index, tuple(deals.positions), self._holders, lobby
         )

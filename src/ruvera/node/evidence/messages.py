@@ -4,7 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from ruvera.serialization import Bytes32, Record, Signature
+from ruvera.election.entries import SubtotalCommitted
+from ruvera.serialization import Bytes32, Index, Record, Signature
 
 # The draft of 50 members with 8 options has about 130 KB.
 MAX_PART_BYTES = 256 * 2**10
@@ -13,12 +14,16 @@ Part = Annotated[bytes, Meta(max_length=MAX_PART_BYTES)]
 
 
 class StoreEvidence(Record, frozen=True, tag="store_evidence"):
-    """Asks a holder to store evidence. Without `draft`, the sender's previous one applies."""
+    """Asks a holder to store evidence. Without `draft`, the sender's previous one applies.
+
+    An attester also sends an AttestationCopy to `submitter`.
+    """
 
     cluster_id: Bytes32
     draft: Part | None
     completion: Part | None
     should_attest: bool
+    submitter: Index | None = None
 
 
 class EvidenceStored(Record, frozen=True, tag="evidence_stored"):
@@ -33,6 +38,14 @@ class EvidenceStored(Record, frozen=True, tag="evidence_stored"):
     def is_complete(self) -> bool:
         """Whether the sender has stored both parts."""
         return self.completion_digest is not None
+
+
+class AttestationCopy(Record, frozen=True, tag="attestation_copy"):
+    """An attestation of durable evidence. The coordinator adds `entry`, without attestations."""
+
+    cluster_id: Bytes32
+    attestation: Signature
+    entry: SubtotalCommitted | None = None
 
 
 class EvidenceRequest(Record, frozen=True, tag="evidence_request"):
@@ -57,6 +70,6 @@ class EvidenceResponse(Record, frozen=True, tag="evidence_response"):
 
 
 class EvidenceMissing(Record, frozen=True, tag="evidence_missing"):
-    """A server's message to itself: it was asked for a subtotal's evidence and has no copy."""
+    """A server's message to itself: it lacks evidence that it was asked for or must back up."""
 
     cluster_id: Bytes32

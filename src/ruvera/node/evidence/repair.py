@@ -121,10 +121,11 @@ class EvidenceRepair:
         entry = decode_entry(context.replica.read_entries(index, 1)[0][0])
         if not isinstance(entry, SubtotalCommitted):
             return
-        substitutes = find_substitutes(entry.holders, live_servers, context.manifest.server_count)
+        holders = self._fetcher.list_holders(entry)
+        substitutes = find_substitutes(holders, live_servers, context.manifest.server_count)
         responsible_servers = [
             substitutes.get(holder) if holder in self._lost_servers else holder
-            for holder in entry.holders
+            for holder in holders
         ]
         if context.runtime.server_index not in responsible_servers:
             self.missing_clusters.discard(entry.subtotal.cluster_id)

@@ -1,6 +1,6 @@
 """The coordinator's side of evidence storage: enough durable copies and enough attestations."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import cached_property
 
 from ruvera.crypto.signing import verify_signature
@@ -13,7 +13,7 @@ from ruvera.election.entries import (
 )
 from ruvera.election.limits import compute_attester_count, compute_holder_count
 from ruvera.node.context import NodeContext
-from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
+from ruvera.node.evidence.messages import AttestationCopy, EvidenceStored, StoreEvidence
 from ruvera.node.evidence.store import attest_subtotal, get_prefix_digest, verify_cluster_draft
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import PEER_TIMEOUT_S
@@ -43,6 +43,8 @@ class EvidenceReplication:
         self._completion: bytes | None = None
         self._completion_digest = self._prefix_digest = b""
         self._subtotal: Subtotal | None = None
+        self._submitter: int | None = None
+        self._wall_time_s = 0
         self._holder_count = compute_holder_count(context.manifest)
         self._attester_count = compute_attester_count(context.manifest)
         self._own_index = context.runtime.server_index
@@ -75,6 +77,8 @@ class EvidenceReplication:
         """Send `completion`, which the caller has verified to yield `subtotal`."""
         self._subtotal, self._completion = subtotal, completion
         self._completion_digest = compute_completion_digest(completion)
+        self._wall_time_s = int(self._context.runtime.get_wall_time_s())
+        self._submitter = self._select_submitter()
         self._send_parts(self._targets, None, completion)
 
     def handle_acknowledgement(self, sender: int, message: EvidenceStored) -> None:
@@ -90,6 +94,10 @@ class EvidenceReplication:
             # The store replies only for a committed cluster, whose members' keys are frozen.
             self.verified_draft.verify_current_keys(self._context.electorate)
             self._attestations[sender] = attest_subtotal(self._context, subtotal, completion_digest)
+            if self._submitter is not None:
+                entry = self._create_entry(subtotal, self._targets, ())
+                copy = AttestationCopy(self._cluster_id, self._attestations[sender], entry)
+                self._context.runtime.send(self._submitter, copy)
         elif message.attestation is not None:
             manifest = self._context.manifest
             digest = compute_subtotal_digest(
@@ -114,14 +122,7 @@ class EvidenceReplication:
         for server in servers:
             if len(holders) < self._holder_count:
                 holders.add(server)
-        return SubtotalCommitted(
-            self._subtotal,
-            tuple(sorted(holders)),
-            tuple(ServerSignature(item, self._attestations[item]) for item in sorted(attesters)),
-            int(self._context.runtime.get_wall_time_s()),
-            self._completion_digest,
-            self._prefix_digest,
-        )
+        return self._create_entry(self._subtotal, holders, attesters)
 
     def retry_if_overdue(self) -> None:
         """Send everything again, to one more server for each holder that is late or has failed."""
@@ -138,12 +139,40 @@ class EvidenceReplication:
             self._add_targets(len(failed_servers))
         else:
             return
+        self._submitter = None
         pending = [
             server
             for server in self._targets
             if server not in holders or server not in self._attestations
         ]
         self._send_parts(pending, self._draft, self._completion)
+
+    def _create_entry(
+        self, subtotal: Subtotal, holders: Collection[int], attesters: Collection[int]
+    ) -> SubtotalCommitted:
+        return SubtotalCommitted(
+            subtotal,
+            tuple(sorted(holders)),
+            tuple(ServerSignature(item, self._attestations[item]) for item in sorted(attesters)),
+            self._wall_time_s,
+            self._completion_digest,
+            self._prefix_digest,
+        )
+
+    def _select_submitter(self) -> int | None:
+        """Return a holder in the leader's region, if no holder would reach it through a third.
+
+        The submitter knows the holders from the ledger, and their copies from their attestations.
+        """
+        context, leader = self._context, self._context.replica.leader_index
+        cluster = context.state.open_clusters.get(self._cluster_id)
+        if leader is None or cluster is None or tuple(self._targets) != cluster.holders:
+            return None
+        servers = context.manifest.servers
+        remote_holders = [server for server in self._targets if not self._is_local(server)]
+        is_direct = {servers[item].region for item in remote_holders} == {servers[leader].region}
+        is_attested_by_all = len(self._targets) == self._attester_count
+        return remote_holders[0] if is_direct and is_attested_by_all else None
 
     def _has_enough_copies(self, holders: set[int], required_count: int) -> bool:
         """Also require a copy in another region, unless this one is a majority by itself."""
@@ -173,6 +202,8 @@ class EvidenceReplication:
             self._add_targets(target_count - len(self._targets))
         if self._completion is not None:
             self._add_attesters(self._attester_count - len({*self._attestations, self._own_index}))
+        else:
+            self._add_attesters(len(self._attesters.intersection(late_servers) - {self._own_index}))
         for server in late_servers:
             self._context.liveness.probe_server(server)
 
@@ -194,5 +225,7 @@ class EvidenceReplication:
         self._attesters.update(self._targets[: self._attester_count])
         for server in servers:
             should_attest = server in self._attesters and server != self._own_index
-            message = StoreEvidence(self._cluster_id, draft, completion, should_attest)
+            message = StoreEvidence(
+                self._cluster_id, draft, completion, should_attest, self._submitter
+            )
             self._context.runtime.send(server, message)

@@ -20,6 +20,7 @@ from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
 from ruvera.node.evidence.messages import (
+    AttestationCopy,
     EvidenceMissing,
     EvidenceRequest,
     EvidenceStored,
@@ -113,7 +114,14 @@ class EvidenceStore:
             return
         reply = self._build_reply(draft, message)
         writes = self._record_upload(sender, message, draft, upload)
-        context.storage.write(writes, lambda: context.runtime.send(sender, reply))
+        submitter = message.submitter if message.submitter in cluster.holders else None
+        context.storage.write(writes, partial(self._send_reply, sender, reply, submitter))
+
+    def _send_reply(self, coordinator: int, reply: EvidenceStored, submitter: int | None) -> None:
+        runtime = self._context.runtime
+        if submitter is not None and reply.attestation is not None:
+            runtime.send(submitter, AttestationCopy(reply.cluster_id, reply.attestation))
+        runtime.send(coordinator, reply)
 
     def _build_reply(self, draft: _Draft, message: StoreEvidence) -> EvidenceStored:
         """Return the acknowledgement of `message`, or raise VerificationError."""

@@ -119,6 +119,27 @@ class Placement:
         """Return a random server of this region that takes roles."""
         return self._context.runtime.rng.choice(self._get_workers(self._own_region))
 
+    def select_first_holders(self, count: int) -> list[int]:
+        """Return up to `count` holders, besides this server, for a cluster that it opens.
+
+        A large region without a surge has CPU time to spare, and so minimizes the delay: half of
+        them are its own, and the others on the way to the leader or else in the nearest region.
+        """
+        context, own_index = self._context, self._context.runtime.server_index
+        leader, region = context.replica.leader_index, context.connectivity.nearest_region
+        if leader is not None and self._regions[leader] != self._own_region:
+            region = self._regions[leader]
+        if region is not None and not self.is_surging():
+            avoided = {own_index, *context.liveness.unreachable_servers}
+            remote, local = (
+                [server for server in self._workers.get(item, ()) if server not in avoided]
+                for item in (region, self._own_region)
+            )
+            if min(len(remote), len(local)) >= max(count, MIN_SURGE_REGION_SIZE):
+                rng = context.runtime.rng
+                return rng.sample(remote, count - count // 2) + rng.sample(local, count // 2)
+        return self.select_holders(count, [own_index])
+
     def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
         """Return up to `count` random live servers, spread over the regions.
 

@@ -1,0 +1,67 @@
+"""The submission of a subtotal by a holder in the leader's region.
+
+The attestations then need not return to the coordinator first. The coordinator still submits the
+same bytes, which the leader drops as a retry, so a submitter that fails only forfeits the gain.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from ruvera.election.checkpoint import ServerSignature
+from ruvera.election.entries import ClusterAborted, Entry, SubtotalCommitted, Verdict, encode_entry
+from ruvera.errors import VerificationError
+from ruvera.node.context import NodeContext
+from ruvera.node.evidence.messages import AttestationCopy
+from ruvera.serialization import encode
+
+# The entry of 50 members with 8 options has under 3 KB.
+MAX_ENTRY_BYTES = 8192
+
+
+@dataclass(slots=True)
+class _Submission:
+    """The coordinator's entry without attestations, and each holder's first attestation."""
+
+    entry: SubtotalCommitted | None = None
+    attestations: dict[int, bytes] = field(default_factory=dict)
+
+
+class SubtotalSubmitter:
+    """Submits an entry, at most once, when every holder in its ClusterOpened has attested it."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._submissions: defaultdict[bytes, _Submission] = defaultdict(_Submission)
+        context.runtime.subscribe(AttestationCopy, self._handle_attestation)
+        context.machine.subscribe(self._handle_entry, SubtotalCommitted, ClusterAborted)
+
+    def _handle_attestation(self, sender: int, message: AttestationCopy) -> None:
+        context = self._context
+        cluster = context.state.open_clusters.get(message.cluster_id)
+        if cluster is None or not {sender, context.runtime.server_index} <= set(cluster.holders):
+            return
+        if message.entry is not None and len(encode(message.entry)) > MAX_ENTRY_BYTES:
+            raise VerificationError(f"an attestation's entry exceeds {MAX_ENTRY_BYTES} bytes")
+        submission = self._submissions[message.cluster_id]
+        if sender in submission.attestations:
+            return
+        submission.attestations[sender] = message.attestation
+        if sender == cluster.coordinator:
+            submission.entry = message.entry
+        if submission.entry is None or len(submission.attestations) < len(cluster.holders):
+            return
+        signatures = (ServerSignature(*item) for item in sorted(submission.attestations.items()))
+        payload = encode_entry(replace(submission.entry, attestations=tuple(signatures)))
+        if not context.machine.is_admissible(payload):
+            raise VerificationError(f"the entry of cluster {message.cluster_id.hex()} is invalid")
+        context.replica.submit(payload)
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if not self._submissions or not verdict.is_accepted:
+            return
+        if isinstance(entry, SubtotalCommitted):
+            self._submissions.pop(entry.subtotal.cluster_id, None)
+        elif isinstance(entry, ClusterAborted):
+            self._submissions.pop(entry.cluster_id, None)
