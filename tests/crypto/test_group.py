@@ -25,6 +25,7 @@ from ruvera.crypto.group import (
     encode_scalars,
     generate_scalars,
     multiply_base,
+    sum_encoded_points,
     sum_points,
 )
 from ruvera.crypto.hashing import hash_fields
@@ -130,3 +131,12 @@ def test_window_table_grows_by_one_row_after_a_ballot_and_changes_no_result():
         assert combine_generators([(generator, scalar)]) == generator * scalar
         row_counts.append(len(group._get_window_table(generator).rows))
     assert row_counts == [0] * group.MAX_USES_WITHOUT_TABLE + list(range(1, 33)) + [32] * 16
+
+
+def test_sum_of_encodings_equals_the_sum_of_points():
+    points = [BASE * 2, IDENTITY, BASE * 5, -BASE * 7, BASE * 2]
+    for count in range(len(points) + 1):
+        encodings = [point.encode() for point in points[:count]]
+        assert sum_encoded_points(encodings) == sum_points(points[:count])
+    with pytest.raises(VerificationError, match="summand"):
+        sum_encoded_points([BASE.encode(), BASE.encode()[:-1] + b"\0"])

@@ -5,9 +5,9 @@ each operation. Only `Point.multiply_secret` and `multiply_base` use constant-ti
 """
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
-from itertools import compress
+from itertools import compress, repeat
 from itertools import count as count_from
 from operator import add
 from random import Random
@@ -148,6 +148,18 @@ def _sum_handles(handles: list[_Handle]) -> Point:
 def sum_points(points: Iterable[Point]) -> Point:
     """Return the sum of `points`, with one field inversion in total."""
     return _sum_handles([point._handle for point in points if point._handle is not None])
+
+
+def sum_encoded_points(encodings: Sequence[bytes]) -> Point:
+    """Return the sum of `encodings`, which `Point.decode` has accepted, with no Point for each."""
+    items = [item for item in encodings if item != _IDENTITY_ENCODING]
+    storage = ffi.new("secp256k1_pubkey[]", len(items))
+    handles = list(map(add, repeat(storage), range(len(items))))
+    if not all(
+        map(lib.secp256k1_ec_pubkey_parse, repeat(_CONTEXT), handles, items, map(len, items))
+    ):
+        raise VerificationError("a summand is not a secp256k1 point")
+    return _sum_handles(handles)
 
 
 def multiply_base(scalar: int) -> Point:

@@ -4,8 +4,8 @@ import math
 from copy import copy
 from functools import lru_cache
 
-from ruvera.crypto.elgamal import Ciphertext, decode_ciphertexts, sum_ciphertexts
-from ruvera.crypto.group import IDENTITY
+from ruvera.crypto.elgamal import Ciphertext, sum_ciphertexts
+from ruvera.crypto.group import IDENTITY, POINT_SIZE, sum_encoded_points
 from ruvera.election.manifest import Manifest
 
 MAX_TURNOUT_BUCKET_COUNT = 288
@@ -46,8 +46,11 @@ class EncryptedTotal:
 # The committed state sums the same batches as the speculative one, shortly afterwards.
 @lru_cache(maxsize=_CACHED_BATCH_COUNT)
 def _sum_batch(batch: tuple[bytes, ...], slot_count: int) -> tuple[Ciphertext, ...]:
-    items = decode_ciphertexts(b"".join(batch), slot_count * len(batch))
-    return tuple(sum_ciphertexts(items[slot::slot_count]) for slot in range(slot_count))
+    sums = [
+        sum_encoded_points([item[offset : offset + POINT_SIZE] for item in batch])
+        for offset in range(0, 2 * slot_count * POINT_SIZE, POINT_SIZE)
+    ]
+    return tuple(map(Ciphertext, sums[::2], sums[1::2]))
 
 
 class TurnoutHistogram:
@@ -63,7 +66,9 @@ class TurnoutHistogram:
     def add_ballots(self, wall_time_s: int, ballot_count: int) -> None:
         """Count `ballot_count` ballots at `wall_time_s`, clamped to the voting period."""
         bucket_index = int((wall_time_s - self.start_s) // self.bucket_duration_s)
-        self.ballot_counts[min(max(bucket_index, 0), len(self.ballot_counts) - 1)] += ballot_count
+        if not 0 <= bucket_index < len(self.ballot_counts):
+            bucket_index = 0 if bucket_index < 0 else -1
+        self.ballot_counts[bucket_index] += ballot_count
 
     def extend_period(self, closes_at_s: float) -> None:
         """Cover the time up to the later `closes_at_s`, merging pairs of buckets if necessary."""
