@@ -37,7 +37,9 @@ class ElectionMachine:
         self.committed = ElectionState(manifest)
         # Built when a verdict is first needed, so that a replay applies each entry only once.
         self._speculative: ElectionState | None = None
-        self._uncommitted: deque[tuple[Entry | None, Verdict, int]] = deque()
+        # The payload, verdict and decoded entry. Without `_speculative`, decoding waits for the
+        # commit, so that a replay frees each entry while it is in the processor's cache.
+        self._uncommitted: deque[tuple[bytes, Verdict, Entry | None]] = deque()
         self._listeners: dict[type[Entry], list[Listener]] = {item: [] for item in get_args(Entry)}
         self._commit_listeners: list[Callable[[], None]] = []
 
@@ -94,14 +96,17 @@ class ElectionMachine:
         same prefix, or one that a certificate of that prefix covers. `is_vouched` states that an
         honest server found `payload` admissible, and never changes the verdict.
         """
+        if known_verdict is not None and self._speculative is None:
+            self._uncommitted.append((payload, _decode_known_verdict(known_verdict), None))
+            return known_verdict
+        state = self._get_speculative_state()
         entry, version = try_decode_entry(payload), get_entry_version(payload)
         if known_verdict is None:
-            verdict = judge_entry(self._get_speculative_state(), entry, version, is_vouched)
+            verdict = judge_entry(state, entry, version, is_vouched)
         else:
             verdict = _decode_known_verdict(known_verdict)
-        if self._speculative is not None:
-            self._speculative.apply_entry(entry, verdict, version)
-        self._uncommitted.append((entry, verdict, version))
+        state.apply_entry(entry, verdict, version)
+        self._uncommitted.append((payload, verdict, entry))
         return known_verdict or encode_verdict(verdict)
 
     def truncate(self, size: int) -> None:
@@ -121,8 +126,9 @@ class ElectionMachine:
         if size > self.size:
             raise InvariantError(f"cannot commit size {size}: {self.size} entries are appended")
         while (index := self.committed.size) < size:
-            entry, verdict, version = self._uncommitted.popleft()
-            self.committed.apply_entry(entry, verdict, version)
+            payload, verdict, entry = self._uncommitted.popleft()
+            entry = entry or try_decode_entry(payload)
+            self.committed.apply_entry(entry, verdict, get_entry_version(payload))
             if entry is not None:
                 for listener in self._listeners[type(entry)]:
                     listener(index, entry, verdict)
@@ -132,6 +138,7 @@ class ElectionMachine:
     def _get_speculative_state(self) -> ElectionState:
         if self._speculative is None:
             self._speculative = self.committed.create_copy()
-            for entry, verdict, version in self._uncommitted:
-                self._speculative.apply_entry(entry, verdict, version)
+            for payload, verdict, entry in self._uncommitted:
+                entry = entry or try_decode_entry(payload)
+                self._speculative.apply_entry(entry, verdict, get_entry_version(payload))
         return self._speculative
