@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from benchmarks.replica_processes import wait_until
 from ruvera.consensus.log import NO_VERDICT
-from ruvera.consensus.messages import LogRecord
+from ruvera.consensus.messages import Lock, LogRecord
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, ServerSignature
 from ruvera.election.closing_record import FileClosingStore
 from ruvera.election.entries import ClusterOpened, SubtotalCommitted, encode_entry
@@ -40,6 +40,8 @@ ROSTER_SIZE = 21
 DROPOUT_PROBABILITY = 0.03
 # A cluster stays open for about a second.
 OPEN_ROUND_COUNT = 10
+# A quorum's packed signatures, which each round stores.
+SIGNATURES = bytes(103 * 66)
 
 
 def generate_payloads(ledger: LedgerBuilder, cluster_count: int, open_count: int) -> list[bytes]:
@@ -91,9 +93,11 @@ async def apply_rounds(
         log.append_records([LogRecord(1, payload, NO_VERDICT) for payload in batch], True)
         sizes.append(log.size)
         is_durable, size = asyncio.Event(), sizes.popleft()
-        context.store.call_when_durable(is_durable.set)
         root = log.get_root(size)
-        log.commit(Checkpoint(1, size, root, b"", QuorumKind.MEMBERS, size, root))
+        certificate = Checkpoint(1, size, root, SIGNATURES, QuorumKind.MEMBERS, size, root)
+        log.set_lock(Lock(1, size, root, certificate))
+        context.store.call_when_durable(is_durable.set)
+        log.commit(certificate)
         await is_durable.wait()
         await asyncio.sleep(interval_s)
     log.save_checkpoint()

@@ -174,8 +174,8 @@ class Log:
             return
         first_index, term, judged_records = self.size, self.get_last_term(self.size), []
         for record, verdict in zip(records, self._apply_records(records, is_vouched), strict=True):
-            if has_consensus_tag(record.payload):
-                term = max(term, read_started_term(record.payload))
+            if (started_term := read_started_term(record.payload)) > term:
+                term = started_term
             self._terms.append(term)
             judged_records.append(LogRecord(term, record.payload, verdict))
         self._cache.extend(judged_records)

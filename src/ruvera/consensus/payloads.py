@@ -31,7 +31,9 @@ def decode_consensus_entry(payload: bytes) -> Entry | None:
 
 def read_started_term(payload: bytes) -> int:
     """Return the term that `payload` starts, or 0 if it is no TermStarted."""
-    entry = decode_consensus_entry(payload)
+    if not has_consensus_tag(payload):
+        return 0
+    entry = try_decode_entry(payload)
     return entry.term if isinstance(entry, TermStarted) else 0
 
 
