@@ -31,7 +31,9 @@ class VoterTable:
         return [voter for voter in voters if numbers[voter] or voter in keyless_voters]
 
     def get_reserving_cluster(self, voter: int) -> bytes | None:
-        """Return the ID of the open cluster that reserves `voter`, if any."""
+        """Return the ID of the open cluster that reserves the untrusted `voter`, if any."""
+        if voter >= len(self._cluster_numbers):
+            return None
         return self._open_cluster_ids.get(self._cluster_numbers[voter])
 
     def get_receipt_index(self, voter: int) -> int | None:
