@@ -110,6 +110,7 @@ class Operators:
             raise ViolationError("P1", f"server {host.index} halted outside a recovery")
         logger.info("server %d has halted, and gets an empty disk", host.index)
         host.exit_errors.clear()
+        ledger.servers_with_dropped_commits.discard(host.index)
         host.wipe_disk()
         if host in self._hosts:
             record_recovery_consent(host.disk, self._election.manifest)

@@ -38,9 +38,11 @@ class TrustMonitor(LedgerMonitor):
         self._commit_times_s: dict[tuple[int, bytes], float] = {}
         self._opening_times_s: dict[bytes, float] = {}
         self._closing_roots: set[bytes] = set()
-        self._relayed_signatures: set[bytes] = set()
+        # Each server with the signature of each round that it was asked to relay.
+        self._relay_requests: set[tuple[int, bytes]] = set()
         # Those that were started on a disk from before a recovery, and may halt for that.
         self.servers_with_dropped_commits: set[int] = set()
+        self._dropped_commits: set[tuple[int, tuple[bytes, bytes]]] = set()
         self._final_size = 0  # of the ledger at the end of the last recovery
 
     def attach_node(self, node: TallyNode) -> None:
@@ -110,7 +112,9 @@ class TrustMonitor(LedgerMonitor):
         return aborts | {entry.subtotal.cluster_id for entry in self.subtotals}
 
     def _follow_log(self, node: TallyNode, size: int) -> None:
+        self._dropped_commits.update(enumerate(self._pairs))
         self._pairs = node.context.replica.read_entries(0, size)
+        self._dropped_commits.difference_update(enumerate(self._pairs))
         self.entries, self.subtotals = [], []
         for index, (payload, verdict) in enumerate(self._pairs):
             self._record_entry(index, payload, entries.decode_verdict(verdict))
@@ -153,8 +157,7 @@ class TrustMonitor(LedgerMonitor):
 
     def _is_replaying_dropped(self, node: TallyNode, index: int, pair: tuple[bytes, bytes]) -> bool:
         """Return whether `node` is loading a commit that a finished recovery has dropped."""
-        was_committed = (index, pair[0]) in self._commit_times_s
-        return bool(self.recoveries) and was_committed and node.context.replica.is_replaying
+        return (index, pair) in self._dropped_commits and node.context.replica.is_replaying
 
     def _log_entry(self, index: int, pair: tuple[bytes, bytes]) -> None:
         if logger.isEnabledFor(logging.INFO):
@@ -200,7 +203,7 @@ class TrustMonitor(LedgerMonitor):
 
     def _check_message(self, sender: int, receiver: int, message: Record) -> bool:
         if isinstance(message, RelayRequest):
-            self._relayed_signatures.add(message.message.signature)
+            self._relay_requests.add((receiver, message.message.signature))
         if sender in self._malicious_servers:
             return True
         host = self._world.get_endpoint(sender, receiver)
@@ -209,7 +212,7 @@ class TrustMonitor(LedgerMonitor):
         match message:
             case Append() if self.is_recovering:
                 return True
-            case Append() if message.signature in self._relayed_signatures:
+            case Append() if (sender, message.signature) in self._relay_requests:
                 return True  # A leader relays its own earlier round if a peer replays the request.
             case VoteReply() if message.vote is not None:
                 self._voters_by_term[message.status.term].add(sender)
