@@ -310,7 +310,8 @@ def test_leader_of_a_recovery_drops_no_receipt_that_a_reachable_server_holds(kin
         assert election.get_state().ballot_count == len(devices)
 
 
-def test_entries_after_an_honest_servers_term_started_are_charged_to_their_leader():
+@pytest.mark.parametrize("starts_own_term", [False, True])
+def test_entries_after_an_honest_servers_term_started_are_charged_to_their_leader(starts_own_term):
     with ScriptedElection() as election:
         election.wait_until_open()
         election.world.run_for(1)
@@ -318,7 +319,9 @@ def test_entries_after_an_honest_servers_term_started_are_charged_to_their_leade
         proposer = election.run_steps(election.leader.start_term(election.branches[-1]))
         proposer.branch = proposer.branch.copy_prefix(proposer.sent_size)
         honest_start = entries.TermStarted(proposer.view.term - 1, FIRST_LEADER - 1)
-        assert not election.run_round(proposer, [entries.encode_entry(honest_start), b"forgery"])
+        own_start = entries.encode_entry(entries.TermStarted(proposer.view.term, FIRST_LEADER))
+        payloads = [entries.encode_entry(honest_start), b"forgery", *[own_start] * starts_own_term]
+        assert not election.run_round(proposer, payloads)
         election.finish_voting()
         assert honest_start not in list_entries(election, entries.TermStarted)
 
