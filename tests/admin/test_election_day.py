@@ -236,6 +236,7 @@ def test_officer_restores_a_replaced_code_that_a_recovery_dropped(run_command, m
         for server in manifest.servers[:4]:
             output = run_command(f"recover {format_server_options(server.name)} --yes").stdout
             assert "restored from a backup" in output and "ruvera amend resume" in output
+            assert output.index("Without the officer's key") < output.index("Consent recorded")
             arguments = f"server {format_server_options(server.name)} --listen {HOST}".split()
             processes.append(
                 subprocess.Popen([sys.executable, server_launcher.__file__, *arguments])

@@ -80,7 +80,8 @@ def create_manifest(
     write_new_file(manifest_path, encode_manifest(manifest))
     _print_manifest(manifest)
     click.echo(f"Wrote {manifest_path}. Publish the manifest fingerprint before voting opens.")
-    click.echo(f"Officer's key: {key_path} (keep it secret; no amendment is possible without it)")
+    click.echo(f"Officer's key: {key_path} (keep it secret, and back it up)")
+    click.echo("Without it there is no amendment, and the election cannot resume after a recovery.")
     for warning in list_deployment_warnings(manifest):
         click.echo(f"Warning: {warning}", err=True)
 

@@ -38,6 +38,11 @@ def recover_ledger(
             "signed, so it counts as one of the malicious servers that this election tolerates "
             f"({manifest.fault_limit})."
         )
+        if manifest.officer_key is not None:
+            click.echo(
+                "Unless the grace has ended, the officer must then run `ruvera amend resume`. "
+                "Without the officer's key, the election can then neither continue nor close."
+            )
         if not is_confirmed:
             click.confirm("Consent to a recovery?", abort=True)
         record_recovery_consent(storage, manifest)
@@ -45,5 +50,3 @@ def recover_ledger(
         f"Consent recorded. Start this server; the ledger resumes once {manifest.quorum} of "
         f"{manifest.server_count} servers run with consent."
     )
-    if manifest.officer_key is not None:
-        click.echo("Unless the grace has ended, the officer must then run `ruvera amend resume`.")
