@@ -212,10 +212,14 @@ def test_lock_on_a_dropped_branch_yields_to_a_fetched_commit():
     cluster.commit_payloads()
 
 
-def test_server_that_signed_a_close_consents_only_to_a_log_with_it():
+@pytest.mark.parametrize("is_signed_by_another_process", [False, True])
+def test_server_that_signed_a_close_consents_only_to_a_log_with_it(is_signed_by_another_process):
     cluster, survivors, _, checkpoint = drop_commit()
-    cluster.required_checkpoints[survivors[-1]] = checkpoint
+    if not is_signed_by_another_process:
+        cluster.required_checkpoints[survivors[-1]] = checkpoint
     cluster.recover_servers(survivors)
+    cluster.world.run_for(1)
+    cluster.required_checkpoints[survivors[-1]] = checkpoint
     replica = cluster.get_replica(survivors[-1])
     cluster.world.run_until(lambda: "lacks the close" in replica.describe_blocker(), 60)
     cluster.world.run_for(120)

@@ -29,9 +29,9 @@ class CeremonyServer:
             manifest,
             identity.signing_key,
             machine,
-            required_checkpoint=ceremony.closing_stores[runtime.server_index]
-            .read_record()
-            .certificate,
+            read_required_checkpoint=lambda: (
+                ceremony.closing_stores[runtime.server_index].read_record().certificate
+            ),
         )
         self.context = NodeContext(
             runtime,

@@ -46,7 +46,7 @@ class Server:
             cluster.signing_keys[self.index],
             self,
             cluster.relay_group_size,
-            cluster.required_checkpoints.get(self.index),
+            lambda: cluster.required_checkpoints.get(self.index),
         )
         if isinstance(runtime, MaliciousRuntime):
             runtime.attach_replica(self.replica)

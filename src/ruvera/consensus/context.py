@@ -45,7 +45,7 @@ class ReplicaContext:
         manifest: Manifest,
         signing_key: SigningKey,
         machine: StateMachine,
-        required_checkpoint: Checkpoint | None,
+        read_required_checkpoint: Callable[[], Checkpoint | None],
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
@@ -69,10 +69,9 @@ class ReplicaContext:
             lock=self.log.lock,
             has_data=metadata.has_data,
             has_recovery_consent=metadata.has_recovery_consent,
-            required_prefix=Prefix(required_checkpoint.size, required_checkpoint.root)
-            if required_checkpoint
-            else None,
         )
+        self._read_required_checkpoint = read_required_checkpoint
+        self._update_required_prefix()
         self.term = metadata.term
         # False until the stored log is loaded.
         self.is_running = False
@@ -133,6 +132,8 @@ class ReplicaContext:
 
     def accept_view(self, view: View) -> bool:
         """Return whether to follow the leader of `view`, whose signatures are verified."""
+        if view.kind is not QuorumKind.MEMBERS:
+            self._update_required_prefix()
         is_accepted = self.safety.accept_view(view)
         self._store_changes()
         return is_accepted
@@ -184,6 +185,11 @@ class ReplicaContext:
             prefix = Prefix(append.size, self.log.get_root(append.size))
             statement = self.safety.sign_round(prefix, append.certificate, self.log)
         self.call_when_durable(lambda: self._send_acknowledgement(receiver, append, statement))
+
+    def _update_required_prefix(self) -> None:
+        """Another process with the same key directory may have signed a close since the start."""
+        if (checkpoint := self._read_required_checkpoint()) is not None:
+            self.safety.required_prefix = Prefix(checkpoint.size, checkpoint.root)
 
     def _become_ready(self) -> None:
         self.is_ready = True

@@ -66,7 +66,7 @@ class Replica:
 
     `machine.commit(size)` is called only once `checkpoint` covers `size`, so its listeners may
     call `prove_entry`, `read_entries` and `submit`. The server signs no log that lacks the entries
-    under `required_checkpoint`.
+    under the result of `read_required_checkpoint`.
     """
 
     def __init__(
@@ -77,10 +77,10 @@ class Replica:
         signing_key: SigningKey,
         machine: StateMachine,
         relay_group_size: int = RELAY_GROUP_SIZE,
-        required_checkpoint: Checkpoint | None = None,
+        read_required_checkpoint: Callable[[], Checkpoint | None] = lambda: None,
     ) -> None:
         self._context = context = ReplicaContext(
-            runtime, storage, manifest, signing_key, machine, required_checkpoint
+            runtime, storage, manifest, signing_key, machine, read_required_checkpoint
         )
         self._relay_group_size = relay_group_size
         self._leader: Leader | None = None

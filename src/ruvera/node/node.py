@@ -45,7 +45,7 @@ class TallyNode:
             manifest,
             identity.signing_key,
             machine,
-            required_checkpoint=closing_store.read_record().certificate,
+            read_required_checkpoint=lambda: closing_store.read_record().certificate,
         )
         liveness = LivenessMonitor(runtime, manifest, replica)
         connectivity = ConnectivityMonitor(runtime, manifest, replica, machine)
