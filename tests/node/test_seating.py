@@ -11,7 +11,7 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_confirmation_quorum
 from ruvera.errors import InvariantError
 from ruvera.node.coordinator.dealing import trim_set
 from ruvera.node.lobby.messages import Ticket
-from ruvera.node.lobby.seating import SeatingPolicy, WaitingVoter, select_rosters
+from ruvera.node.lobby.seating import SeatingPolicy, WaitingVoter, batch_slow_voters, select_rosters
 from ruvera.node.timing import verify_ascending
 from tests.support.elections import create_test_election
 
@@ -147,3 +147,21 @@ def test_unbalanced_set_loses_its_most_exposed_members(exposure_counts, expected
 def test_misordered_time_constants_are_refused():
     with pytest.raises(InvariantError, match=r"durations_s\[2\] is 2 s, expected over 2 s"):
         verify_ascending(1, 2, 2)
+
+
+@pytest.mark.parametrize(
+    ("slow_count", "response_time_ms", "wait_s", "is_surging", "expected_count"),
+    [
+        (1, 999, 0.0, False, 31),
+        (19, 1000, 4.9, False, 30),
+        (19, 1000, 5.0, False, 49),
+        (20, 1000, 0.0, False, 50),
+        (1, 1499, 0.0, True, 31),
+        (1, 1500, 0.0, True, 30),
+    ],
+)
+def test_slow_voters_wait_until_they_fill_a_roster_or_are_due(
+    slow_count, response_time_ms, wait_s, is_surging, expected_count
+):
+    voters = create_voters(30) + create_voters(slow_count, response_time_ms=response_time_ms)
+    assert len(batch_slow_voters(voters, wait_s, is_surging)) == expected_count

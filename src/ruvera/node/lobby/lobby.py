@@ -19,6 +19,7 @@ from ruvera.node.lobby.seating import (
     SeatingPolicy,
     WaitingVoter,
     batch_slow_voters,
+    list_slow_voters,
     select_rosters,
 )
 from ruvera.node.lobby.tickets import TicketPool
@@ -199,7 +200,7 @@ class Lobby:
         candidates = self._list_candidates(now_s, max_report_count=0)
         candidates = [voter for voter in candidates if not voter.ticket.is_silent]
         if self._placement.traffic.is_heavy():
-            candidates = batch_slow_voters(candidates, now_s)
+            candidates = batch_slow_voters(candidates, now_s, self._placement.is_surging())
         self._start_clusters(candidates, SeatingPolicy(size, reserve_count))
 
     def _seat_everyone(self, now_s: float, excluded: Collection[WaitingVoter] = ()) -> None:
@@ -237,7 +238,7 @@ class Lobby:
         oldest_s = min((voter.arrived_s for voter in voters), default=inf)
         if voters and now_s - oldest_s >= self._placement.get_handover_delay_s():
             return voters
-        return [voter for voter in voters if voter.is_slow]
+        return list_slow_voters(voters, self._placement.is_surging())
 
     def _hand_over_voters(self, voters: list[WaitingVoter], now_s: float) -> None:
         if not voters:

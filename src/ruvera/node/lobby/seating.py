@@ -16,8 +16,10 @@ from ruvera.node.lobby.rule import ROSTER_SIZE, SPARE_COUNT
 from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 
 MAX_ABSENCE_COUNT = 2
-# Well under 0.1% of ordinary devices are slower. See journal/rosters-by-speed.md.
-SLOW_RESPONSE_TIME_S = 1.5
+# Under 0.1% of ordinary devices are slower. See journal/rosters-by-speed.md.
+SLOW_RESPONSE_TIME_S = 1.0
+# In a surge, queued handshakes add to the response times, and the root must not get every ticket.
+SURGE_RESPONSE_TIME_FACTOR = 1.5
 
 
 @dataclass(slots=True, eq=False)
@@ -47,11 +49,6 @@ class WaitingVoter:
         return min(self.joined_s - self.ticket.earlier_wait_ms / 1000, self.first_arrived_s)
 
     @property
-    def is_slow(self) -> bool:
-        """Whether the device states a response time that would delay its clustermates."""
-        return self.ticket.response_time_ms >= 1000 * SLOW_RESPONSE_TIME_S
-
-    @property
     def is_reliable(self) -> bool:
         """Whether the voter counts toward a roster's size."""
         return not self.report_count and self.absence_count < MAX_ABSENCE_COUNT
@@ -76,10 +73,21 @@ class SeatingPolicy:
     max_reported_count: int = 1
 
 
-def batch_slow_voters(voters: list[WaitingVoter], now_s: float) -> list[WaitingVoter]:
-    """Return `voters` without the slow ones until the first is due, so that they share a roster."""
-    is_due = any(voter.is_slow and now_s - voter.arrived_s >= ARRIVAL_SPREAD_S for voter in voters)
-    return voters if is_due else [voter for voter in voters if not voter.is_slow]
+def list_slow_voters(voters: list[WaitingVoter], is_surging: bool) -> list[WaitingVoter]:
+    """Return those of `voters` whose stated response time would delay their clustermates."""
+    limit_ms = 1000 * SLOW_RESPONSE_TIME_S * (SURGE_RESPONSE_TIME_FACTOR if is_surging else 1)
+    return [voter for voter in voters if voter.ticket.response_time_ms >= limit_ms]
+
+
+def batch_slow_voters(
+    voters: list[WaitingVoter], now_s: float, is_surging: bool
+) -> list[WaitingVoter]:
+    """Return `voters` without the slow ones, until these fill a roster or the first is due."""
+    slow_voters = set(list_slow_voters(voters, is_surging))
+    is_due = len(slow_voters) >= ROSTER_SIZE or any(
+        now_s - voter.arrived_s >= ARRIVAL_SPREAD_S for voter in slow_voters
+    )
+    return voters if is_due else [voter for voter in voters if voter not in slow_voters]
 
 
 def select_rosters(
