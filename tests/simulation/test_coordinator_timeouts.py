@@ -16,6 +16,7 @@ from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.serialization import encode
 from tests.simulation.observers import list_entries, record_messages
 from tests.simulation.test_coordinator_rules import BEFORE_CONFIRM, BEFORE_DEAL, wait_for_cluster
@@ -68,6 +69,25 @@ def test_dropout_delays_the_proposal_by_exactly_its_timeout(election, stage_time
     timeout_s = max(map(compute_deal_timeout_s, starts[0][2].tickets))
     delay_s = stage_times_s["Confirming"] - stage_times_s["CollectingDeals"]
     assert delay_s == pytest.approx(timeout_s, abs=0.001)
+
+
+@pytest.mark.parametrize(("is_surging", "expected_delay_s"), [(False, 0.58), (True, 0.73)])
+def test_dropout_delays_the_proposal_less_in_heavy_traffic_without_a_surge(
+    election, stage_times_s, monkeypatch, is_surging, expected_delay_s
+):
+    start_round = Coordinator._start_round
+
+    def start_round_in_heavy_traffic(*arguments):
+        monkeypatch.setattr(TrafficMeter, "is_heavy", lambda _: True)
+        monkeypatch.setattr(Placement, "is_surging", lambda _: is_surging)
+        start_round(*arguments)
+
+    monkeypatch.setattr(Coordinator, "_start_round", start_round_in_heavy_traffic)
+    election.add_devices(1, rtt_ms=200, vanish_at=BEFORE_DEAL)
+    election.add_devices(19, rtt_ms=50)
+    election.wait_until(lambda: "Confirming" in stage_times_s, 15, "proposal")
+    delay_s = stage_times_s["Confirming"] - stage_times_s["CollectingDeals"]
+    assert delay_s == pytest.approx(expected_delay_s, abs=0.01)
 
 
 def test_proposal_follows_the_reservation_at_once(election, stage_times_s):

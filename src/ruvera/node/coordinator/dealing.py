@@ -17,17 +17,20 @@ from ruvera.protocol.frames import ClusterReply, Deal, DissolveRequest
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 
-# Covers one TCP retransmission on a fast link. See journal/deal-grace.md.
+# Both cover one TCP retransmission on a fast link. The shorter one applies while a member who is
+# left out soon has another cluster, and no surge fills the queues. See journal/deal-grace.md.
 BASE_DEAL_TIMEOUT_S = 0.4
+SHORT_BASE_DEAL_TIMEOUT_S = 0.25
 RESPONSE_TIME_FACTOR = 1.5
 
 
-def compute_deal_timeout_s(ticket: Ticket) -> float:
+def compute_deal_timeout_s(ticket: Ticket, is_retry_quick: bool = False) -> float:
     """Return how long after the roster a cluster waits for the deal of `ticket`.
 
     Each member has its own timeout, so a dropout delays a cluster little more than its deal would.
     """
-    timeout_s = BASE_DEAL_TIMEOUT_S + RESPONSE_TIME_FACTOR * ticket.response_time_ms / 1000
+    base_s = SHORT_BASE_DEAL_TIMEOUT_S if is_retry_quick else BASE_DEAL_TIMEOUT_S
+    timeout_s = base_s + RESPONSE_TIME_FACTOR * ticket.response_time_ms / 1000
     return timeout_s * (1 + ticket.join.header.attempt**2)
 
 
@@ -53,6 +56,8 @@ class CollectingDeals(RoundStage):
         self._tickets = {ticket.voter_index: ticket for ticket in message.tickets}
         self._pending_tickets = dict(self._tickets)
         self._is_last = message.is_last
+        placement = cluster_round.placement
+        self._is_retry_quick = placement.traffic.is_heavy() and not placement.is_surging()
         self._quorum = compute_confirmation_quorum(context.manifest, deals.cluster.size)
         self._threshold_age_s = self._last_deal_age_s = 0.0
         self._timer_age_s = inf
@@ -114,7 +119,10 @@ class CollectingDeals(RoundStage):
     def _is_deal_expected(self, age_s: float) -> bool:
         context, tickets = self.round.context, self._pending_tickets.values()
         # A slow threshold of deals means that the servers or the network are slow for all.
-        timeout_s = max(2 * self._threshold_age_s, *map(compute_deal_timeout_s, tickets))
+        timeout_s = max(
+            2 * self._threshold_age_s,
+            *(compute_deal_timeout_s(ticket, self._is_retry_quick) for ticket in tickets),
+        )
         if not self._is_last:
             if age_s < timeout_s < self._timer_age_s:
                 # A tick would be too coarse, since this timeout is on the path of every receipt.
