@@ -17,6 +17,7 @@ from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.traffic import TrafficMeter
+from ruvera.node.timing import DEVICE_TIMEOUT_S
 from ruvera.serialization import encode
 from tests.simulation.observers import list_entries, record_messages
 from tests.simulation.test_coordinator_rules import BEFORE_CONFIRM, BEFORE_DEAL, wait_for_cluster
@@ -88,6 +89,11 @@ def test_dropout_delays_the_proposal_less_in_heavy_traffic_without_a_surge(
     election.wait_until(lambda: "Confirming" in stage_times_s, 15, "proposal")
     delay_s = stage_times_s["Confirming"] - stage_times_s["CollectingDeals"]
     assert delay_s == pytest.approx(expected_delay_s, abs=0.01)
+
+
+def test_stated_attempt_cannot_keep_a_deal_timer_beyond_the_stage(server_count):
+    ticket = Mock(response_time_ms=90, join=Mock(header=Mock(attempt=2**31 - 1)))
+    assert compute_deal_timeout_s(ticket) == DEVICE_TIMEOUT_S
 
 
 def test_proposal_follows_the_reservation_at_once(election, stage_times_s):

@@ -31,7 +31,7 @@ def compute_deal_timeout_s(ticket: Ticket, is_retry_quick: bool = False) -> floa
     """
     base_s = SHORT_BASE_DEAL_TIMEOUT_S if is_retry_quick else BASE_DEAL_TIMEOUT_S
     timeout_s = base_s + RESPONSE_TIME_FACTOR * ticket.response_time_ms / 1000
-    return timeout_s * (1 + ticket.join.header.attempt**2)
+    return min(timeout_s * (1 + ticket.join.header.attempt**2), DEVICE_TIMEOUT_S)
 
 
 def trim_set(exposure_counts: Mapping[int, int]) -> tuple[int, ...] | None:
