@@ -276,3 +276,114 @@ By reading, unless a result is given.
 | An accepted entry that omits a field which the page reads | None of those fields has a default. |
 | A prepared entry, or a single-phase checkpoint, as the page's receipt | The proof is checked against the committed size, and the manifest's version decides the kind. |
 | An export with a checkpoint that lacks the result | It continues until the ledger has a majority's decryption shares. |
+
+## Fourth review
+
+This reviewer, also a model, wrote none of the code. It read `crypto/` except the version 1 proofs, the cluster protocol, key
+generation and decryption, the page's device with its arithmetic and storage, and the lobby, coordinator and gateway. It found no
+wrong count, second total, leaked ballot or wrong outcome. It reproduced six faults that block or lose votes, and fixed three.
+
+| | Fault | Claim | Test that failed before |
+| --- | --- | --- | --- |
+| 1 | A leader counts no ballot, and is never deposed | Delays are bounded | `tests/simulation/test_leader_monitor.py` |
+| 2 | A gateway's ticket spoils every roster that has it | Delays are bounded | `tests/simulation/test_invalid_tickets.py` |
+| 3 | A former root keeps its voters from every roster | Only a gateway can stall a cast | Open, and in the threat model |
+| 4 | One frame without a code aborts a server | P4 | `tests/simulation/test_unknown_voters.py` |
+| 5 | One voter has the reserve seated before the close | Who stays uncounted | Open, and in the threat model |
+| 6 | A gateway turns its voters into invalid dealers | Delays are bounded | Open, and in the threat model |
+
+The figures are single simulated runs with one malicious server of eight, unless stated otherwise. 400 voters cast within 400 s, and
+are counted after 500 s. Without an attack all 400 were saved, with a median of 22 s and at most 56 s.
+
+### 1. Preempted openings
+
+The monitor counted only clusters that reserve a voter, because a voter can invent the others. But a leader sees each `cluster_opened`
+before the ledger does. It first appended an adoption of that cluster, or its own opening without voters. The real opening then
+committed as a duplicate, so no submission was ignored.
+
+| The leader | Saved before | After | Slowest receipt after |
+| --- | --- | --- | --- |
+| Adopts each cluster | 0 | 400 | 195 s |
+| Opens each cluster without voters | 0 | 400 | 168 s |
+
+A leader could also reserve one chosen voter and never request the abort, since other clusters' successes outweighed that failure.
+Three more things now count against it: an opening that follows an adoption, a stalled opening without voters, and any cluster
+that is older than 150 s.
+
+Counting every adoption would let one voter depose an honest leader. A malicious server can still fake preempted openings, and so
+cause a change of leader every 100 s. Voters who make most clusters fail could do that before.
+
+### 2. Invalid tickets
+
+**The design assumed that the gateway has checked the join.** A lobby verified only its signature. With an X25519 key of small order,
+every device refused the roster, so nobody could even dissolve it. The honest lobby and coordinator were suspended, and honest leaders
+deposed. With 20 accomplices, 276 ballots were saved and 101 casts ended as `no_receipt`. Now all 400 are saved.
+
+A ticket's ballot also had no size limit. One of almost 8 MiB made `StartCluster` exceed the peer frame, and raised the slowest receipt
+to 204 s. The simulation has no such limit, so the script added it.
+
+### 3. Invalid rosters
+
+A gateway forwards any server's roster to a waiting device. The device refuses an invalid one and fails over, but keeps its join. So a
+server that saw the join ID as the root can repeat the frame at every gateway.
+
+| The root, in its turns | Saved | `no_receipt` | Slowest receipt |
+| --- | --- | --- | --- |
+| Drops the tickets | 400 | 0 | 66 s |
+| Also sends invalid rosters for them | 382 | 6 | 271 s |
+
+A device that has not dealt could answer an invalid roster with a new join. That is not built.
+
+### 4. Unknown voters
+
+49ba206 moved the reservations from a dictionary to an array. A gateway looks them up for any `Open` or refused `Hello`, so an index
+beyond the roll raised `IndexError`, which aborts the process. No release had this. A fuzzer of voters' frames found it minutes later.
+
+### 5. The reserve
+
+Line 5 of the lobby trusts a device's stated wait. With five honest servers, one voter claimed 262 s, 30 s before the close. The reserve was
+seated, and the last nine voters stayed uncounted; without the lie all nine were saved. Near the close, line 5 could use only
+the waits that servers measured. By reading, twelve accomplices could still form the reserve themselves, and vanish.
+
+### 6. Unsigned shares and proofs
+
+A deal's signature covers the commitments but not the encrypted shares, and a join's covers the ballot but not its proofs. A gateway
+can corrupt either. The cluster then dissolves and reports the honest voter, who joins again on the same gateway. This needs no accomplice.
+
+| One gateway of five corrupts | Saved | Median | Aborts |
+| --- | --- | --- | --- |
+| The shares | 283 | 108 s | 827 |
+| The proofs | 266 | 75 s | 911 |
+
+Honest leaders were deposed, and a suspension does not stop a gateway. If signatures covered both, those voters would only be absent.
+That changes the formats and both devices, and is not built.
+
+### Tried without success
+
+| Attempt | Result |
+| --- | --- |
+| Ballots of 2, -1, two ones, two halves or values that cancel, also with a zero blinding; all-zero proofs | Refused. |
+| A seal whose ephemeral point is the identity | Refused. |
+| A copied dealing, a cancelled constant, a copied or scaled ephemeral key | Refused. |
+| A dealing that cancels the other dealers' higher coefficients | Accepted, but all seven receivers have a complaint. By reading, the dealers can then cause at most `majority - 1` confirmations. |
+| A dealing whose ephemeral key is the identity | Accepted. It reveals only that dealer's polynomial, and complaints still verify. |
+| A complaint about an honest dealer; a shifted, swapped or identity decryption share | Refused. |
+| 30 malicious voters with zero blindings and polynomials, copied keys, extreme fields and mutated replies | 200 elections with 2, 3 or 8 options had the exact count and valid evidence, also where the total's ephemeral point was the identity. One more found fault 4. |
+| 14,280 mutated server frames, given to both devices | 14,227 equal reactions. The page refused 52 more as malformed. It accepted one `Welcome` that Python refused, without an outcome; we did not trace it. |
+| Share errors that cancel across slots | By reading: the challenge hashes the encrypted shares, whose keys the roster fixes. |
+| Releases that change the subtotal | By reading: each proves one opening for both halves, and their sum must match the ballots' commitments. |
+| A second preimage in the roll | By reading: about 2^106 hashes for any of its nodes, against 2^96 for a code. |
+| Reuse of the page's mask, coefficients or nonces | By reading: each is drawn from `crypto.getRandomValues`, and removed from its pool before use. |
+
+### Suspected, by reading
+
+- A leader can take and dissolve only the clusters of a chosen voter, while most others succeed. Rotating the leader would bound that.
+- In a surge, a coordinator defers its opening, so a malicious gateway's adoption may overtake it. No score covers that.
+- 10,000 accomplices' silent tickets fill the root's pool.
+- The page stores its state under the voter's key, so a replaced code resets the exposure count. The Python client keeps it.
+- A voter's `attempt` could set a timer of 100 years, which retained the cluster's shares. 439d50c caps it.
+
+### Not covered
+
+Consensus, recovery, the audit, the officer's commands, the HTTP API, TLS and the page's interface. The page's code ran in Node.js,
+not in a browser. No timing side channel was measured, and no attack ran with more than eight servers.
