@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from ruvera.consensus import follower
 from ruvera.consensus.authentication import compute_content_digest
 from ruvera.consensus.endorsement import ENDORSEMENT_TIMEOUT_S
-from ruvera.consensus.messages import Append, Endorsement, EndorsementRequest
-from ruvera.election.checkpoint import ServerSignature, pack_signatures
+from ruvera.consensus.messages import Append, Endorsement, EndorsementRequest, SignaturePreview
+from ruvera.crypto.signing import VerifyingKey
+from ruvera.election.checkpoint import ServerSignature, pack_signatures, unpack_signatures
 from tests.consensus.test_false_messages import build_round
 from tests.support.replicas import INADMISSIBLE_PREFIX, start_cluster
 
@@ -86,6 +87,34 @@ def test_endorser_signs_only_valid_content_for_its_leader(cluster, fault):
     replies = cluster.record_messages(Endorsement)
     cluster.deliver_message(other if fault == "sender" else leader, endorser, request)
     assert len(replies) == (fault is None)
+
+
+def test_endorsers_verify_most_signatures_before_the_certificate_exists(cluster, monkeypatch):
+    previews = cluster.record_messages(SignaturePreview)
+    requests = cluster.record_messages(EndorsementRequest)
+    cluster.commit_payloads()
+    (leader, endorser, preview), (_, _, request) = previews[-1], requests[-1]
+    assert [item[1] for item in previews[-8:]] == [item[1] for item in requests[-8:]]
+    cluster.deliver_message(leader, endorser, preview)
+    signatures = []
+    monkeypatch.setattr(VerifyingKey, "verify", lambda *arguments: signatures.append(arguments))
+    cluster.deliver_message(leader, endorser, request)
+    assert 0 < len(signatures) <= 0.2 * cluster.manifest.quorum
+
+
+@pytest.mark.parametrize("fault", ["other_statement", "invalid_signature"])
+def test_preview_vouches_only_for_valid_signatures_on_its_statement(cluster, fault):
+    leader, endorser = cluster.find_leader(), cluster.list_followers()[0]
+    previewed = cluster.get_replica(leader).checkpoint
+    certificate = replace(previewed, next_size=1000)
+    if fault == "invalid_signature":
+        first, *others = unpack_signatures(previewed.signatures)
+        signatures = pack_signatures([replace(first, signature=others[0].signature), *others])
+        previewed = certificate = replace(previewed, signatures=signatures)
+    replies = cluster.record_messages(Endorsement)
+    cluster.deliver_message(leader, endorser, SignaturePreview(previewed))
+    cluster.deliver_message(leader, endorser, EndorsementRequest(certificate, ()))
+    assert replies == []
 
 
 def test_leader_appends_no_inadmissible_entry(cluster):

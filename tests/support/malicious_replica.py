@@ -245,6 +245,7 @@ class MaliciousRuntime:
             proof = log.tree.prove_slice(index, index + 1, checkpoint.size)
             self._record_message(messages.CommitProofRequest(checkpoint.size))
             self._record_message(messages.EndorsementRequest(checkpoint, (b"inadmissible",)))
+            self._record_message(messages.SignaturePreview(checkpoint))
             self._record_message(messages.Endorsement(checkpoint.root, bytes(64)))
             self._record_message(
                 messages.CommitProof(checkpoint, index, log.tree.get_leaf(index), proof)

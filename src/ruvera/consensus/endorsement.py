@@ -9,11 +9,12 @@ from collections.abc import Callable, Sequence
 
 from ruvera.consensus.authentication import compute_content_digest
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import Append, Endorsement, EndorsementRequest
+from ruvera.consensus.messages import Append, Endorsement, EndorsementRequest, SignaturePreview
 from ruvera.consensus.payloads import verify_round_size
 from ruvera.election.checkpoint import (
     Checkpoint,
     ServerSignature,
+    compute_checkpoint_digest,
     pack_signatures,
     unpack_signatures,
     verify_checkpoint,
@@ -28,6 +29,8 @@ ENDORSEMENT_TIMEOUT_S = 0.15
 # A large batch shows a load under which endorsers lag, and which 200 verifications would worsen.
 ENDORSEMENT_TIMEOUT_PER_ENTRY_S = 0.005
 MAX_ENDORSEMENT_TIMEOUT_S = 0.75
+# Endorsers get this share of a quorum's signatures early, while the farthest are under way.
+PREVIEW_SHARE = 0.8
 
 
 def uses_endorsers(manifest: Manifest) -> bool:
@@ -46,17 +49,36 @@ def is_endorsed(manifest: Manifest, append: Append, content_digest: bytes) -> bo
     return True
 
 
-def endorse_content(context: ReplicaContext, sender: int, request: EndorsementRequest) -> None:
-    """Answer the leader's `request`, or raise VerificationError."""
-    if sender != context.term_owner:
-        return
-    verify_round_size(request.payloads)
-    if request.certificate is not None:
-        verify_checkpoint(context.manifest, request.certificate)
-    if not all(map(context.machine.is_admissible, request.payloads)):
-        raise VerificationError(f"server {sender} asks to endorse an inadmissible entry")
-    digest = compute_content_digest(context.manifest, request.certificate, request.payloads)
-    context.runtime.send(sender, Endorsement(digest, context.signing_key.sign(digest)))
+class Endorser:
+    """The endorser's side. It keeps the verified signatures of the leader's last preview."""
+
+    def __init__(self, context: ReplicaContext) -> None:
+        self._context = context
+        self._verified_signatures: dict[bytes, set[ServerSignature]] = {}
+
+    def handle_preview(self, sender: int, preview: SignaturePreview) -> None:
+        """Verify the signatures of `preview`, or raise VerificationError."""
+        if sender == self._context.term_owner:
+            manifest = self._context.manifest
+            digest = compute_checkpoint_digest(manifest.digest, preview.certificate)
+            signatures = unpack_signatures(preview.certificate.signatures)
+            verify_server_signatures(manifest, digest, signatures, required_count=0)
+            self._verified_signatures = {digest: set(signatures)}
+
+    def handle_request(self, sender: int, request: EndorsementRequest) -> None:
+        """Answer the leader's `request`, or raise VerificationError."""
+        context, certificate = self._context, request.certificate
+        if sender != context.term_owner:
+            return
+        verify_round_size(request.payloads)
+        if certificate is not None:
+            digest = compute_checkpoint_digest(context.manifest.digest, certificate)
+            verified = self._verified_signatures.get(digest, ())
+            verify_checkpoint(context.manifest, certificate, verified)
+        if not all(map(context.machine.is_admissible, request.payloads)):
+            raise VerificationError(f"server {sender} asks to endorse an inadmissible entry")
+        digest = compute_content_digest(context.manifest, certificate, request.payloads)
+        context.runtime.send(sender, Endorsement(digest, context.signing_key.sign(digest)))
 
 
 class EndorsementCollector:
@@ -67,6 +89,12 @@ class EndorsementCollector:
         self._digest = b""
         self._signatures: dict[int, bytes] = {}
         self._on_finished: Callable[[bytes | None], None] | None = None
+        self._previewed_endorsers: Sequence[int] = ()
+
+    def send_preview(self, certificate: Checkpoint, endorsers: Sequence[int]) -> None:
+        """Send `endorsers` the incomplete `certificate`, and ask the same ones next."""
+        self._previewed_endorsers = endorsers
+        self._context.runtime.broadcast(endorsers, SignaturePreview(certificate))
 
     def request_endorsements(
         self,
@@ -77,6 +105,7 @@ class EndorsementCollector:
     ) -> None:
         """Call `on_finished` with f packed endorsements, or with None. It may be at once."""
         runtime, manifest = self._context.runtime, self._context.manifest
+        endorsers, self._previewed_endorsers = self._previewed_endorsers or endorsers, ()
         if not uses_endorsers(manifest) or len(endorsers) < manifest.fault_limit:
             on_finished(None)
         elif manifest.fault_limit == 0:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.campaign import Mandate
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.endorsement import EndorsementCollector
+from ruvera.consensus.endorsement import PREVIEW_SHARE, EndorsementCollector, uses_endorsers
 from ruvera.consensus.liveness import QUORUM_TIMEOUT_S, FailureDetector
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import Acknowledgement, Append, LogRecord, RejoinRequest, View
@@ -58,6 +58,12 @@ class _PendingRound:
     digest: bytes
     sent_at_s: float
     signatures: dict[int, bytes] = field(default_factory=dict)
+    is_previewed: bool = False
+
+    def build_certificate(self) -> Checkpoint:
+        """Return the statement with the signatures so far."""
+        items = (ServerSignature(*pair) for pair in self.signatures.items())
+        return replace(self.statement, signatures=pack_signatures(items))
 
 
 class Leader:
@@ -168,6 +174,15 @@ class Leader:
                 pending = self._rounds.get(item.round_number)
                 if pending is not None and item.signature and item.server not in pending.signatures:
                     self._add_signature(pending, item, item.signature)
+        if (pending := self._rounds.get(self._round_number)) and not pending.is_previewed:
+            self._preview_signatures(pending)
+
+    def _preview_signatures(self, pending: _PendingRound) -> None:
+        manifest = self._context.manifest
+        if uses_endorsers(manifest) and len(pending.signatures) >= PREVIEW_SHARE * manifest.quorum:
+            pending.is_previewed = True
+            endorsers = self._detector.list_endorsers(self._silent_servers)
+            self.endorsements.send_preview(pending.build_certificate(), endorsers)
 
     def _is_eligible(self, item: Acknowledgement) -> bool:
         log = self._context.log
@@ -203,8 +218,7 @@ class Leader:
 
     def _certify_round(self, round_number: int, pending: _PendingRound) -> None:
         context, log = self._context, self._context.log
-        signatures = pack_signatures(ServerSignature(*pair) for pair in pending.signatures.items())
-        self._certificate = certificate = replace(pending.statement, signatures=signatures)
+        self._certificate = certificate = pending.build_certificate()
         self._rounds = {key: item for key, item in self._rounds.items() if key > round_number}
         now_s = context.clock.get_time_s()
         self._round_duration_s = now_s - pending.sent_at_s

@@ -175,6 +175,12 @@ class Append(Record, frozen=True, tag="ledger.append"):
         return self.previous_size + len(self.payloads)
 
 
+class SignaturePreview(Record, frozen=True, tag="ledger.preview"):
+    """The signatures that the leader has so far, for an endorser to verify while it waits."""
+
+    certificate: Checkpoint
+
+
 class EndorsementRequest(Record, frozen=True, tag="ledger.endorse"):
     """Asks the receiver to check the signatures in the leader's next round."""
 

@@ -9,7 +9,7 @@ from ruvera.consensus.catch_up import CatchUp
 from ruvera.consensus.clock import TICK_INTERVAL_S
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.disk_monitor import SLOW_WRITE_S
-from ruvera.consensus.endorsement import endorse_content
+from ruvera.consensus.endorsement import Endorser
 from ruvera.consensus.follower import Follower
 from ruvera.consensus.forks import ForkDetector, handle_proof_request
 from ruvera.consensus.leader import Leader
@@ -30,6 +30,7 @@ from ruvera.consensus.messages import (
     PreVoteRequest,
     RejoinRequest,
     RelayRequest,
+    SignaturePreview,
     Submit,
     TermEcho,
     ViewRequest,
@@ -90,6 +91,7 @@ class Replica:
         self._catch_up = CatchUp(context, self._follower)
         self._view_change = ViewChange(context, self._become_leader)
         self._barrier = ReadBarrier(context)
+        endorser = Endorser(context)
         self._fork_detector = ForkDetector(context)
         context.term_listeners += [
             self._step_down,
@@ -107,7 +109,8 @@ class Replica:
         self._subscribe(ViewRequest, self._handle_view_request)
         self._subscribe(RejoinRequest, self._handle_rejoin_request)
         self._subscribe(Append, self._handle_append)
-        self._subscribe(EndorsementRequest, partial(endorse_content, context))
+        self._subscribe(SignaturePreview, endorser.handle_preview)
+        self._subscribe(EndorsementRequest, endorser.handle_request)
         self._subscribe(Endorsement, self._handle_endorsement)
         self._subscribe(RelayRequest, self._handle_relay_request)
         self._subscribe(AcknowledgementBatch, self._handle_acknowledgements)

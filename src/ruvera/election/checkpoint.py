@@ -1,7 +1,7 @@
 """Servers' signatures, and the certificate with which a quorum commits a ledger prefix."""
 
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from enum import IntEnum
 from functools import lru_cache
 
@@ -86,9 +86,16 @@ def verify_server_signature(
 
 
 def verify_server_signatures(
-    manifest: Manifest, digest: bytes, signatures: Sequence[ServerSignature], required_count: int
+    manifest: Manifest,
+    digest: bytes,
+    signatures: Sequence[ServerSignature],
+    required_count: int,
+    verified: Container[ServerSignature] = (),
 ) -> None:
-    """Require at least `required_count` signatures on `digest`, all valid and distinct."""
+    """Require at least `required_count` signatures on `digest`, all valid and distinct.
+
+    The caller has already checked those in `verified`.
+    """
     if len(signatures) < required_count:
         raise VerificationError(
             f"{len(signatures)} server signatures are fewer than the required {required_count}"
@@ -96,7 +103,8 @@ def verify_server_signatures(
     if len({item.server_index for item in signatures}) != len(signatures):
         raise VerificationError("server signatures contain a duplicate server index")
     for item in signatures:
-        verify_server_signature(manifest, item.server_index, digest, item.signature)
+        if item not in verified:
+            verify_server_signature(manifest, item.server_index, digest, item.signature)
 
 
 def count_required_signers(manifest: Manifest, kind: QuorumKind | None) -> int:
@@ -121,8 +129,10 @@ def compute_checkpoint_digest(manifest_digest: bytes, checkpoint: Checkpoint) ->
     return hash_fields("certificate", *fields, *next_fields)
 
 
-def verify_checkpoint(manifest: Manifest, checkpoint: Checkpoint) -> None:
-    """Require that a quorum of its kind signed `checkpoint`."""
+def verify_checkpoint(
+    manifest: Manifest, checkpoint: Checkpoint, verified: Container[ServerSignature] = ()
+) -> None:
+    """Require that a quorum of its kind signed `checkpoint`. `verified` needs no second check."""
     if checkpoint.kind is None and not manifest.allows_single_phase:
         raise VerificationError(
             f"a manifest of version {manifest.version} accepts no checkpoint without a kind"
@@ -132,7 +142,7 @@ def verify_checkpoint(manifest: Manifest, checkpoint: Checkpoint) -> None:
     digest = compute_checkpoint_digest(manifest.digest, checkpoint)
     signatures = unpack_signatures(checkpoint.signatures)
     required_count = count_required_signers(manifest, checkpoint.kind)
-    verify_server_signatures(manifest, digest, signatures, required_count)
+    verify_server_signatures(manifest, digest, signatures, required_count, verified)
 
 
 def is_valid_checkpoint(manifest: Manifest, checkpoint: Checkpoint) -> bool:
