@@ -256,6 +256,18 @@ With 200 replicas, the two attacks of the test now leave 94% and 98% of the serv
 and then withheld rounds, caused six changes of term in 120 s, though all 120 voters got receipts. The cause is that a relay can keep
 its role. Rotating it changes the fan-out, and needs measurements under load.
 
+**Fixed later.** Each round now draws its relays among the `f + 1` latest to acknowledge. With 60 replicas and one such relay in each
+region, 100 commits in virtual time took this mean and maximum, in seconds. We stopped waiting for a commit at 8 s.
+
+| Relays | Before | After |
+| --- | --- | --- |
+| Honest | 0.16, 0.17 | 0.16, 0.17 |
+| Delay by up to 2.7 s | 5.13, 5.56 | 0.18, 0.38 |
+| Repeat acknowledgements | 0.88, 8, and a new leader | 0.22, 0.52 |
+| Drop rounds | 0.83, 8, and a new leader | 0.20, 0.40 |
+
+Our first version also drew silent servers, and then stalled for over 1.5 s when only a quorum survived.
+
 ### 4. Dropped receipts
 
 After a recovery from backups, the ledger had no ballot. A new device was sent the voter's earlier receipt, and reported "An earlier

@@ -129,6 +129,18 @@ def test_follower_fetches_only_the_entries_of_a_lost_round(is_lost):
     assert fetched_payloads == (withheld_payloads if is_lost else [])
 
 
+def test_congestion_of_a_lost_leader_ends_with_its_term():
+    cluster = start_cluster(8)
+    leader, followers = cluster.find_leader(), cluster.list_followers()
+    replicas = [cluster.get_replica(index) for index in followers]
+    submit_payloads(cluster, leader, CONGESTED_BATCH_ENTRY_COUNT)
+    cluster.world.run_until(lambda: all(item.is_leader_congested for item in replicas), 1, 0.001)
+    cluster.crash_servers([leader])
+    cluster.world.run_for(5)
+    assert cluster.find_leader() in followers
+    assert not any(item.is_leader_congested for item in replicas)
+
+
 def test_large_batch_marks_the_leader_as_congested_until_it_commits():
     cluster = start_cluster(8)
     follower = cluster.get_replica(cluster.list_followers()[0])

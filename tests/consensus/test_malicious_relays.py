@@ -8,9 +8,10 @@ from ruvera.runtime import call_periodically
 from tests.support.replicas import start_cluster
 
 SAMPLE_INTERVAL_S = 0.5
+USUAL_COMMIT_S = 0.16
 
 
-def delay_rounds(runtime, context, relay):
+def delay_rounds(runtime, context, relay, max_delay_s=1.1 * MAX_LAG_S):
     """Raise the delay so gradually that the group's acknowledgements never pause."""
     forward_request, delay_s, previous_s = relay.forward_request, 0.0, 0.0
 
@@ -18,7 +19,7 @@ def delay_rounds(runtime, context, relay):
         nonlocal delay_s, previous_s
         interval_s, previous_s = runtime.get_monotonic_s() - previous_s, runtime.get_monotonic_s()
         is_still_relay = interval_s < SILENCE_TIMEOUT_S
-        delay_s = min(delay_s + 0.8 * interval_s, 1.1 * MAX_LAG_S) if is_still_relay else 0.1
+        delay_s = min(delay_s + 0.8 * interval_s, max_delay_s) if is_still_relay else 0.1
         runtime.call_later(delay_s, lambda: forward_request(request))
 
     relay.forward_request = forward_late
@@ -43,17 +44,45 @@ def acknowledge_directly(context):
     context.acknowledge_append = lambda _, append: acknowledge_append(context.term_owner, append)
 
 
-@pytest.mark.parametrize("start_attack", [delay_rounds, replay_acknowledgements])
-def test_one_malicious_relay_in_each_region_leaves_the_honest_servers_live(start_attack):
-    cluster = start_cluster(25)
+def delay_rounds_steadily(runtime, context, relay):
+    """Like `delay_rounds`, but stay below the lag at which the leader bypasses the relay."""
+    delay_rounds(runtime, context, relay, max_delay_s=0.9 * MAX_LAG_S)
+
+
+def drop_rounds(runtime, context, relay):
+    relay.forward_request = lambda request: None
+
+
+def start_cluster_with_malicious_relays(server_count, seed, start_attack):
+    """Return a cluster in which one follower of each region runs `start_attack`."""
+    cluster = start_cluster(server_count, seed)
     regions = {cluster.manifest.servers[index].region: index for index in cluster.list_followers()}
     for index in regions.values():
         context = cluster.get_context(index)
         acknowledge_directly(context)
         start_attack(context.runtime, context, cluster.get_replica(index)._relay)
+    return cluster
+
+
+@pytest.mark.parametrize("start_attack", [delay_rounds, replay_acknowledgements])
+def test_one_malicious_relay_in_each_region_leaves_the_honest_servers_live(start_attack):
+    cluster = start_cluster_with_malicious_relays(25, 0, start_attack)
     replicas, live_counts = cluster.list_replicas(), []
     for _ in range(80):
         replicas[0].submit(cluster.create_payload())
         cluster.world.run_for(SAMPLE_INTERVAL_S)
         live_counts.append(sum(replica.is_live for replica in replicas))
     assert sum(live_counts) >= 0.9 * len(replicas) * len(live_counts)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    "start_attack", [delay_rounds_steadily, replay_acknowledgements, drop_rounds]
+)
+def test_malicious_relays_delay_few_rounds_and_depose_no_leader(start_attack, seed):
+    cluster = start_cluster_with_malicious_relays(60, seed, start_attack)
+    term, start_s = cluster.get_replica(0).term, cluster.world.now_s
+    for _ in range(100):
+        cluster.commit_payloads(timeout_s=1)
+    assert cluster.world.now_s - start_s < 100 * 2 * USUAL_COMMIT_S
+    assert cluster.get_replica(0).term == term

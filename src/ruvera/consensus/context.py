@@ -223,7 +223,7 @@ class ReplicaContext:
             self._metadata = metadata
             self.store.write_metadata(metadata)
         if safety.term != self.term:
-            self.term, self.has_leader = safety.term, False
+            self.term, self.has_leader, self.batch_entry_count = safety.term, False, 0
             self.matched_size = self.log.committed_size
             for listener in self.term_listeners:
                 listener()

@@ -1,6 +1,7 @@
 """Fan-out through rotating relays (PigPaxos): the leader's side and the relay's side."""
 
 from collections.abc import Collection, Sequence
+from itertools import chain
 
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import (
@@ -56,31 +57,44 @@ class FanOut:
     def send_message(
         self, message: Append, last_round_s: Sequence[float], silent: Collection[int]
     ) -> None:
-        """Send `message`, by way of servers that acknowledged their group's latest round.
+        """Send `message`, by way of servers that acknowledged a recent round.
 
         A group that has failed gets only probes. After a pause, it would otherwise relay and
         acknowledge every queued round.
         """
-        rng = self._runtime.rng
         failed = self.list_failed_servers(silent)
-        silent = {*silent, *message.passive_servers}
+        unawaited = {*silent, *message.passive_servers}
         for region in self._groups_by_region:
-            groups = []
-            for servers in region:
-                if failed.issuperset(servers):
-                    continue
-                latest_s = max([last_round_s[server] for server in servers])
-                relay = rng.choice(
-                    [server for server in servers if last_round_s[server] == latest_s]
+            working_groups = [servers for servers in region if not failed.issuperset(servers)]
+            if not working_groups:
+                continue
+            first_relay = self._draw_relay([*chain(*working_groups)], last_round_s, silent)
+            groups = [
+                RelayGroup(
+                    first_relay
+                    if first_relay in servers
+                    else self._draw_relay(servers, last_round_s, silent),
+                    servers,
+                    sum([server not in unawaited for server in servers]),
                 )
-                reply_count = sum([server not in silent for server in servers])
-                groups.append(RelayGroup(relay, servers, reply_count))
-            if groups:
-                groups.sort(key=lambda group: (-last_round_s[group.relay], rng.random()))
-                request = RelayRequest(groups[0], tuple(groups[1:]), message)
-                self._runtime.send(groups[0].relay, request)
+                for servers in working_groups
+            ]
+            groups.sort(key=lambda group: group.relay != first_relay)
+            self._runtime.send(first_relay, RelayRequest(groups[0], tuple(groups[1:]), message))
         if self._direct_followers:
             self._runtime.broadcast(self._direct_followers, message)
+
+    def _draw_relay(
+        self, servers: Sequence[int], last_round_s: Sequence[float], silent: Collection[int]
+    ) -> int:
+        """Return a random one of `servers` among those with the f + 1 latest acknowledgements.
+
+        With the latest alone, a relay would keep its role by delaying the others.
+        """
+        servers = [server for server in servers if server not in silent] or servers
+        times_s = sorted([last_round_s[server] for server in servers], reverse=True)
+        oldest_s = times_s[min(self._context.manifest.fault_limit, len(servers) // 2)]
+        return self._runtime.rng.choice([i for i in servers if last_round_s[i] >= oldest_s])
 
     def send_probe(self, heartbeat: Append, silent: Collection[int]) -> None:
         """Send `heartbeat` directly to the `silent` servers that their relays may not reach."""
