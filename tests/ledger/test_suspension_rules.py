@@ -139,6 +139,6 @@ def test_subtotals_raise_absence_counts_only_within_that_budget():
     ledger = create_ledger()
     for first_voter in range(0, 50, 10):
         voters = range(first_voter, first_voter + 10)
-        cluster_id = ledger.open_cluster([*voters, *range(290, 300)])
+        cluster_id = ledger.open_cluster([*voters, *(200 + voter for voter in voters)])
         assert ledger.append_entry(ledger.create_subtotal_entry(cluster_id, voters)).is_accepted
-    assert ledger.state.get_absence_count(299) == 4
+    assert list(map(ledger.state.get_absence_count, range(200, 250))) == 40 * [1] + 10 * [0]

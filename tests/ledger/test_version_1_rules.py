@@ -64,7 +64,7 @@ def test_subtotal_needs_ten_unexposed_voters_and_three_attesters(ledger):
 def test_aborts_have_no_exposure_budget(ledger):
     for first_voter in range(0, 400, 50):
         assert ledger.abort_voters(range(first_voter, first_voter + 50)).is_accepted
-    assert ledger.state.legacy.exposures.counts[399] == 1
+    assert ledger.state.exposures.counts[399] == 1
 
 
 def test_close_needs_a_majority_and_ends_open_clusters(ledger):

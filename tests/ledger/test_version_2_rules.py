@@ -45,7 +45,7 @@ def roster_entry(cluster):
 
 
 def list_exposure_counts(ledger, voters):
-    return [ledger.state.legacy.exposures.counts[voter] for voter in voters]
+    return [ledger.state.exposures.counts[voter] for voter in voters]
 
 
 def test_new_election_accepts_version_2_only_for_the_entries_of_consensus():

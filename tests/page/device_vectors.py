@@ -128,6 +128,7 @@ def record_lobby(recorder: Recorder) -> None:
     cluster = recorder.start_cluster()
     recorder.add_valid("heartbeat", frames.Waiting(5000, False))
     recorder.add_valid("heartbeat that requires a reply", frames.Waiting(1500, True))
+    recorder.add_valid("presence request", frames.PresenceRequest(bytes(range(32))))
     recorder.add_valid("overload", frames.RetryAfter(750))
     recorder.add_valid("redirect to an unknown server", frames.RetryAfter(750, 3))
     recorder.add_valid("queued", frames.Waiting(5000, False, frames.WaitReason.QUEUED))

@@ -1,18 +1,33 @@
-"""A malicious server replays a voter's abandoned joins, to the lobbies and to the gateways."""
+"""A malicious server replays a voter's abandoned joins, or reserves the voter without one."""
+
+from itertools import cycle
 
 import pytest
 from msgspec.structs import replace
 
-from ruvera.node.lobby.messages import SubmitTickets, Ticket, WithdrawTicket
-from ruvera.node.lobby.tickets import MAX_PENALTY_S
+from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
+from ruvera.errors import VerificationError
+from ruvera.node.lobby.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.tickets import MAX_PENALTY_S, is_ticket_current, verify_ticket
+from ruvera.node.submission import sign_entry
 from ruvera.protocol.device import CAST_TIMEOUT_S
 from ruvera.protocol.digests import compute_join_id
-from ruvera.protocol.frames import Present, RetryAfter, Waiting
+from ruvera.protocol.frames import (
+    PresenceProof,
+    PresenceRequest,
+    Present,
+    Refused,
+    RetryAfter,
+    Waiting,
+)
 from ruvera.runtime import call_periodically
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.gateways import RawDevice
 from tests.simulation.malicious_election import MaliciousElection
+from tests.support.ledgers import add_signature, create_dissolve_proof
 
 VOTER = MALICIOUS_SERVER = 0
 
@@ -101,14 +116,94 @@ def test_hello_without_this_gateways_signature_does_not_end_the_voters_connectio
     assert not any(isinstance(frame, RetryAfter) for frame in voter_frames)
 
 
-@pytest.mark.parametrize(("signed_gateway", "is_admitted"), [(1, True), (0, False)])
-def test_hello_of_a_voter_with_an_absence_must_be_signed_for_its_gateway(
-    election, signed_gateway, is_admitted
-):
-    election.world.hosts[1].program.context.state._absences.counts[VOTER] = 1
-    received_frames = send_hello(election, 1, election.create_hello(VOTER, gateway=signed_gateway))
+def verify_voter_is_counted_in_traffic(election):
+    """Let the voter cast once, 30 s into a traffic of three voters a second."""
+    for index in range(1, 1000):
+        election.add_devices(1, voter_index=index, arrival_s=election.world.now_s + index / 3)
+    election.world.run_for(30)
+    wait_for_receipts(election, election.add_devices(1, voter_index=VOTER, region=2), timeout_s=60)
+
+
+def test_coordinator_cannot_keep_reserving_a_voter(election, monkeypatch):
+    def sign_with_voter(context, entry):
+        if context.runtime.server_index == MALICIOUS_SERVER and VOTER not in entry.voter_indexes:
+            entry = replace(entry, voter_indexes=(*entry.voter_indexes, VOTER))
+        return sign_entry(context, entry)
+
+    def prefer_malicious_server(placement, *arguments):
+        coordinator = select_coordinator(placement, *arguments)
+        return MALICIOUS_SERVER if next(turns) else coordinator
+
+    select_coordinator, turns = Placement.select_coordinator, cycle([True, True, False])
+    monkeypatch.setattr("ruvera.node.coordinator.dealing.sign_entry", sign_with_voter)
+    monkeypatch.setattr(Placement, "select_coordinator", prefer_malicious_server)
+    verify_voter_is_counted_in_traffic(election)
+
+
+def test_lobby_cannot_keep_adding_an_old_join_to_its_rosters(election, monkeypatch):
+    def add_replay(nonce, tickets, *arguments):
+        is_seated = any(item.voter_index == VOTER for item in tickets)
+        return StartCluster(nonce, tickets if is_seated else (*tickets, replay), *arguments)
+
+    replay = create_ticket(election)
+    monkeypatch.setattr("ruvera.node.lobby.lobby.StartCluster", add_replay)
+    verify_voter_is_counted_in_traffic(election)
+
+
+def fail_reservation(election):
+    """Commit a dissolved cluster that reserves the voter, and return the voter's challenge."""
+    cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
+    opening = ClusterOpened(cluster_id, MALICIOUS_SERVER, (VOTER,), ())
+    for entry in (
+        add_signature(election.configuration, opening, MALICIOUS_SERVER),
+        ClusterAborted(cluster_id, proof, (), ()),
+    ):
+        election.list_honest_nodes()[0].context.replica.submit(encode_entry(entry))
+        election.world.run_for(1)
+    return election.get_state().failed_reservations.get_challenge(VOTER)
+
+
+def test_presence_proof_holds_for_one_gateway_and_one_reservation(election):
+    assert fail_reservation(election) is None
+    challenge = fail_reservation(election)
+    election.add_devices(1, region=2)
+    election.world.run_for(2)
+    pool = get_root_pool(election)
+    ticket = pool.voters.pop(VOTER).ticket
+    assert ticket.presence.challenge == challenge
+    with pytest.raises(VerificationError):
+        verify_ticket(pool._context, replace(ticket, gateway=MALICIOUS_SERVER))
+    state = election.get_state().create_copy()
+    assert is_ticket_current(state, ticket)
+    state.failed_reservations.add_failures(ClusterOpened(bytes(32), 1, (), ()), [VOTER], 1)
+    assert not is_ticket_current(state, ticket)
+
+
+def test_gateway_sends_no_ticket_without_a_valid_presence_proof(election):
+    *_, challenge = [fail_reservation(election) for _ in range(2)]
+    device = RawDevice(election, 1, election.create_hello(VOTER))
+    election.world.run_for(5)
+    assert device.received.count(PresenceRequest(challenge)) == 1
+    device.send_frame(PresenceProof(challenge, bytes(64)))
     election.world.run_for(1)
-    assert any(isinstance(frame, RetryAfter) for frame in received_frames) != is_admitted
+    assert isinstance(device.received[-1], Refused) and not get_root_pool(election).voters
+
+
+def test_lobby_ignores_a_replay_after_two_failed_reservations(election):
+    for expected_voters in ({VOTER}, set()):
+        fail_reservation(election)
+        pool = get_root_pool(election)
+        pool.add_ticket(MALICIOUS_SERVER, create_ticket(election), 0)
+        assert pool.voters.keys() == expected_voters
+
+
+def test_lobby_avoids_a_coordinator_that_cannot_reserve_a_member(election):
+    for _ in range(2):
+        fail_reservation(election)
+    # Of the two servers in this region, only the barred one is left.
+    election.crash_server(4)
+    election.world.run_for(30)
+    wait_for_receipts(election, election.add_devices(12, region=0, rtt_ms=70), timeout_s=15)
 
 
 def test_refreshed_tickets_of_two_gateways_are_selected_at_random(election):

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.timing import QUIET_PERIOD_S
+from ruvera.node.lobby.seating import WaitingVoter
 from tests.simulation import misbehaviors
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
@@ -32,8 +32,37 @@ def test_second_devices_are_counted_once_after_their_first_clusters_stalled():
         election.silence_devices(devices)
         election.wait_until(lambda: not election.get_state().open_clusters, 200, "aborts")
         voters = frozenset().union(*list_summed_sets(election))
-        wait_for_receipts(election, add_second_devices(election, voters))
-        assert election.get_state().ballot_count == len(voters) >= 60
+        companions = election.add_devices(300, spread_s=30)
+        wait_for_receipts(election, add_second_devices(election, voters) + companions)
+        assert election.get_state().ballot_count - len(companions) == len(voters) >= 60
+
+
+@pytest.mark.parametrize("is_lobby_honest", [True, False])
+def test_second_devices_of_exposed_voters_get_unexposed_companions(monkeypatch, is_lobby_honest):
+    if not is_lobby_honest:
+        monkeypatch.setattr(
+            "ruvera.node.lobby.tickets.WaitingVoter",
+            lambda *arguments, **fields: WaitingVoter(*arguments, **fields | {"exposure_count": 0}),
+        )
+    with SimulatedElection(0, 5) as election:
+        election.wait_until_open()
+        election.world.conditions.max_fsync_s = 0.1
+        misbehaviors.abort_released_cluster(election)
+        devices = election.add_devices(12, rtt_ms=70)
+        election.wait_until(lambda: election.get_state().abort_count, 30, "abort")
+        election.silence_devices(devices)
+        [exposed_voters] = list_summed_sets(election)
+        election.world.run_for(15)
+        second_devices = add_second_devices(election, exposed_voters, rtt_ms=70)
+        election.add_devices(8, rtt_ms=70)
+        election.world.run_for(60)
+        assert list_summed_sets(election) == [exposed_voters]
+        if is_lobby_honest:
+            assert election.get_state().abort_count == 1
+            election.add_devices(80, spread_s=10, rtt_ms=70)
+            wait_for_receipts(election, second_devices)
+            for voters in list_summed_sets(election)[1:]:
+                assert len(voters - exposed_voters) >= max(10, 4 * len(voters & exposed_voters))
 
 
 def test_monitor_requires_a_device_to_state_its_own_sums():
@@ -45,8 +74,9 @@ def test_monitor_requires_a_device_to_state_its_own_sums():
         election.world.conditions.max_fsync_s = 0.1
         misbehaviors.abort_released_cluster(election)
         election.add_devices(22)
+        election.world.run_for(15)
         with pytest.raises(ViolationError, match="states the exposure count 0"):
-            election.world.run_for(15 + QUIET_PERIOD_S)
+            wait_for_receipts(election, election.add_devices(160, spread_s=1))
 
 
 def test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum():

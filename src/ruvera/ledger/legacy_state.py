@@ -1,19 +1,15 @@
 """The state that only the verdicts on entries of versions 1 and 2 depend on."""
 
-from copy import copy
-
 from ruvera.election.entries import ClusterOpened, verify_signed_entry
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
-from ruvera.ledger.incidents import IncidentCounts
 
 
 class LegacyState:
-    """The ledger's own exposure counts, the unverified openings, and the prepared close."""
+    """The recorded rosters, the unverified openings, and the prepared close."""
 
     def __init__(self, manifest: Manifest) -> None:
         self._manifest = manifest
-        self.exposures = IncidentCounts(manifest)
         # By cluster ID: the voters of RosterRecorded, and the leader of a version 2 ClusterOpened.
         self.recorded_voters: dict[bytes, tuple[int, ...]] = {}
         self.opening_leaders: dict[bytes, int] = {}
@@ -28,15 +24,6 @@ class LegacyState:
                 return self.opening_leaders[opening.cluster_id]
         return None
 
-    def expose_voters(
-        self, cluster_id: bytes, opening: ClusterOpened | None, voters: set[int]
-    ) -> None:
-        """Count an abort of `voters` without a dissolve proof. Recorded ones need no budget."""
-        recorded_voters = voters.intersection(self.recorded_voters.get(cluster_id, ()))
-        self.exposures.add_incidents(None, recorded_voters)
-        if self.find_forger(opening) is None:
-            self.exposures.add_incidents(opening, voters - recorded_voters)
-
     def remove_cluster(self, cluster_id: bytes) -> None:
         """Forget a cluster that has ended."""
         self.recorded_voters.pop(cluster_id, None)
@@ -44,7 +31,7 @@ class LegacyState:
 
     def __copy__(self) -> "LegacyState":
         result = LegacyState(self._manifest)
-        result.exposures, result.prepared_term = copy(self.exposures), self.prepared_term
+        result.prepared_term = self.prepared_term
         result.recorded_voters = self.recorded_voters.copy()
         result.opening_leaders = self.opening_leaders.copy()
         return result

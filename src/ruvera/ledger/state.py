@@ -39,6 +39,7 @@ from ruvera.election.entries import (
 )
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
+from ruvera.ledger.failed_reservations import FailedReservations
 from ruvera.ledger.incidents import IncidentCounts
 from ruvera.ledger.legacy_state import LegacyState
 from ruvera.ledger.outages import Outage, OutageLog, compute_grace_end_s
@@ -61,6 +62,7 @@ _MUTABLE_TYPES = (
     set,
     array,
     AmendmentLog,
+    FailedReservations,
     IncidentCounts,
     LegacyState,
     OutageLog,
@@ -147,6 +149,9 @@ class ElectionState:
         self._voters = VoterTable(manifest.roll_size)
         self._absences = IncidentCounts(manifest)
         self._reports = IncidentCounts(manifest)
+        # Only the verdicts of versions 1 and 2 depend on these. See `get_exposure_count`.
+        self.exposures = IncidentCounts(manifest)
+        self.failed_reservations = FailedReservations(manifest.fault_limit)
 
         self.outage_log = OutageLog(manifest)
         self.grace_started_index: int | None = None
@@ -227,6 +232,10 @@ class ElectionState:
     def list_unavailable_voters(self, voter_indexes: Sequence[int]) -> list[int]:
         """Return those of `voter_indexes` who are counted, are reserved or have no key."""
         return self._voters.list_unavailable(voter_indexes, self.amendments.keyless_voters)
+
+    def get_exposure_count(self, voter_index: int, stated_count: int) -> int:
+        """Return the voter's exposure count. A join's `stated_count` omits other devices."""
+        return max(stated_count, self.exposures.counts.get(voter_index, 0))
 
     def get_absence_count(self, voter_index: int) -> int:
         """Return how many clusters recorded the voter as absent."""
@@ -375,8 +384,8 @@ class ElectionState:
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
         cluster = self.open_clusters[entry.cluster_id]
         opening, voters = cluster.opening, set(cluster.reserved_voters)
-        if self.min_entry_version < ENTRY_VERSION and not verdict.is_dissolved:
-            self.legacy.expose_voters(entry.cluster_id, opening, voters)
+        if not verdict.is_dissolved:
+            self._expose_voters(entry.cluster_id, opening, voters)
         if opening is not None:
             servers = [opening.coordinator, opening.lobby]
             if (forger := self.legacy.find_forger(opening)) is not None:
@@ -391,11 +400,22 @@ class ElectionState:
         reported_voters = entry.reported_voters[:MAX_REPORTS_PER_ABORT]
         self._reports.add_incidents(opening, voters.intersection(reported_voters))
 
-    def _end_cluster(self, cluster_id: bytes, freed_voters: Iterable[int]) -> None:
+    def _expose_voters(
+        self, cluster_id: bytes, opening: ClusterOpened | None, voters: set[int]
+    ) -> None:
+        """Count an abort of `voters` without a dissolve proof. Recorded ones need no budget."""
+        recorded_voters = voters.intersection(self.legacy.recorded_voters.get(cluster_id, ()))
+        self.exposures.add_incidents(None, recorded_voters)
+        if self.legacy.find_forger(opening) is None:
+            self.exposures.add_incidents(opening, voters - recorded_voters)
+
+    def _end_cluster(self, cluster_id: bytes, freed_voters: Collection[int]) -> None:
         """Remove an open cluster. Its reserved voters are counted, except for `freed_voters`."""
         cluster = self.open_clusters.pop(cluster_id)
         if cluster.opening is not None:
             self.opening_counts[cluster.opening.coordinator] -= 1
+            if freed_voters and self.min_entry_version == ENTRY_VERSION:
+                self.failed_reservations.add_failures(cluster.opening, freed_voters, self.size)
         self._cluster_end_indexes[cluster_id] = self.size
         self.abort_requests.pop(cluster_id, None)
         self._grace_clusters.discard(cluster_id)

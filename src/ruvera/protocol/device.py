@@ -33,6 +33,7 @@ from ruvera.protocol.digests import (
     compute_commitment_digest,
     compute_deal_digest,
     compute_gateway_digest,
+    compute_presence_digest,
 )
 from ruvera.protocol.exclusion import is_exposed_by
 from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, Period, RefusalReason, WaitReason
@@ -245,6 +246,8 @@ class Device:
             raise VerificationError("the server sent a cluster's frame before the device's join")
         if isinstance(frame, frames.Roster):
             step = self._handle_roster(frame)
+        elif isinstance(frame, frames.PresenceRequest):
+            step = self._prove_presence(frame.challenge)
         else:
             step = self._handle_request(frame)
         return structs.replace(step, next_frame_s=self._default_next_frame_s)
@@ -343,6 +346,11 @@ class Device:
         digest = compute_commitment_digest(manifest, ballot)
         state.cast_digests += (digest,)
         state.commitment_digests += (digest,)
+
+    def _prove_presence(self, challenge: bytes) -> Step:
+        digest = compute_presence_digest(self._manifest.digest, self.gateway_name, challenge)
+        signature = SigningKey(self._get_attempt().signing_seed).sign(digest)
+        return Step(frames=(encode(frames.PresenceProof(challenge, signature)),))
 
     def _handle_roster(self, roster: frames.Roster) -> Step:
         attempt = self._get_attempt()

@@ -243,6 +243,12 @@ class Waiting(Record, frozen=True, tag="waiting"):
     default_next_frame_ms: DelayMs = int(1000 * DEFAULT_NEXT_FRAME_S)
 
 
+class PresenceRequest(Record, frozen=True, tag="presence_request"):
+    """A request for a PresenceProof, to a device whose voter has had failed reservations."""
+
+    challenge: Bytes32
+
+
 # Frames from the device.
 
 
@@ -339,10 +345,19 @@ class Present(Record, frozen=True, tag="present"):
     """The answer to a heartbeat."""
 
 
+class PresenceProof(Record, frozen=True, tag="presence_proof"):
+    """The join's signature on `challenge` and the gateway's name, which a replay cannot have."""
+
+    challenge: Bytes32
+    signature: Signature
+
+
 ClusterRequest = Proposal | Certificate | DealerCommitments | Poll | DissolveRequest | Excluded
-ServerFrame = Welcome | Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting
+ServerFrame = (
+    Welcome | Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting | PresenceRequest
+)
 ClusterReply = Deal | Confirm | Release | Complaint | Report | Progress | Dissolve
-DeviceFrame = Open | Hello | ClusterReply | Present
+DeviceFrame = Open | Hello | ClusterReply | Present | PresenceProof
 
 decode_server_frame = Decoder[ServerFrame](ServerFrame, "server frame").decode
 decode_device_frame = Decoder[DeviceFrame](DeviceFrame, "device frame").decode

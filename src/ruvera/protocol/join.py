@@ -20,8 +20,13 @@ from ruvera.crypto.proofs import prove_ballot, prove_sealed, verify_ballot, veri
 from ruvera.crypto.signing import SigningKey, verify_signature
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
-from ruvera.protocol.digests import compute_ballot_context, compute_ballot_digest, compute_join_id
-from ruvera.protocol.frames import JoinHeader, SealedBallot
+from ruvera.protocol.digests import (
+    compute_ballot_context,
+    compute_ballot_digest,
+    compute_join_id,
+    compute_presence_digest,
+)
+from ruvera.protocol.frames import JoinHeader, PresenceProof, SealedBallot
 
 
 class BallotPoints(NamedTuple):
@@ -103,6 +108,15 @@ def verify_join_signature(header: JoinHeader, join_id: bytes, voter_key: bytes) 
         verify_signature(voter_key, join_id, header.signature)
     except VerificationError as error:
         raise VerificationError(f"join of voter {header.voter_index}: {error}") from error
+
+
+def verify_presence(
+    manifest: Manifest, header: JoinHeader, gateway: int, proof: PresenceProof
+) -> None:
+    """Verify that the device of `header` made `proof` for the server with the index `gateway`."""
+    name = manifest.servers[gateway].name
+    digest = compute_presence_digest(manifest.digest, name, proof.challenge)
+    verify_signature(header.signing_key, digest, proof.signature)
 
 
 def accepts_version_1_proofs(manifest: Manifest) -> bool:

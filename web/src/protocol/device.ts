@@ -27,7 +27,7 @@ import {
   loadDeviceState,
   type Seat,
 } from "./device-state.ts";
-import { computeCommitmentDigest, computeGatewayDigest } from "./digests.ts";
+import { computeCommitmentDigest, computeGatewayDigest, computePresenceDigest } from "./digests.ts";
 import { isExposedBy } from "./exclusion.ts";
 import {
   type ClusterRequest,
@@ -288,7 +288,9 @@ export class Device {
     }
     const step = await (frame.tag === "roster"
       ? this.#handleRoster(this.election, attempt, frame)
-      : this.#handleRequest(this.election, attempt, frame));
+      : frame.tag === "presence_request"
+        ? this.#provePresence(attempt, frame.challenge)
+        : this.#handleRequest(this.election, attempt, frame));
     return { ...step, nextFrameMs: this.#defaultNextFrameMs };
   }
 
@@ -372,6 +374,12 @@ export class Device {
     state.attempt = await createAttempt(election, credential, state, prepared, this.#choice);
     state.attempt_count += 1;
     state.cast_digests.push(computeCommitmentDigest(this.manifest, state.attempt.join.ballot));
+  }
+
+  async #provePresence({ signingSeed }: Attempt, challenge: Uint8Array): Promise<Step> {
+    const digest = computePresenceDigest(this.manifest.digest, this.gatewayName, challenge);
+    const signature = await signMessage(await importKeyPair("Ed25519", signingSeed), digest);
+    return { frame: { tag: "presence_proof", challenge, signature } };
   }
 
   async #handleRoster(election: ElectionContext, attempt: Attempt, roster: Roster): Promise<Step> {

@@ -153,6 +153,7 @@ const ServerFrame = z.union([
   Excluded,
   Refused,
   defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs, serverIndex: z.nullable(Index) }),
+  defineRecord({ tag: z.literal("presence_request"), challenge: Bytes32 }),
 ]);
 type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;
@@ -196,6 +197,7 @@ const DeviceFrame = z.union([
   }),
   defineClusterFrame("dissolve", { keys: RosterKeys, signature: MemberSignature }),
   defineRecord({ tag: z.literal("present") }),
+  defineRecord({ tag: z.literal("presence_proof"), challenge: Bytes32, signature: Signature }),
 ]);
 export type DeviceFrame = z.output<typeof DeviceFrame>;
 

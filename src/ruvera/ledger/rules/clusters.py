@@ -32,7 +32,11 @@ def judge_cluster_opened(
         return Verdict(Rejection.SUSPENDED)
     if state.opening_counts[entry.coordinator] >= MAX_OPEN_CLUSTER_COUNT:
         return Verdict(Rejection.TOO_MANY_CLUSTERS)
-    return Verdict(unreserved_voters=tuple(state.list_unavailable_voters(entry.voter_indexes)))
+    voters = entry.voter_indexes
+    unreserved = state.list_unavailable_voters(voters)
+    if barred := state.failed_reservations.list_barred_voters(entry.coordinator, voters):
+        unreserved = [voter for voter in voters if voter in unreserved or voter in barred]
+    return Verdict(unreserved_voters=tuple(unreserved))
 
 
 def judge_cluster_reassigned(

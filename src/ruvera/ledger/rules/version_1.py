@@ -20,9 +20,7 @@ def judge_subtotal_committed(
 ) -> Verdict:
     if rejection := clusters.check_membership(state, entry.subtotal):
         return Verdict(rejection)
-    exposure_counts = [
-        state.legacy.exposures.counts[voter] for voter in entry.subtotal.voter_indexes
-    ]
+    exposure_counts = [state.exposures.counts[voter] for voter in entry.subtotal.voter_indexes]
     if exposure_counts.count(0) < limits.MIN_SET_SIZE:
         return Verdict(Rejection.TOO_FEW_UNEXPOSED)
     attester_count = limits.compute_version_1_attester_count(state.manifest)

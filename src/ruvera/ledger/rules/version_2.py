@@ -22,7 +22,7 @@ def compute_attestation_digest(manifest: Manifest, entry: entries.SubtotalCommit
 def judge_subtotal_committed(
     state: ElectionState, entry: entries.SubtotalCommitted, _version: int
 ) -> Verdict:
-    manifest, exposure_counts = state.manifest, state.legacy.exposures.counts
+    manifest, exposure_counts = state.manifest, state.exposures.counts
     if rejection := clusters.check_membership(state, entry.subtotal):
         return Verdict(rejection)
     if not is_balanced(exposure_counts[voter] for voter in entry.subtotal.voter_indexes):

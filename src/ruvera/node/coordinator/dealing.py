@@ -10,6 +10,7 @@ from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.lobby.messages import StartCluster, Ticket
+from ruvera.node.lobby.tickets import is_ticket_current
 from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.node.timing import DEVICE_TIMEOUT_S, FAILURE_DETECTION_S, ROSTER_TIMEOUT_S
 from ruvera.protocol.collectors import DealCollector
@@ -64,9 +65,10 @@ class CollectingDeals(RoundStage):
         self._dissolve_request: bytes | None = None
         other_count = compute_holder_count(context.manifest) - 1
         self._holders = (own_index, *cluster_round.placement.select_first_holders(other_count))
-        entry = ClusterOpened(
-            cluster_round.cluster_id, own_index, tuple(deals.positions), self._holders, lobby
+        voters = tuple(
+            voter for voter, item in self._tickets.items() if is_ticket_current(context.state, item)
         )
+        entry = ClusterOpened(cluster_round.cluster_id, own_index, voters, self._holders, lobby)
         self._opening = encode_entry(sign_entry(context, entry))
         self._submitter = RetryingSubmitter(context)
 
@@ -146,5 +148,7 @@ class CollectingDeals(RoundStage):
                 and position in self._deals.deals
                 and not context.electorate.is_superseded(voter, ticket.join_id, header.signature)
             ):
-                exposure_counts[position] = header.exposure_count
+                exposure_counts[position] = context.state.get_exposure_count(
+                    voter, header.exposure_count
+                )
         return trim_set(exposure_counts)

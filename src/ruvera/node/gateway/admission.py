@@ -5,10 +5,18 @@ from ruvera.crypto.signing import verify_signature
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
+from ruvera.node.gateway.cast import Cast
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.protocol.digests import compute_ballot_digest, compute_gateway_digest
-from ruvera.protocol.frames import PROTOCOL_VERSION, Hello, Open, RefusalReason, Refused
-from ruvera.protocol.join import verify_header, verify_sealed_ballot
+from ruvera.protocol.frames import (
+    PROTOCOL_VERSION,
+    Hello,
+    Open,
+    PresenceProof,
+    RefusalReason,
+    Refused,
+)
+from ruvera.protocol.join import verify_header, verify_presence, verify_sealed_ballot
 
 MAX_VERIFIED_JOIN_COUNT = 1024
 
@@ -75,15 +83,9 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
         raise RefusalError(RefusalReason.WRONG_CODE) from error
 
 
-def is_replayed_hello(context: NodeContext, hello: Hello, has_other_cast: bool) -> bool:
-    """Return whether `hello` is suspect, and its device has not signed it for this gateway.
-
-    A replay that harms a voter meets another cast here or causes an absence. Other voters do not
-    cost a verification.
-    """
+def is_replayed_hello(context: NodeContext, hello: Hello) -> bool:
+    """Return whether the device has not signed `hello` for this gateway."""
     manifest, header = context.manifest, hello.join.header
-    if not has_other_cast and not context.state.get_absence_count(header.voter_index):
-        return False
     name = manifest.servers[context.runtime.server_index].name
     digest = compute_gateway_digest(manifest.digest, name)
     try:
@@ -91,6 +93,16 @@ def is_replayed_hello(context: NodeContext, hello: Hello, has_other_cast: bool) 
     except VerificationError:
         return True
     return False
+
+
+def record_presence(context: NodeContext, cast: Cast, proof: PresenceProof) -> None:
+    """Verify `proof` for the tickets of `cast`. A coordinator would refuse their whole roster."""
+    header = cast.hello.join.header
+    try:
+        verify_presence(context.manifest, header, context.runtime.server_index, proof)
+    except VerificationError as error:
+        raise RefusalError(RefusalReason.MALFORMED_FRAME) from error
+    cast.presence = proof
 
 
 def _verify_period_is_known(clock: ElectionClock) -> None:

@@ -3,7 +3,7 @@
 from ruvera.node.gateway.session import Session
 from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S, LOBBY_TIMEOUT_S
 from ruvera.protocol.device import CAST_TIMEOUT_S
-from ruvera.protocol.frames import Hello
+from ruvera.protocol.frames import Hello, PresenceProof
 
 # A device that gets its seat later may give up during the round, and so stall its cluster.
 LAST_SEAT_WAIT_S = CAST_TIMEOUT_S - DEVICE_TIMEOUT_S
@@ -12,13 +12,14 @@ LAST_SEAT_WAIT_S = CAST_TIMEOUT_S - DEVICE_TIMEOUT_S
 class Cast:
     """Times are monotonic. `started_s` rests on the device's own statement of its wait."""
 
-    __slots__ = ("arrived_s", "hello", "join_id", "session", "started_s", "voter_index")
+    __slots__ = ("arrived_s", "hello", "join_id", "presence", "session", "started_s", "voter_index")
 
     def __init__(self, session: Session, hello: Hello, join_id: bytes, now_s: float) -> None:
         self.session = session
         self.hello = hello
         self.join_id = join_id
         self.voter_index = hello.join.header.voter_index
+        self.presence: PresenceProof | None = None  # verified
         self.arrived_s = now_s
         self.started_s = now_s - min(hello.earlier_wait_ms / 1000, LAST_SEAT_WAIT_S)
 

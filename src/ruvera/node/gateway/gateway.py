@@ -171,6 +171,10 @@ class Gateway:
         elif cast := self._sessions.casts.get(session):
             if isinstance(frame, frames.Present):
                 self._admitted.advance_casts([cast])
+            elif isinstance(frame, frames.PresenceProof):
+                with self._end_on_refusal(session, cast.voter_index):
+                    admission.record_presence(self._context, cast, frame)
+                    self._admitted.advance_casts([cast])
             elif isinstance(frame, frames.Dissolve) and self._should_dissolve(cast):
                 self._outbox.add_statement(cast.voter_index, frame.cluster_id, data)
             else:
@@ -246,8 +250,8 @@ class Gateway:
         self._availability.record_progress()
         if context.replica.is_ready and (receipt := build_receipt(context, cast.voter_index)):
             session.finish(frames.Counted(receipt))
-        elif admission.is_replayed_hello(
-            context, cast.hello, has_other_cast=cast.voter_index in self._sessions.casts_by_voter
+        elif cast.voter_index in self._sessions.casts_by_voter and admission.is_replayed_hello(
+            context, cast.hello
         ):
             session.redirect()
         elif self._count_other_joins(cast) >= MAX_CASTS_PER_VOTER:

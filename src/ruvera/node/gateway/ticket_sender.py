@@ -7,6 +7,8 @@ from ruvera.node.gateway.cast import Cast
 from ruvera.node.lobby.messages import SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICKET_REFRESH_INTERVAL_S
+from ruvera.protocol.frames import PresenceRequest
+from ruvera.serialization import encode
 
 
 class TicketSender:
@@ -19,6 +21,7 @@ class TicketSender:
         self._cast = cast
         self._lobby: int | None = None
         self._live_count = 0
+        self._challenge: bytes | None = None
         self._sent_s = -inf
         self._probe_due_s = inf
         self._was_routed = self._is_silent = False
@@ -29,6 +32,8 @@ class TicketSender:
         Return the time of the next call, unless the device or the live servers change first.
         """
         context, now_s = self._context, self._context.runtime.get_monotonic_s()
+        if not self._request_presence():
+            return inf
         if now_s >= self._probe_due_s:
             self._probe_due_s = inf
             if self._lobby is not None:
@@ -67,6 +72,17 @@ class TicketSender:
             self._context.runtime.broadcast(lobbies, message)
             self.reset()
 
+    def _request_presence(self) -> bool:
+        """Request the proof that the voter's ticket needs, and return whether none is missing."""
+        cast = self._cast
+        challenge = self._context.state.failed_reservations.get_challenge(cast.voter_index)
+        if challenge is not None and challenge != self._challenge:
+            self._challenge = challenge
+            cast.session.send_frame(encode(PresenceRequest(challenge)))
+        return challenge is None or (
+            cast.presence is not None and cast.presence.challenge == challenge
+        )
+
     def _may_be_lost(self, now_s: float) -> bool:
         """Return whether a failed root or coordinator may have had the ticket.
 
@@ -100,5 +116,6 @@ class TicketSender:
             int((now_s - self.joined_s) * 1000),
             int((self.joined_s - cast.started_s) * 1000),
             self._is_silent,
+            presence=cast.presence,
         )
         runtime.send(self._lobby, SubmitTickets((ticket,)))

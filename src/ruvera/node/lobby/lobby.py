@@ -225,7 +225,11 @@ class Lobby:
     def _start_clusters(self, candidates: list[WaitingVoter], policy: SeatingPolicy) -> None:
         for roster in select_rosters(self._context.manifest, candidates, policy):
             tickets = tuple(voter.ticket for voter in roster)
-            coordinator = self._placement.select_coordinator([item.gateway for item in tickets])
+            barred = self._context.state.failed_reservations.find_barred_coordinators(
+                ticket.voter_index for ticket in tickets
+            )
+            gateways = [ticket.gateway for ticket in tickets]
+            coordinator = self._placement.select_coordinator(gateways, barred)
             for ticket in tickets:
                 self._pool.remove_seated_voter(ticket.voter_index)
             self._clusters.record_roster((ticket.voter_index for ticket in tickets), coordinator)

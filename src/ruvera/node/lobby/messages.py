@@ -3,7 +3,7 @@
 from typing import Annotated
 
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT
-from ruvera.protocol.frames import Join
+from ruvera.protocol.frames import Join, PresenceProof
 from ruvera.serialization import Bytes32, Index, Record
 
 
@@ -21,6 +21,7 @@ class Ticket(Record, frozen=True):
     waited_ms: Index
     earlier_wait_ms: Index = 0
     is_silent: bool = False
+    presence: PresenceProof | None = None
 
     @property
     def voter_index(self) -> int:

@@ -5,7 +5,7 @@ disagree for a moment only cost time.
 """
 
 from collections.abc import Collection
-from itertools import zip_longest
+from itertools import chain, zip_longest
 from statistics import mode
 
 from ruvera.crypto.hashing import hash_fields
@@ -105,14 +105,25 @@ class Placement:
         is_large = self.traffic.get_regional_cluster_rate() >= LARGE_ROSTER_CLUSTER_RATE
         return LARGE_ROSTER_SIZE if is_large else ROSTER_SIZE
 
-    def select_coordinator(self, gateways: list[int]) -> int:
-        """Return the coordinator for members on `gateways`: a random one where most of them are."""
+    def select_coordinator(self, gateways: list[int], barred: Collection[int] = ()) -> int:
+        """Return the coordinator for members on `gateways`: a random one where most of them are.
+
+        It is one of `barred`, which cannot reserve all of them, only if no other server is usable.
+        """
         own_index = self._context.runtime.server_index
-        if self.is_local and 2 * gateways.count(own_index) > len(gateways):
+        if (
+            self.is_local
+            and 2 * gateways.count(own_index) > len(gateways)
+            and own_index not in barred
+        ):
             return own_index
         unreachable = self._context.liveness.unreachable_servers
         region = mode(self._regions[gateway] for gateway in gateways)
         workers = [item for item in self._get_workers(region) if item not in unreachable]
+        if barred:
+            others = [item for item in chain(*self._workers.values()) if item not in unreachable]
+            groups = ([item for item in group if item not in barred] for group in (workers, others))
+            workers = next(filter(None, groups), workers)
         return self._context.runtime.rng.choice(workers or [own_index])
 
     def select_gateway(self) -> int:

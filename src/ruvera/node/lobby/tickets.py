@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from ruvera.crypto.channel import verify_exchange_key
 from ruvera.election.entries import ClusterAborted, Entry, Verdict
 from ruvera.errors import VerificationError
-from ruvera.ledger.state import MAX_REPORTS_PER_ABORT
+from ruvera.ledger.state import MAX_REPORTS_PER_ABORT, ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket, WithdrawTicket
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.timing import LOBBY_TIMEOUT_S, PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICKET_LIFETIME_S
-from ruvera.protocol.join import verify_header
+from ruvera.protocol.join import verify_header, verify_presence
 
 MAX_TICKET_COUNT = 10_000
 # Reports and absences cannot be verified, so they delay a voter by at most this time.
@@ -30,6 +30,14 @@ def verify_ticket(context: NodeContext, ticket: Ticket) -> None:
     key = context.electorate.find_signing_key(header.voter_index, ticket.join_id, header.signature)
     if verify_header(manifest, header, key) != ticket.join_id:
         raise VerificationError(f"the ticket of voter {header.voter_index} has a wrong join_id")
+    if ticket.presence is not None:
+        verify_presence(manifest, header, ticket.gateway, ticket.presence)
+
+
+def is_ticket_current(state: ElectionState, ticket: Ticket) -> bool:
+    """Return whether `ticket` answers the challenge of its voter, if there is one."""
+    challenge = state.failed_reservations.get_challenge(ticket.voter_index)
+    return challenge in (None, ticket.presence and ticket.presence.challenge)
 
 
 class TicketPool:
@@ -54,6 +62,8 @@ class TicketPool:
     def add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
         """Add or refresh `ticket`."""
         context, state, voter_index = self._context, self._context.state, ticket.voter_index
+        if not is_ticket_current(state, ticket):
+            return
         voters = self._list_tickets(voter_index)
         joined_s = now_s - ticket.waited_ms / 1000
         source = sender if sender == ticket.gateway else None
@@ -77,7 +87,7 @@ class TicketPool:
             del self._first_arrivals_s[voter_index]  # That cast has ended.
         voter = WaitingVoter(
             ticket,
-            exposure_count=ticket.join.header.exposure_count,
+            exposure_count=state.get_exposure_count(voter_index, ticket.join.header.exposure_count),
             report_count=self._get_report_count(voter_index, now_s),
             absence_count=state.get_absence_count(voter_index),
             joined_s=joined_s,
