@@ -166,13 +166,18 @@ def test_split_after_the_result_stops_no_server_and_changes_no_result():
         assert all(host.program.context.state.counts == counts for host in hosts)
 
 
-def run_steady_traffic(election, duration_s):
-    """Require a receipt, from one cast, for the voters of the first 20 s of `duration_s`."""
+def start_steady_traffic(election, duration_s):
+    """Return the devices of the first 20 s, after which one arrives a second for `duration_s`."""
     election.wait_until_open()
     devices = election.add_devices(40, 20)
     election.world.run_for(20)
     election.add_devices(duration_s, duration_s)
-    wait_for_receipts(election, devices)
+    return devices
+
+
+def run_steady_traffic(election, duration_s):
+    """Require a receipt, from one cast, for the voters of the first 20 s of `duration_s`."""
+    wait_for_receipts(election, start_steady_traffic(election, duration_s))
 
 
 @pytest.mark.parametrize(
@@ -211,9 +216,16 @@ def test_leader_that_spoils_clusters_is_deposed():
     with create_election(FIRST_LEADER, *attacks) as election:
         leaders = []
         election.world.schedule(timeout_s, lambda: leaders.append(election.find_leader()))
-        run_steady_traffic(election, 240)
+        devices = start_steady_traffic(election, 240)
+        election.wait_for_devices(devices)
         election.world.run_until(lambda: leaders, timeout_s)
         assert leaders[0] not in (None, FIRST_LEADER)
+        # A seized cluster that has released is exposed, and this traffic may lack its companions.
+        uncounted = [device for device in devices if not device.has_receipt]
+        assert {item.row.voter_index for item in uncounted} <= set(election.list_exposed_voters())
+        election.cast_again(uncounted)
+        election.add_devices(200, 20)
+        wait_for_receipts(election, devices)
 
 
 def test_successor_finishes_the_stalled_cluster_of_a_suspended_coordinator():
