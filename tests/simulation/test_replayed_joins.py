@@ -117,10 +117,10 @@ def test_hello_without_this_gateways_signature_does_not_end_the_voters_connectio
 
 
 def verify_voter_is_counted_in_traffic(election):
-    """Let the voter cast once, 30 s into a traffic of three voters a second."""
+    """Let the voter cast once, 60 s into a traffic of three voters a second."""
     for index in range(1, 1000):
         election.add_devices(1, voter_index=index, arrival_s=election.world.now_s + index / 3)
-    election.world.run_for(30)
+    election.world.run_for(60)
     wait_for_receipts(election, election.add_devices(1, voter_index=VOTER, region=2), timeout_s=60)
 
 
