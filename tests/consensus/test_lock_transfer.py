@@ -1,10 +1,12 @@
 """Servers that consent to a recovery first fetch the most advanced reachable log."""
 
+from copy import deepcopy
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from ruvera.consensus.catch_up import MIN_PROVED_VERDICTS
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.lock_transfer import (
     MAX_REQUEST_COUNT,
@@ -14,17 +16,26 @@ from ruvera.consensus.lock_transfer import (
 from ruvera.consensus.messages import (
     Append,
     FetchReply,
+    FetchRequest,
     LockOffer,
+    LogRecord,
     PreVoteRequest,
     RelayRequest,
 )
 from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.recovery import record_recovery_consent
-from ruvera.election.checkpoint import QuorumKind
+from ruvera.crypto.merkle import EMPTY_ROOT
+from ruvera.election.checkpoint import (
+    Checkpoint,
+    QuorumKind,
+    compute_checkpoint_digest,
+    hash_ledger_leaf,
+)
 from tests.consensus.test_false_messages import request_vote
 from tests.consensus.test_forks import lock_one_follower
 from tests.consensus.test_recovery import drop_commit, list_recoveries
 from tests.consensus.test_replica_simulation import use_small_limits
+from tests.support.malicious_replica import sign_statement
 from tests.support.replicas import start_cluster
 
 HOLDER, RESTORED, EMPTY, LOST = 0, [1, 2], [3, 4, 5], [6, 7]
@@ -93,22 +104,32 @@ def test_server_grants_no_vote_until_it_has_fetched_the_offered_lock():
     assert cluster.get_context(voter).base.rank == cluster.get_context(HOLDER).base.rank
 
 
-def truncate_slice(reply):
-    return replace(reply, records=reply.records[:1])
+def shorten_slice(log, reply):
+    first_index, end_index = reply.request.first_index, reply.request.end_index
+    proof = log.tree.prove_slice(first_index, first_index + 1, end_index)
+    return FetchReply(reply.request, reply.records[:1], proof)
 
 
-def forge_payloads(reply):
+def forge_payloads(_log, reply):
     return replace(reply, records=tuple(replace(item, payload=b"x") for item in reply.records))
 
 
-def forge_checkpoint(reply):
+def forge_checkpoint(_log, reply):
     return replace(reply, checkpoint=reply.checkpoint and replace(reply.checkpoint, signatures=b""))
 
 
-@pytest.mark.parametrize("lie", [None, truncate_slice, forge_payloads, forge_checkpoint, "offer"])
+def forge_verdict_proof(log, reply):
+    checkpoint = replace(log.checkpoint, signatures=b"")
+    return replace(reply, verdict_proof=replace(reply.verdict_proof, checkpoint=checkpoint))
+
+
+@pytest.mark.parametrize(
+    "lie", [None, shorten_slice, forge_payloads, forge_checkpoint, forge_verdict_proof, "offer"]
+)
 def test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time(lie):
-    cluster = lose_disks()
-    del cluster.committed[cluster.get_replica(HOLDER).committed_size - 5 :]
+    cluster = lose_disks(payload_count=MIN_PROVED_VERDICTS)
+    log = cluster.get_context(HOLDER).log
+    del cluster.committed[log.committed_size - MIN_PROVED_VERDICTS :]
     cluster.dropped_branch_servers = {HOLDER}
 
     def filter_message(sender, _receiver, message):
@@ -123,10 +144,39 @@ def test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_ti
     if lie == "offer":
         cluster.rewrite_messages(LockOffer, forge_offer)
     elif lie:
-        cluster.rewrite_messages(FetchReply, lambda i, reply: lie(reply) if i == HOLDER else reply)
+        cluster.rewrite_messages(
+            FetchReply, lambda i, reply: lie(log, reply) if i == HOLDER else reply
+        )
     cluster.recover_servers(STALE)
     cluster.world.run_until(lambda: list_recoveries(cluster), MAX_TRANSFER_DELAY_S + 10)
     assert not any(payload.startswith((b"payload", b"x")) for payload, _ in cluster.committed)
+
+
+@pytest.mark.parametrize("replaces_commit", [False, True])
+def test_fetched_lock_ends_a_campaign_and_never_replaces_a_commit(replaces_commit):
+    cluster, source, term = lose_disks(), LOST[0], 100
+    cluster.recover_servers([HOLDER])
+    cluster.world.run_for(0.1)
+    replica, context = cluster.get_replica(HOLDER), cluster.get_context(HOLDER)
+    tree, index = deepcopy(context.log.tree), context.log.committed_size - replaces_commit
+    record, commits = LogRecord(term, b"other", b"accepted"), replica.read_entries(0, 100)
+    tree.truncate(index)
+    tree.append(hash_ledger_leaf(record.payload, record.verdict))
+    root = tree.get_root(index + 1)
+    statement = Checkpoint(term, 0, EMPTY_ROOT, b"", QuorumKind.MEMBERS, index + 1, root)
+    digest = compute_checkpoint_digest(cluster.manifest.digest, statement)
+    signatures = {server: key.sign(digest) for server, key in enumerate(cluster.signing_keys)}
+    requests = cluster.record_messages(FetchRequest)
+    offer = LockOffer(sign_statement(context, statement, signatures), has_prepared_entries=True)
+    cluster.deliver_message(source, HOLDER, offer)
+    cluster.world.run_until(lambda: requests, 2 * POLL_INTERVAL_S)
+    assert replica.term == term
+    replica._view_change.start_pre_vote(is_overdue=True)
+    reply = FetchReply(requests[0][2], (record,), tree.prove_slice(index, index + 1, index + 1))
+    cluster.deliver_message(source, HOLDER, reply)
+    assert replica.read_entries(0, 100) == commits
+    if not replaces_commit:
+        assert context.base.rank == (term, index + 1) and replica._view_change._campaign is None
 
 
 def test_server_whose_leader_withheld_the_commit_of_the_recovery_gets_it_from_a_peer():
