@@ -87,6 +87,36 @@ Seeds 0 to 10,015 then ran at 8ee6a2d. **11 failed.** None showed a wrong count,
 | --- | --- | --- |
 | 1397, 7460 | A leader lacks committed entries | The monitor. In 1397 a leader's second process relayed the first one's round. Both pass with the monitor corrected. |
 | 3882 | A committed entry was replaced | The monitor. A process replayed a disk from before a recovery. It passes with the monitor corrected. |
-| 8184 | An honest run's voter got `too_few_voters` | The scenario exposed 31 voters, and later bursts had too few companions for the last one. Not changed. |
-| 1815, 5099, 6929, 7602 | No recovery within 900 s | Open. In 6929 and 7602, one malicious server of five is present, and leaders are elected 60 to 90 times. Some servers no longer consent, and the simulated operators do not repeat `ruvera recover`. |
-| 2238, 2710, 8624 | Evidence is not on every holder within 120 s | Open, and not traced. In 2238 a second recovery had just begun. |
+| 8184 | An honest run's voter got `too_few_voters` | The lobby, and not the exposure rule. 31 exposed voters needed 124 companions, and 154 came in time. Most rosters spent 17 on three exposed voters, so four were left. |
+| 1815, 5099, 6929, 7602 | No recovery within 900 s | A malicious leader [dropped commits that a reachable server held](recovery-lock-transfer.md). Fixed. |
+| 2238, 2710, 8624 | Evidence is not on every holder within 120 s | Repair [waited for a live ledger](recovery-lock-transfer.md#evidence-during-an-outage). Fixed. |
+
+### Review of the monitor's corrections
+
+A model that had not written them found both causes right, and three exemptions wider than their cause. None could hide a
+live commit that replaces another. Seeds 1397, 7460 and 3882 still pass with all three narrowed.
+
+| Exemption | It also covered | Now |
+| --- | --- | --- |
+| A round that was in any relay request | The leader's own direct copies of a new round, which were checked before | Only a round that the sender was asked to relay |
+| Replay of a payload once committed at that index | A changed verdict for a current entry | Only a payload and verdict that a recovery dropped |
+| A halt of a server that replayed such a disk | Every later halt of that server | One halt |
+
+## The attacks on 0.3.0
+
+The tests drive two phases, so they cannot run on d4c5509. Each attack ran there as a one-phase script instead. The tests
+are in `tests/simulation/test_scripted_attacks.py`, except one in `test_outcomes.py`.
+
+| Attack | At d4c5509 | Test |
+| --- | --- | --- |
+| Spliced verdicts | Receipts 30:22, result 30:44 | `test_verdicts_of_a_dropped_branch_count_no_subtotal_twice` |
+| A close after another prefix | Totals of 16 and 17 are decrypted | `test_close_after_another_prefix_decrypts_no_second_total` |
+| Two election keys | No server can decrypt 52 ballots | `test_partition_during_key_generation_commits_one_election_key` |
+| A replaced code | It is counted | `test_subtotal_of_a_dropped_branch_counts_no_replaced_code` |
+| An unverified checkpoint | All seven honest servers lock a lost root | `test_certificate_without_a_quorum_binds_no_server_to_a_closing_root` |
+| Two recoveries | Results 24:0 and 37:7 | `test_two_recoveries_by_one_leader_yield_one_total` |
+| A gateway cites the close | Two counted voters read "not saved" | `test_counted_voters_get_their_receipts_although_their_gateway_cites_the_close` |
+| An honest server's `term_started` | The forgery commits in that server's term | `test_entries_after_an_honest_servers_term_started_are_charged_to_their_leader` |
+
+The last test would have passed on 0.3.0: its round did not commit there either. The attack needs the leader's own
+`term_started` after the forgery, and the test now has that case too.
