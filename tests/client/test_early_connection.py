@@ -148,8 +148,7 @@ def test_status_has_the_receipt_of_an_earlier_ballot(network, create_gateway):
 
     status, result = network.run_coroutine(run_client())
     assert (status.receipt, result.reason) == (network.counted.receipt, "already_voted")
-    # The stored receipt does not answer a new cast.
-    assert list_sent_types(network) == [[frames.Open], [frames.Hello]]
+    assert list_sent_types(network) == [[frames.Open]]
 
 
 def test_error_before_the_cast_is_raised_by_the_cast(network):

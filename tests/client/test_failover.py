@@ -165,6 +165,14 @@ def test_progress_names_no_server_that_refused_the_device(network):
     assert [report.server for report in reports] == [None]
 
 
+def test_agreement_on_an_earlier_receipt_has_no_backoff():
+    ledger = create_open_ledger(server_count=17)
+    ledger.count_ballots(range(10))
+    network = MockNetwork(ledger)
+    assert network.cast_ballot(lambda _: MockConnection([network.counted])).receipt
+    assert network.compute_intervals_s() == pytest.approx(4 * [3 * 0.07])
+
+
 def test_healthy_server_needs_one_connection(network):
     assert network.cast_ballot(lambda _: MockConnection([network.counted])).receipt
     assert len(network.connections) == 1

@@ -131,7 +131,9 @@ def test_invented_member_is_refused(voters):
     header = sign_header(voters[0].ledger.manifest, member.header, SERVER_KEY)
     invented_member = replace(member, header=header, voter_key=SERVER_KEY.public_key)
     assert_refused(voters[:11], replace_last_member(roster, invented_member), "roll|Merkle")
+    roster = ScriptedCluster(voters).roster  # A client replaces its join after a refusal.
     assert_refused(voters[:11], replace_last_member(roster, roster.members[0]), "twice")
+    roster = ScriptedCluster(voters).roster
     assert_refused(voters, replace(roster, members=(invented_member, *roster.members)), "twice")
 
 

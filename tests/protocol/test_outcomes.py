@@ -82,6 +82,7 @@ def test_receipt_that_a_recovery_may_have_dropped_needs_an_honest_gateway(device
         voters[0].wall_time_s += CAST_TIMEOUT_S
     elif device_kind == "stored_receipt":
         assert deliver_from_gateways(device, frame, 1).result.reason == "saved"
+        voters[0].wall_time_s += CAST_TIMEOUT_S
     else:
         device = LocalVoter(ledger, 0).load_device()
     if device_kind == "second_page":

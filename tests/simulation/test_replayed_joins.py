@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.errors import VerificationError
+from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.tickets import MAX_PENALTY_S, is_ticket_current, verify_ticket
@@ -19,6 +20,7 @@ from ruvera.protocol.frames import (
     Present,
     Refused,
     RetryAfter,
+    Roster,
     Waiting,
 )
 from ruvera.runtime import call_periodically
@@ -114,6 +116,18 @@ def test_hello_without_this_gateways_signature_does_not_end_the_voters_connectio
     election.world.run_for(1)
     assert isinstance(replay_frames[-1], RetryAfter)
     assert not any(isinstance(frame, RetryAfter) for frame in voter_frames)
+
+
+def test_invalid_rosters_for_a_known_join_do_not_follow_the_voter(election):
+    [device] = election.add_devices(1, region=2)
+    election.world.run_for(1)
+    [header] = election.privacy.joins
+    join_ids = (compute_join_id(election.manifest.digest, header),)
+    request = ForwardRequest(bytes(32), join_ids, encode(Roster(bytes(32), (), b"")), True)
+    runtime = election.world.hosts[MALICIOUS_SERVER].runtime
+    call_periodically(runtime, 0.02, lambda: runtime.broadcast(range(5), request))
+    election.add_devices(60, spread_s=60, region=3)
+    wait_for_receipts(election, [device], timeout_s=60)
 
 
 def verify_voter_is_counted_in_traffic(election):

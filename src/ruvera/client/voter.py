@@ -188,10 +188,12 @@ class VoterClient:
     async def _handle_frame(self, link: GatewayLink, server: ServerInfo, frame: bytes) -> bool:
         """Perform the device's reaction to `frame`. Return whether it has a result."""
         previous_stage, was_casting = self.device.stage, self.device.is_casting
+        agreement_count = self.device.agreement_count
         try:
             step = self._apply_step(self.device.handle_frame(frame))
         except VerificationError as error:
             logger.warning("server %s sent an invalid frame: %r", server.name, str(error))
+            self._apply_step(self.device.replace_join())
             await link.disconnect("a frame failed verification")
             return False
         self._status_event.set()
@@ -199,6 +201,8 @@ class VoterClient:
             self._result = step.result if was_casting else None
             return True
         if step.retry_after_s is not None:
+            if self.device.agreement_count > agreement_count:
+                link.backoff.reset()
             link.prefer_server(step.next_server)
             await link.disconnect("it cannot serve the device", step.retry_after_s)
             return False

@@ -115,7 +115,7 @@ class Device:
         self._agreeing_servers: defaultdict[RefusalReason | ReceiptDetails, set[str]]
         self._agreeing_servers = defaultdict(set)
         self._response_time_ms = 0
-        self._dealt_at_s = -inf
+        self._dealt_at_s = self._receipt_at_s = -inf
         self._busy_next_frame_s = 0.0
         self._default_next_frame_s = DEFAULT_NEXT_FRAME_S
 
@@ -147,6 +147,11 @@ class Device:
         has_join = self._state.attempt is not None and self._election_key is not None
         return self.is_casting and has_join
 
+    @property
+    def agreement_count(self) -> int:
+        """How many refusals and receipts wait for, or have, the agreement of further servers."""
+        return sum(map(len, self._agreeing_servers.values()))
+
     def get_cast_duration_s(self) -> float:
         """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S."""
         if self._state.cast_at_s is None:
@@ -164,13 +169,13 @@ class Device:
         """Start a cast for the option index `choice`, or resume the stored one if it is None.
 
         An attempt that has dealt is always resolved first, since it may still be counted. A stored
-        receipt answers only a resumption, since a recovery may have dropped its ballot.
+        receipt answers a new cast only while it is recent, since a recovery may drop its ballot.
         """
         state = self._state
         if choice is not None and not 0 <= choice <= self._manifest.slot_count:
             raise InputError(f"choice is {choice}, expected 0 to {self._manifest.slot_count}")
-        if choice is None and state.receipt is not None:
-            reason = "saved" if state.cast_digests else "already_voted"
+        if state.receipt is not None and (choice is None or self._is_recent(self._receipt_at_s)):
+            reason = "saved" if choice is None and state.cast_digests else "already_voted"
             return Step(result=build_result(reason, state.receipt))
         state.archive_receipt()
         if choice is None:
@@ -252,6 +257,17 @@ class Device:
             step = self._handle_request(frame)
         return structs.replace(step, next_frame_s=self._default_next_frame_s)
 
+    def replace_join(self) -> Step:
+        """Replace an undealt join after an invalid frame.
+
+        A server that knows the join could send the same frame through every gateway.
+        """
+        if not self.is_casting or self.stage is not Stage.JOINED:
+            return Step()
+        self._state.attempt = None
+        self._start_attempt()
+        return Step(encode(self._state))
+
     def give_up(self) -> Step:
         """End the cast at the client's own deadline."""
         return self._finish_cast("no_receipt")
@@ -260,6 +276,9 @@ class Device:
         if self._state.attempt is None:
             raise InvariantError("the device has no cast in progress")
         return self._state.attempt
+
+    def _is_recent(self, time_s: float) -> bool:
+        return 0 <= self.wall_clock() - time_s < CAST_TIMEOUT_S
 
     def _get_begin_time_s(self) -> float:
         if self._state.began_at_s is None:
@@ -472,7 +491,7 @@ class Device:
         """
         attempt = self._state.attempt
         seat = None if attempt is None else attempt.seat
-        is_recent = 0 <= self.wall_clock() - self._dealt_at_s < CAST_TIMEOUT_S
+        is_recent = self._is_recent(self._dealt_at_s)
         if seat is not None and seat.cluster.cluster_id == details.cluster_id and is_recent:
             return True
         return self._count_agreement(details) > self._manifest.fault_limit
@@ -497,7 +516,7 @@ class Device:
         details = verify_receipt(self._manifest, receipt)
         if not self._confirm_receipt(details):
             return Step(retry_after_s=0.0)
-        digest = details.commitment_digest
+        digest, self._receipt_at_s = details.commitment_digest, self.wall_clock()
         is_from_this_cast = digest in state.cast_digests
         state.erase_cast()
         state.receipt, state.attempt, self.is_casting = receipt, None, False

@@ -215,13 +215,14 @@ export class VoterClient {
 
   async #handleFrame(link: GatewayLink, frame: Uint8Array): Promise<CastResult | null> {
     const { device } = this;
-    const { stage, status } = device;
+    const { stage, status, agreementCount } = device;
     let step: Step;
     try {
       step = await this.persistStep(await device.handleFrame(frame));
     } catch (error) {
       if (!(error instanceof VerificationError)) throw error;
       console.info("Failing over to another server:", error);
+      await this.persistStep(await device.replaceJoin());
       step = { retryAfterMs: 0 };
     }
     if (device.status && device.status !== status) {
@@ -231,6 +232,7 @@ export class VoterClient {
     if (step.result || step.isFinalStatus) {
       link.close();
     } else if (step.retryAfterMs !== undefined) {
+      if (device.agreementCount > agreementCount) link.backoff.reset();
       link.disconnect(step.retryAfterMs, step.nextServer);
     } else {
       if (device.stage !== stage) link.backoff.reset();

@@ -148,6 +148,11 @@ export class Device {
     return this.#state.cast_digests;
   }
 
+  /** How many refusals and receipts wait for, or have, the agreement of further servers. */
+  get agreementCount(): number {
+    return [...this.#agreeingServers.values()].reduce((sum, names) => sum + names.size, 0);
+  }
+
   get storedReceipt(): Receipt | null {
     return this.#state.receipt;
   }
@@ -298,6 +303,18 @@ export class Device {
   async handleReceipt(receipt: Receipt): Promise<FinalStep> {
     const details = await verifyVoterReceipt(this.manifest, receipt, this.credential.voterIndex);
     return this.#storeReceipt(receipt, details);
+  }
+
+  /**
+   * Replaces an undealt join after an invalid frame, unless a reload has erased the choice.
+   *
+   * A server that knows the join could send the same frame through every gateway.
+   */
+  async replaceJoin(): Promise<Step> {
+    if (this.#choice === null || this.stage !== "joined") return {};
+    this.#state.attempt = null;
+    await this.#startAttempt();
+    return { state: encodeDeviceState(this.#state) };
   }
 
   /** Ends the cast at the client's own deadline. */

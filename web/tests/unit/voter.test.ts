@@ -4,7 +4,7 @@ import { decode, encode } from "@msgpack/msgpack";
 import { base64 } from "@scure/base";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { getItem } from "../../src/arrays.ts";
-import { MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
+import { Backoff, MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
 import { Lookup } from "../../src/client/lookup.ts";
 import { StorageError } from "../../src/client/state-store.ts";
 import { VoterClient } from "../../src/client/voter.ts";
@@ -177,12 +177,29 @@ test("reconnects when an idle connection closes", async () => {
   expect(listSentTags()).toEqual([["open"], ["open"]]);
 });
 
-test("fails over after an invalid frame", async () => {
+test("fails over with a new join after an invalid frame", async () => {
   const replies = [WELCOME, getDeviceVector("roster of nine").frame, REFUSAL];
   getReply = () => replies.shift();
   await loadClient();
   expect(await waitForResult(client.cast(0, options))).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
+  const joins = sockets.map((socket) => socket.sent.at(-1)?.[3]);
+  expect(joins[1]).not.toEqual(joins[0]);
+});
+
+test("asks five servers for a receipt without a backoff", async () => {
+  const servers = [0, 1, 2, 3, 4].map((index) => ({
+    ...getItem(manifest.servers, 0),
+    name: `server-${index}`,
+  }));
+  const lookup = new Lookup({ ...manifest, faultLimit: 4 }, new ServerRotation(servers));
+  client = new VoterClient(lookup, credential);
+  await client.load({ save: () => Promise.resolve() }, null);
+  getReply = () => getDeviceVector("receipt").frame;
+  const recordFailure = vi.spyOn(Backoff.prototype, "recordFailure");
+  expect((await waitForResult(client.open())).receipt).not.toBeNull();
+  expect(sockets).toHaveLength(5);
+  expect(Math.max(...recordFailure.mock.results.map((result) => result.value as number))).toBe(0);
 });
 
 test("follows a redirect, and counts one server's refusals once", async () => {
