@@ -70,6 +70,21 @@ def test_open_pages_cast_after_the_loss_of_their_gateway(election, action, fault
     wait_for_receipts(election, devices, timeout_s=20 + fault_hold_s)
 
 
+def test_casts_leave_a_killed_gateway_before_open_pages(election):
+    host = select_follower(election)
+    election.add_devices(40, reading_s=60, region=host.region, rtt_ms=10)
+    election.add_devices(5, reading_s=1, region=host.region, rtt_ms=10)
+    election.world.run_for(2)
+    assert host.program.gateway.session_count == 45
+    election.crash_server(host.index)
+    election.world.run_for(0.1)
+    sockets = election.sockets[45:]
+    assert sum(socket.hello is not None for socket in sockets) == 5
+    assert len(sockets) < 15
+    election.world.run_for(2)
+    assert sum(node.gateway.idle_count for node in election.list_honest_nodes()) == 40
+
+
 @pytest.mark.parametrize("grace_s", [10])
 def test_open_page_is_told_of_each_period_with_its_proof(election):
     page = RawDevice(election, 1, create_open(election, 0))

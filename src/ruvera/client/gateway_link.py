@@ -23,6 +23,8 @@ MAX_FRAME_SLACK_S = 12.0
 PROGRESS_TIMEOUT_S = 45.0
 # Under overload, each change costs a handshake.
 QUEUED_PROGRESS_TIMEOUT_S = 200.0
+# Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.
+MAX_IDLE_RECONNECT_DELAY_S = 2.0
 
 
 class Gateway(NamedTuple):
@@ -49,6 +51,7 @@ class GatewayLink:
         self._servers, self._next_server = servers, next(servers)
         self._last_region: int | None = None
         self._connector = connector
+        self._rng = rng
         self._loop = asyncio.get_running_loop()
         self._frame_slack_s = FRAME_SLACK_S
         self._connect_at_s = self._loop.time()
@@ -122,8 +125,14 @@ class GatewayLink:
             self._start_connect()
 
     async def disconnect(self, reason: str, retry_after_s: float = 0.0) -> None:
-        """Leave the gateway, and connect to the next after the backoff or `retry_after_s`."""
-        self._connect_at_s = self._loop.time() + self.backoff.record_failure(retry_after_s)
+        """Leave the gateway, and connect to the next after the backoff or `retry_after_s`.
+
+        An idle link also waits for a random time, unless its gateway has named the next server.
+        """
+        delay_s = self.backoff.record_failure(retry_after_s)
+        if self.gateway is not None and self._progress_s == inf and not self._preferred_servers:
+            delay_s = max(delay_s, self._rng.uniform(0, MAX_IDLE_RECONNECT_DELAY_S))
+        self._connect_at_s = self._loop.time() + delay_s
         await self._close_gateway(reason)
 
     async def aclose(self) -> None:

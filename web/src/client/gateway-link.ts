@@ -15,6 +15,8 @@ const MAX_FRAME_SLACK_MS = 12_000;
 const PROGRESS_TIMEOUT_MS = 45_000;
 // Under overload, each change costs a handshake.
 const QUEUED_PROGRESS_TIMEOUT_MS = 200_000;
+// Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.
+const MAX_IDLE_RECONNECT_DELAY_MS = 2000;
 
 /**
  * When a frame is overdue, the link connects to the next server, and changes to it only if the
@@ -91,13 +93,20 @@ export class GatewayLink {
     return frame ?? null;
   }
 
-  /** Leaves the gateway, and connects to the next after the backoff or `retryAfterMs`. */
+  /**
+   * Leaves the gateway, and connects to the next after the backoff or `retryAfterMs`. An idle link
+   * also waits for a random time, unless its gateway has named the next server.
+   */
   disconnect(retryAfterMs = 0, nextServer?: Server): void {
     // Otherwise malicious gateways could keep referring the device to each other.
     this.#preferredServers = nextServer && !this.#wasReferred ? [nextServer] : [];
+    let delayMs = this.backoff.recordFailure(retryAfterMs);
+    if (this.connection && this.#progressMs === Infinity && this.#preferredServers.length === 0) {
+      delayMs = Math.max(delayMs, Math.random() * MAX_IDLE_RECONNECT_DELAY_MS);
+    }
     this.connection?.close();
     this.connection = null;
-    this.#scheduleConnect(this.backoff.recordFailure(retryAfterMs));
+    this.#scheduleConnect(delayMs);
   }
 
   close(): void {

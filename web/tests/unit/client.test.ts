@@ -101,6 +101,23 @@ describe("GatewayLink", () => {
     },
   );
 
+  test.each([
+    [false, false, 0],
+    [true, false, 1000],
+    [true, true, 0],
+  ])("delays only an idle reconnection (idle: %s, cast: %s)", async (isIdle, isCast, delayMs) => {
+    const { link, open } = await createLink();
+    vi.spyOn(Math, "random").mockReturnValue(0.5);
+    link.recordProgress(isIdle);
+    link.disconnect();
+    if (isCast) link.interrupt();
+    let elapsedMs = 0;
+    await vi.advanceTimersByTimeAsync(1);
+    for (; open.mock.calls.length < 2; elapsedMs += 100) await vi.advanceTimersByTimeAsync(100);
+    expect(elapsedMs).toBe(delayMs);
+    link.close();
+  });
+
   test("follows only every second referral", async () => {
     const { link, open } = await createLink();
     const referredServer = { name: "referred" } as Server;
