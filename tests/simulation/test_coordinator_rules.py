@@ -6,7 +6,12 @@ from ruvera.crypto.elgamal import encode_ciphertexts, seal
 from ruvera.crypto.proofs import prove_sealed
 from ruvera.election.entries import ClusterAborted, ClusterReassigned
 from ruvera.node.coordinator.finishing import Dissolving
-from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
+from ruvera.node.coordinator.messages import (
+    AttachMember,
+    ForwardReply,
+    ForwardRequest,
+    StandbyRoster,
+)
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.supervisor import request_adoption
 from ruvera.node.evidence.messages import EvidenceStored
@@ -79,7 +84,8 @@ def test_successor_needs_the_quorum_unless_a_certificate_is_out(
     assert election.list_exposed_voters() == []
 
 
-def test_successor_dissolves_at_once_if_no_set_was_confirmed(election):
+def test_successor_without_the_roster_dissolves_at_once_if_no_set_was_confirmed(election):
+    record_messages(election, StandbyRoster, lambda _: True)
     election.add_devices(20, region=1, rtt_ms=150)
     _, coordinator = wait_for_cluster(election)
     election.crash_server(coordinator)

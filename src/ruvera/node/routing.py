@@ -27,6 +27,7 @@ RoutedMessage = (
     | coordinator_messages.AttachMember
     | coordinator_messages.RosterRequest
     | coordinator_messages.RosterCopy
+    | coordinator_messages.StandbyRoster
     | evidence_messages.StoreEvidence
     | evidence_messages.EvidenceStored
     | evidence_messages.EvidenceRequest

@@ -9,9 +9,10 @@ from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.dealing import CollectingDeals
 from ruvera.node.coordinator.finishing import Dissolving
-from ruvera.node.coordinator.messages import AttachMember, ForwardReply
+from ruvera.node.coordinator.messages import AttachMember, ForwardReply, StandbyRoster
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.round import Round, RoundStage
+from ruvera.node.coordinator.standby import RecoveredRoster, Standby
 from ruvera.node.coordinator.takeover import Polling
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.messages import EvidenceStored
@@ -22,6 +23,7 @@ from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, decode_device_frame
 from ruvera.runtime import ConditionalTimer
+from ruvera.serialization import encode
 
 # For each gateway, which may learn of a reassignment before the successor does.
 MAX_EARLY_ATTACH_COUNT = MAX_CLUSTER_SIZE
@@ -46,6 +48,7 @@ class Coordinator:
         self._placement = placement
         self._fetcher = fetcher
         self._rosters = rosters
+        self._standby = Standby(context)
         self._clock = LiveClock(context)
         self._early_attaches: dict[int, deque[AttachMember]] = defaultdict(
             lambda: deque(maxlen=MAX_EARLY_ATTACH_COUNT)
@@ -97,7 +100,9 @@ class Coordinator:
         if is_known or not self._is_responsible(cluster_id):
             return
         cluster_round = self._create_round(cluster_id, message.tickets)
-        cluster_round.enter_stage(CollectingDeals(cluster_round, lobby, message, deals))
+        stage = CollectingDeals(cluster_round, lobby, message, deals)
+        context.runtime.broadcast(stage.standbys, StandbyRoster(cluster_id, encode(message)))
+        cluster_round.enter_stage(stage)
 
     def _handle_reply(self, sender: int, message: ForwardReply) -> None:
         reply = decode_device_frame(message.frame)
@@ -167,15 +172,16 @@ class Coordinator:
 
     def _take_over_cluster(self, cluster_id: bytes) -> None:
         cluster_round = self._create_round(cluster_id, ())
-        self._poll_members(cluster_round)
+        self._poll_members(cluster_round, self._standby.recover_roster(cluster_id))
         for gateway, messages in self._early_attaches.items():
             for message in messages:
                 if message.cluster_id == cluster_id:
                     cluster_round.attach_member(gateway, message)
 
-    def _poll_members(self, cluster_round: Round) -> None:
+    def _poll_members(self, cluster_round: Round, roster: RecoveredRoster | None = None) -> None:
         holders = self._context.state.open_clusters[cluster_round.cluster_id].holders
-        cluster_round.enter_stage(Polling(cluster_round, self._fetcher, self._rosters, holders))
+        stage = Polling(cluster_round, self._fetcher, self._rosters, holders, roster)
+        cluster_round.enter_stage(stage)
 
     def _create_round(self, cluster_id: bytes, tickets: tuple[Ticket, ...]) -> Round:
         cluster_round = Round(self._context, self._placement, self._clock, cluster_id, tickets)

@@ -72,6 +72,11 @@ class CollectingDeals(RoundStage):
         self._opening = encode_entry(sign_entry(context, entry))
         self._submitter = RetryingSubmitter(context)
 
+    @property
+    def standbys(self) -> tuple[int, ...]:
+        """The holder that the leader selects first as a successor, unless there is only one."""
+        return self._holders[1:2]
+
     def build_request(self, voter: int) -> bytes | None:
         return self.roster if voter in self._pending_tickets else self._dissolve_request
 

@@ -46,3 +46,10 @@ class RosterCopy(Record, frozen=True, tag="roster_copy"):
 
     cluster_id: Bytes32
     frame: bytes
+
+
+class StandbyRoster(Record, frozen=True, tag="standby_roster"):
+    """Gives a cluster's first successor its encoded StartCluster."""
+
+    cluster_id: Bytes32
+    start: bytes

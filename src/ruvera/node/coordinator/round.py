@@ -133,15 +133,29 @@ class Round:
         routes = self._routes.get(voter, {})
         if self._has_roster:
             is_member = message.join_id in routes.values()
-        elif message.has_roster:
+        else:
             is_member = gateway in routes or self._route_counts[gateway] < MAX_ROUTES_PER_GATEWAY
+        if not is_member:
+            return
+        self._route_counts[gateway] += gateway not in routes
+        self._routes[voter] = routes | {gateway: message.join_id}
+        if self._has_roster or message.has_roster:
+            self.send_request(voter)
         else:
             self.stage.handle_unseated_voter(gateway, message)
-            return
-        if is_member:
-            self._route_counts[gateway] += gateway not in routes
-            self._routes[voter] = routes | {gateway: message.join_id}
-            self.send_request(voter)
+
+    def restrict_members(self, tickets: Iterable[Ticket]) -> None:
+        """Keep only the routes to the joins of `tickets`, each after its ticket's own gateway."""
+        self._routes = {
+            ticket.voter_index: {ticket.gateway: ticket.join_id}
+            | {
+                gateway: join_id
+                for gateway, join_id in self._routes.get(ticket.voter_index, {}).items()
+                if join_id == ticket.join_id
+            }
+            for ticket in tickets
+        }
+        self._has_roster = True
 
     def handle_reply(self, gateway: int, voter: int, reply: ClusterReply) -> None:
         """Process a member's frame, at most once for each stage, route and frame type."""

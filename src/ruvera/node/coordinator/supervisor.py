@@ -123,4 +123,5 @@ class Supervisor:
         )
         candidates = [server for server in context.replica.live_servers if server not in avoided]
         holders = [holder for holder in cluster.holders if holder in candidates]
-        return context.runtime.rng.choice(holders or candidates or context.replica.live_servers)
+        # The first of them is the standby, which has the roster.
+        return context.runtime.rng.choice(holders[:1] or candidates or context.replica.live_servers)

@@ -1,27 +1,30 @@
-"""A successor's first stage: poll the members, then finish the cluster or else dissolve it."""
+"""A successor's first stage: poll the members, then resume, finish or dissolve the cluster."""
 
 from contextlib import suppress
 from statistics import median_low
+
+from msgspec.structs import replace
 
 from ruvera.election.limits import (
     MAX_CLUSTER_SIZE,
     MIN_ACCOMPLICE_COUNT,
     compute_confirmation_quorum,
     compute_dissolve_quorum,
-    compute_threshold,
 )
 from ruvera.errors import VerificationError
+from ruvera.node.coordinator.dealing import CollectingDeals
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.round import Round, RoundStage
+from ruvera.node.coordinator.standby import RecoveredRoster
 from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S, EvidenceFetcher, Search
 from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector
-from ruvera.protocol.frames import ClusterReply, Poll, Progress
-from ruvera.protocol.roster import map_positions
+from ruvera.protocol.frames import ClusterReply, Deal, Poll, Progress
+from ruvera.protocol.roster import build_roster, map_positions
 from ruvera.serialization import encode
 
 # A dissolve and a second cluster take over twice as long, so a successor that may still finish
@@ -31,6 +34,9 @@ POLL_IDLE_S = 0.7
 SEARCH_INTERVAL_S = REQUEST_TIMEOUT_S
 # A member that can return has noticed its gateway's failure and reconnected well within this time.
 POLL_TIMEOUT_S = 8.0
+# A slower member needs three more round trips to reconnect than its deal's timeout allows, so a
+# resumed cluster would wait in vain.
+MAX_RESPONSE_TIME_MS = 200
 
 
 class Polling(RoundStage):
@@ -48,8 +54,14 @@ class Polling(RoundStage):
         fetcher: EvidenceFetcher,
         rosters: RosterCache,
         holders: tuple[int, ...],
+        roster: RecoveredRoster | None = None,
     ) -> None:
         super().__init__(cluster_round)
+        if roster is not None:
+            electorate = cluster_round.context.electorate
+            frame = encode(build_roster(electorate, roster.start.nonce, roster.deals.headers))
+            rosters.add_roster(cluster_round.cluster_id, frame)
+        self._recovered_roster = roster
         self._fetcher = fetcher
         self._rosters = rosters
         self._holders = holders
@@ -67,6 +79,8 @@ class Polling(RoundStage):
         return self._request
 
     def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
+        if isinstance(reply, Deal):
+            self.round.send_request(voter)  # The member had no roster, so it has missed the poll.
         if not isinstance(reply, Progress):
             return
         if voter not in self._answers and len(self._answers) < MAX_CLUSTER_SIZE:
@@ -79,7 +93,6 @@ class Polling(RoundStage):
                 _add_confirmations(*self._recovered, self._signatures[-1:])
 
     def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
-        # After the deal, the gateway attaches the voter again, as a member.
         self._rosters.send_roster(message.cluster_id, message.join_id, gateway)
 
     def advance(self) -> None:
@@ -93,13 +106,31 @@ class Polling(RoundStage):
             self.round.enter_stage(Certifying(self.round, replication, confirmations))
             return
         is_idle = idle_s >= POLL_IDLE_S
-        if self._can_dissolve() and (is_idle or self._is_certificate_impossible()):
+        if self._recovered_roster is not None and self._can_resume():
+            self._resume_dealing(self._recovered_roster)
+        elif self._can_dissolve() and (is_idle or self._is_certificate_impossible()):
             self.round.enter_stage(Dissolving(self.round))
         elif is_idle and self.get_age_s() >= self._next_broadcast_age_s:
             # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
             self._next_broadcast_age_s = 2 * self.get_age_s() + PEER_TIMEOUT_S
             if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
                 self._rosters.broadcast_roster(self.round.cluster_id)
+
+    def _can_resume(self) -> bool:
+        """Return whether a new set can be proposed, with a dissolve to fall back on."""
+        return not self._signatures and not self.round.dissolve_signatures and self._can_dissolve()
+
+    def _resume_dealing(self, roster: RecoveredRoster) -> None:
+        """Send the roster again. A device answers it with its stored deal."""
+        own_index, start = self.round.context.runtime.server_index, roster.start
+        if not start.is_last:
+            tickets = tuple(
+                replace(item, response_time_ms=min(item.response_time_ms, MAX_RESPONSE_TIME_MS))
+                for item in start.tickets
+            )
+            start = replace(start, tickets=tickets)
+        self.round.restrict_members(start.tickets)
+        self.round.enter_stage(CollectingDeals(self.round, own_index, start, roster.deals))
 
     def _can_certify(
         self, replication: EvidenceReplication, confirmations: ConfirmationCollector, idle_s: float
@@ -125,7 +156,8 @@ class Polling(RoundStage):
             return not any(answer.has_released for answer in answers)
         member_count = median_low(answer.member_count for answer in answers)
         possible_count = member_count - sum(answer.confirmation is None for answer in answers)
-        return possible_count < compute_threshold(self.round.context.manifest, member_count)
+        manifest = self.round.context.manifest
+        return possible_count < compute_confirmation_quorum(manifest, member_count)
 
     def _can_dissolve(self) -> bool:
         answers = self._answers.values()

@@ -1,0 +1,66 @@
+"""The rosters of other coordinators, with which this server could resume their clusters.
+
+A gateway's copy of a roster is usually lost with the coordinator's region, and lacks the ballots.
+"""
+
+from typing import NamedTuple
+
+from ruvera.errors import VerificationError
+from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.messages import StandbyRoster
+from ruvera.node.lobby.messages import StartCluster
+from ruvera.node.lobby.tickets import verify_ticket
+from ruvera.protocol.collectors import DealCollector
+from ruvera.serialization import Decoder
+
+# Applies to each sender, so a malicious one evicts only its own.
+MAX_ROSTER_COUNT = 32
+# A roster of 20 members with two options has 13 KB.
+MAX_ROSTER_BYTES = 2**19
+
+_decode_start = Decoder[StartCluster](StartCluster, "standby roster").decode
+
+
+class RecoveredRoster(NamedTuple):
+    """The verified message that started a cluster, and an empty collector for its deals."""
+
+    start: StartCluster
+    deals: DealCollector
+
+
+class Standby:
+    """Keeps the rosters of open clusters in memory, and verifies one only for a takeover."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        # The encoded StartCluster, by sender and cluster ID.
+        self._starts: dict[tuple[int, bytes], bytes] = {}
+        context.runtime.subscribe(StandbyRoster, self._handle_roster)
+
+    def recover_roster(self, cluster_id: bytes) -> RecoveredRoster | None:
+        """Return the roster of the open `cluster_id`, if its first coordinator sent a valid one."""
+        context = self._context
+        holders = context.state.open_clusters[cluster_id].holders
+        data = self._starts.get((holders[0], cluster_id)) if holders else None
+        if data is None:
+            return None
+        try:
+            start = _decode_start(data)
+            for ticket in start.tickets:
+                verify_ticket(context, ticket)
+            joins = [ticket.join for ticket in start.tickets]
+            deals = DealCollector(context.manifest, start.nonce, joins)
+        except VerificationError:
+            return None
+        return RecoveredRoster(start, deals) if deals.cluster.cluster_id == cluster_id else None
+
+    def _handle_roster(self, sender: int, message: StandbyRoster) -> None:
+        if len(message.start) > MAX_ROSTER_BYTES:
+            return
+        state = self._context.state
+        for key in [key for key in self._starts if state.get_cluster_end_index(key[1])]:
+            del self._starts[key]
+        self._starts[sender, message.cluster_id] = message.start
+        keys = [key for key in self._starts if key[0] == sender]
+        for key in keys[:-MAX_ROSTER_COUNT]:
+            del self._starts[key]

@@ -1,0 +1,119 @@
+"""A successor that has its predecessor's roster. Times are virtual."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned
+from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest, StandbyRoster
+from ruvera.node.coordinator.standby import MAX_ROSTER_BYTES, MAX_ROSTER_COUNT
+from ruvera.node.lobby.messages import StartCluster
+from ruvera.protocol import frames
+from ruvera.serialization import encode
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.observers import list_entries, record_frames, record_messages
+from tests.simulation.test_coordinator_rules import BEFORE_DEAL, wait_for_cluster
+
+pytestmark = pytest.mark.parametrize("server_count", [8])
+
+
+def drop_until_reassignment(election, message_type):
+    record_messages(election, message_type, lambda _: not list_entries(election, ClusterReassigned))
+
+
+def get_standby(election, cluster_id):
+    election.world.run_for(0.1)  # Until every server has the ClusterOpened.
+    holders = election.get_state().open_clusters[cluster_id].holders
+    return election.world.hosts[holders[1]].program.coordinator._standby
+
+
+@pytest.mark.parametrize("lost_type", [ForwardRequest, ForwardReply], ids=["rosters", "deals"])
+@pytest.mark.parametrize("action", ["kill", "pause"])
+def test_successor_finishes_a_cluster_that_has_no_set_yet(election, action, lost_type):
+    drop_until_reassignment(election, lost_type)
+    devices = election.add_devices(20, rtt_ms=70)
+    _, coordinator = wait_for_cluster(election)
+    host = election.world.hosts[coordinator]
+    if action == "pause":
+        host.pause()
+    else:
+        election.crash_server(coordinator)
+    wait_for_receipts(election, devices, timeout_s=5)
+    assert len(list_entries(election, ClusterOpened)) == 1
+    host.resume()
+    host.start()
+    finish_election(election)
+
+
+def test_resumed_cluster_with_too_few_deals_dissolves(election):
+    drop_until_reassignment(election, ForwardReply)
+    election.add_devices(6, rtt_ms=70, vanish_at=BEFORE_DEAL)
+    devices = election.add_devices(14, rtt_ms=70)
+    election.crash_server(wait_for_cluster(election)[1])
+    wait_for_receipts(election, devices, timeout_s=40)
+    assert list_entries(election, ClusterAborted)[0].dissolve_proof is not None
+    assert election.list_exposed_voters() == []
+
+
+def test_successor_proposes_no_second_set_if_a_member_has_confirmed(election):
+    proposals = record_frames(election, frames.Proposal)
+    requests = []
+
+    def is_later_proposal(request):
+        if not isinstance(frames.decode_server_frame(request.frame), frames.Proposal):
+            return False
+        requests.append(request)
+        return len(requests) > 1
+
+    record_messages(election, ForwardRequest, is_later_proposal)
+    election.add_devices(20, rtt_ms=70)
+    _, coordinator = wait_for_cluster(election)
+    election.wait_until(lambda: proposals, 5, "proposal")
+    election.world.run_for(0.2)
+    election.crash_server(coordinator)
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 4, "dissolve")
+    assert len(requests) == 20
+
+
+@pytest.mark.parametrize("field", ["nonce", "tickets", "encoding"])
+def test_roster_of_another_cluster_or_with_a_forged_ticket_is_ignored(election, field):
+    starts = record_messages(election, StartCluster)
+    election.add_devices(20, rtt_ms=500)
+    cluster_id, coordinator = wait_for_cluster(election)
+    standby, start = get_standby(election, cluster_id), starts[0][2]
+    assert standby.recover_roster(cluster_id).start == start
+    tickets = (replace(start.tickets[0], gateway=8), *start.tickets[1:])
+    data = {
+        "nonce": encode(replace(start, nonce=bytes(32))),
+        "tickets": encode(replace(start, tickets=tickets)),
+        "encoding": b"\xc1",
+    }[field]
+    standby._handle_roster(coordinator, StandbyRoster(cluster_id, data))
+    assert standby.recover_roster(cluster_id) is None
+
+
+def test_standby_bounds_each_sender_and_drops_ended_clusters(election):
+    devices = election.add_devices(20, rtt_ms=500)
+    cluster_id, coordinator = wait_for_cluster(election)
+    standby, sender = get_standby(election, cluster_id), (coordinator + 1) % 8
+    standby._handle_roster(sender, StandbyRoster(cluster_id, b""))
+    for number in range(2 * MAX_ROSTER_COUNT):
+        standby._handle_roster(sender, StandbyRoster(number.to_bytes(32), b""))
+    assert standby.recover_roster(cluster_id) is not None
+    wait_for_receipts(election, devices, timeout_s=10)
+    standby._handle_roster(sender, StandbyRoster(bytes(32), b""))
+    standby._handle_roster(coordinator, StandbyRoster(bytes(32), bytes(MAX_ROSTER_BYTES + 1)))
+    assert [key[0] for key in standby._starts] == [sender] * MAX_ROSTER_COUNT
+
+
+def test_resumed_cluster_does_not_wait_for_a_slow_member_that_is_absent(election):
+    starts = record_messages(election, StartCluster)
+    drop_until_reassignment(election, ForwardReply)
+    election.add_devices(1, rtt_ms=1000, vanish_at=BEFORE_DEAL)
+    election.world.run_for(4)
+    election.add_devices(31, rtt_ms=30)
+    election.crash_server(wait_for_cluster(election)[1])
+    assert not starts[0][2].is_last
+    assert max(ticket.response_time_ms for ticket in starts[0][2].tickets) > 1000
+    proposals = record_frames(election, frames.Proposal)
+    election.wait_until(lambda: list_entries(election, ClusterReassigned), 5, "successor")
+    election.wait_until(lambda: proposals, 1.2, "proposal")
