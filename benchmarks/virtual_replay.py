@@ -302,7 +302,7 @@ def memoize_verification() -> None:
     """Verify each distinct input once, not once for each simulated device and server."""
     memoize_function(verify_signature, lambda *arguments: arguments)
     memoize_function(verify_certificate, lambda *arguments: arguments)
-    memoize_function(verify_checkpoint, lambda _manifest, checkpoint: checkpoint)
+    memoize_function(verify_checkpoint, lambda _manifest, checkpoint, *_: checkpoint)
     memoize_function(verify_members, lambda _manifest, roster, _own_position: roster)
     memoize_function(derive_cluster, lambda _manifest, nonce, headers: (nonce, *headers))
     memoize_function(verify_draft, lambda _manifest, _key, data, *_: data)
