@@ -168,6 +168,7 @@ def test_roster_that_arrives_during_a_leader_election_is_not_lost(election, stag
     election.crash_server(leader)
     replica = coordinator.program.context.replica
     election.world.run_until(lambda: not replica.is_live, 2, poll_interval_s=0.001)
+    message = replace(message, sent_at_s=lobby.get_wall_time_s())
     coordinator.program.coordinator._handle_start(lobby.index, message)
     coordinator.program.context.connectivity._record_contact()
     election.world.run_for(0.001)

@@ -1,5 +1,7 @@
 """A voter leaves the lobby only on evidence, and a change of the root loses no state."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,9 +9,10 @@ from ruvera.election.entries import ClusterOpened
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.node.lobby.traffic import TrafficMeter
-from ruvera.node.timing import DEVICE_TIMEOUT_S, ROOT_TURN_S
+from ruvera.node.timing import DEVICE_TIMEOUT_S, ROOT_TURN_S, TICKET_REFRESH_INTERVAL_S
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import restrict_gateways
+from tests.simulation.misbehaviors import abort_released_cluster
 from tests.simulation.observers import list_entries, list_roster_sizes, record_messages
 from tests.simulation.outages import end_outage, start_outage
 
@@ -177,10 +180,23 @@ def test_tickets_that_a_backlog_has_discarded_return_before_their_refresh(electi
 def test_seat_does_not_return_with_its_failed_coordinator(election, monkeypatch):
     root = get_root(election)
     clusters, coordinator = election.world.hosts[root].program.lobby._clusters, (root + 1) % 5
-    clusters.record_roster([7], coordinator)
-    assert clusters.has_seat(7)
+    clusters.record_roster([Mock(ticket=Mock(voter_index=7))], coordinator, bytes(32))
+    assert clusters.find_seat(7)
     with monkeypatch.context() as patch:
         others = tuple(server for server in range(5) if server != coordinator)
         patch.setattr("ruvera.consensus.replica.Replica.live_servers", others)
         election.world.run_for(0.2)
-    assert not clusters.has_seat(7)
+    assert not clusters.find_seat(7)
+
+
+@pytest.mark.parametrize("server_count", [8])
+def test_exposed_voters_in_the_root_get_companions_from_a_regional_lobby(election, monkeypatch):
+    monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
+    region = (get_root(election) + 1) % 4
+    abort_released_cluster(election)
+    exposed_devices = election.add_devices(20, region=region, rtt_ms=70)
+    election.wait_until(lambda: len(election.list_exposed_voters()) == 20, 20, "exposed cluster")
+    monkeypatch.setattr(TrafficMeter, "get_voter_rate", lambda _: 10**6)
+    election.world.run_for(2 * TICKET_REFRESH_INTERVAL_S)
+    election.add_devices(160, spread_s=1, region=region, rtt_ms=70)
+    wait_for_receipts(election, exposed_devices, timeout_s=3)

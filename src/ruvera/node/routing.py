@@ -22,6 +22,10 @@ RoutedMessage = (
     lobby_messages.SubmitTickets
     | lobby_messages.WithdrawTicket
     | lobby_messages.StartCluster
+    | lobby_messages.ClaimTickets
+    | lobby_messages.ClaimReply
+    | lobby_messages.ReleaseTickets
+    | lobby_messages.CancelRoster
     | coordinator_messages.ForwardRequest
     | coordinator_messages.ForwardReply
     | coordinator_messages.AttachMember

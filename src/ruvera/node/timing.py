@@ -25,6 +25,8 @@ PROBE_DELAY_S = PEER_TIMEOUT_S / 2
 HANDOVER_DELAY_S = PEER_TIMEOUT_S / 2
 # A roster whose ClusterOpened is not committed after this time is lost.
 ROSTER_TIMEOUT_S = FAILURE_DETECTION_S + PEER_TIMEOUT_S
+# A claim leaves its roster the time for that commit.
+CLAIM_TIMEOUT_S = ROSTER_TIMEOUT_S - PEER_TIMEOUT_S
 TICKET_REFRESH_INTERVAL_S = 2 * FAILURE_DETECTION_S
 # A ticket outlives one lost refresh.
 TICKET_LIFETIME_S = 2 * (TICKET_REFRESH_INTERVAL_S + PEER_TIMEOUT_S)

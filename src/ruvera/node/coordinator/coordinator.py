@@ -1,12 +1,14 @@
 """The rounds that this server coordinates, and the dispatch of their messages."""
 
 from collections import defaultdict, deque
+from functools import partial
 
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.claims import TicketClaims
 from ruvera.node.coordinator.dealing import CollectingDeals
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply, StandbyRoster
@@ -50,6 +52,7 @@ class Coordinator:
         self._rosters = rosters
         self._standby = Standby(context)
         self._clock = LiveClock(context)
+        self._claims = TicketClaims(context)
         self._early_attaches: dict[int, deque[AttachMember]] = defaultdict(
             lambda: deque(maxlen=MAX_EARLY_ATTACH_COUNT)
         )
@@ -79,8 +82,11 @@ class Coordinator:
             verify_ticket(context, ticket)
         joins = [ticket.join for ticket in message.tickets]
         deals = DealCollector(context.manifest, message.nonce, joins)
+        start_round = partial(self._start_round, sender, message, deals)
         # Members who deal in a region that is cut off must dissolve before they can join again.
-        context.connectivity.call_when_connected(lambda: self._start_round(sender, message, deals))
+        self._claims.claim_tickets(
+            sender, message, partial(context.connectivity.call_when_connected, start_round)
+        )
 
     def _start_round(self, lobby: int, message: StartCluster, deals: DealCollector) -> None:
         context = self._context

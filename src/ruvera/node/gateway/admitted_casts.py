@@ -19,9 +19,10 @@ from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.member_relay import MemberRelay
 from ruvera.node.gateway.session_state import State
+from ruvera.node.gateway.ticket_lock import TicketLock
 from ruvera.node.gateway.ticket_sender import TicketSender
 from ruvera.node.live_clock import LiveClock
-from ruvera.node.lobby.messages import TicketsDiscarded
+from ruvera.node.lobby.messages import ClaimReply, ClaimTickets, ReleaseTickets, TicketsDiscarded
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import (
     DEVICE_TIMEOUT_S,
@@ -50,6 +51,7 @@ class _Attempt:
     cast: Cast
     relay: MemberRelay
     tickets: TicketSender
+    lock: TicketLock
     # The cluster that seats or reserves the voter.
     cluster_id: bytes | None = None
 
@@ -78,6 +80,8 @@ class AdmittedCasts:
         self._server_view: object = None
         context.runtime.subscribe(ForwardRequest, self._handle_request)
         context.runtime.subscribe(TicketsDiscarded, self._handle_discard)
+        context.runtime.subscribe(ClaimTickets, self._handle_claim)
+        context.runtime.subscribe(ReleaseTickets, self._handle_release)
 
     def __len__(self) -> int:
         return len(self._attempts)
@@ -90,7 +94,8 @@ class AdmittedCasts:
         """Find a seat for the verified `cast`, or reconnect it to its cluster."""
         relay = MemberRelay(self._context, self._live_clock, cast)
         tickets = TicketSender(self._context, self._placement, cast)
-        attempt = self._attempts[cast.join_id] = _Attempt(cast, relay, tickets)
+        attempt = _Attempt(cast, relay, tickets, TicketLock(self._context))
+        self._attempts[cast.join_id] = attempt
         if poll := relay.build_poll():
             cast.session.send_frame(poll)
         self._advance_attempt(attempt)
@@ -239,6 +244,21 @@ class AdmittedCasts:
     def _handle_discard(self, sender: int, _message: TicketsDiscarded) -> None:
         for attempt in self._attempts.values():
             attempt.tickets.handle_discard(sender)
+
+    def _handle_claim(self, sender: int, message: ClaimTickets) -> None:
+        refused_join_ids = tuple(
+            join_id
+            for join_id in message.join_ids
+            if (attempt := self._attempts.get(join_id)) is None
+            or (attempt.cluster_id or attempt.relay.cluster_id) is not None
+            or not attempt.lock.acquire(sender, message.nonce)
+        )
+        self._runtime.send(sender, ClaimReply(message.nonce, refused_join_ids))
+
+    def _handle_release(self, sender: int, message: ReleaseTickets) -> None:
+        for join_id in message.join_ids:
+            if attempt := self._attempts.get(join_id):
+                attempt.lock.release(sender, message.nonce)
 
     def _handle_request(self, sender: int, message: ForwardRequest) -> None:
         _verify_request(message)

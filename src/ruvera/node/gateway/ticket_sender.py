@@ -2,6 +2,7 @@
 
 from math import inf
 
+from ruvera.election.exposure import compute_exposure_weight
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.cast import Cast
 from ruvera.node.lobby.messages import SubmitTickets, Ticket, WithdrawTicket
@@ -98,13 +99,19 @@ class TicketSender:
         return self._lobby in self._context.liveness.unreachable_servers
 
     def _send_ticket(self, now_s: float, is_changed: bool) -> None:
-        runtime, cast = self._context.runtime, self._cast
+        runtime, cast, previous_lobby = self._context.runtime, self._cast, self._lobby
         if is_changed or now_s - self.joined_s >= TICKET_REFRESH_INTERVAL_S:
-            previous_lobby, self._lobby = self._lobby, self._placement.get_root_lobby()
+            self._lobby = self._placement.get_root_lobby()
             if is_changed and previous_lobby is not None and previous_lobby != self._lobby:
                 runtime.send(previous_lobby, WithdrawTicket(cast.voter_index, cast.join_id))
+            weight = compute_exposure_weight(cast.hello.join.header.exposure_count)
+            self._placement.request_companions(weight)
         else:
             self._lobby = self._placement.select_lobby()
+        if self._sent_s == -inf:
+            is_only_copy = cast.arrived_s - cast.started_s < PEER_TIMEOUT_S  # No failover fits.
+        else:
+            is_only_copy = self._lobby == previous_lobby
         self._sent_s, self._probe_due_s = now_s, now_s + PEER_TIMEOUT_S
         self._was_routed = self._is_routed()
         self._live_count = len(self._context.replica.live_servers)
@@ -117,5 +124,6 @@ class TicketSender:
             int((self.joined_s - cast.started_s) * 1000),
             self._is_silent,
             presence=cast.presence,
+            sent_at_s=runtime.get_wall_time_s() if is_only_copy else 0.0,
         )
         runtime.send(self._lobby, SubmitTickets((ticket,)))

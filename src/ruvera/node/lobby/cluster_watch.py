@@ -1,13 +1,16 @@
 """The clusters whose members may still return to the root lobby."""
 
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned, Entry, Verdict
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.fault_watch import FaultWatch
+from ruvera.node.lobby.messages import Ticket
 from ruvera.node.lobby.rule import ROSTER_SIZE
+from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.timing import (
     ARRIVAL_SPREAD_S,
     PEER_TIMEOUT_S,
@@ -22,6 +25,20 @@ class _Cluster(NamedTuple):
     voter_count: int
 
 
+@dataclass(slots=True)
+class Seat:
+    """A voter in a roster whose ClusterOpened is not committed.
+
+    `later_ticket` is the last one that arrived meanwhile from another gateway, as after a failover.
+    """
+
+    voter: WaitingVoter
+    seated_s: float
+    coordinator: int
+    nonce: bytes
+    later_ticket: Ticket | None = None
+
+
 class ClusterWatch:
     """Follows this lobby's rosters and all open clusters, and calls `on_failure` if one fails.
 
@@ -34,8 +51,7 @@ class ClusterWatch:
         self._context = context
         self._faults = faults
         self._on_failure = on_failure
-        # The time and coordinator of each roster whose ClusterOpened is not committed, by voter.
-        self._seats: dict[int, tuple[float, int]] = {}
+        self._seats: dict[int, Seat] = {}
         # A voter can invent a cluster, but neither its reservations nor a server fault. Only the
         # clusters with one of these are recorded, with the time from which they count as stalled.
         self._open: dict[bytes, _Cluster] = {}
@@ -44,17 +60,30 @@ class ClusterWatch:
         self._last_open_s = -inf
         # The clusters that were aborted in the grace with a report.
         self.reported_abort_count = 0
+        self.last_lost_roster_s = -inf
         context.machine.subscribe(self._handle_entry)
 
-    def has_seat(self, voter_index: int) -> bool:
-        """Return whether `voter_index` is in a roster of this lobby that is about to open."""
+    def find_seat(self, voter_index: int) -> Seat | None:
+        """Return the seat of `voter_index` in a roster of this lobby that is about to open."""
         seat = self._seats.get(voter_index)
-        return seat is not None and seat[1] in self._context.replica.live_servers
+        return seat if seat and seat.coordinator in self._context.replica.live_servers else None
 
-    def record_roster(self, voter_indexes: Iterable[int], coordinator: int) -> None:
+    def record_roster(self, voters: Iterable[WaitingVoter], coordinator: int, nonce: bytes) -> None:
         """Record that this lobby has sent a roster to `coordinator`."""
         self._last_open_s = now_s = self._context.runtime.get_monotonic_s()
-        self._seats |= dict.fromkeys(voter_indexes, (now_s, coordinator))
+        for voter in voters:
+            self._seats[voter.ticket.voter_index] = Seat(voter, now_s, coordinator, nonce)
+
+    def remove_roster(self, coordinator: int, nonce: bytes) -> list[Seat]:
+        """Remove and return the seats of the roster that `coordinator` has cancelled."""
+        seats = [
+            self._seats.pop(voter_index)
+            for voter_index, seat in list(self._seats.items())
+            if (seat.coordinator, seat.nonce) == (coordinator, nonce)
+        ]
+        if seats:
+            self.last_lost_roster_s = self._context.runtime.get_monotonic_s()
+        return seats
 
     def is_cluster_open(self, now_s: float) -> bool:
         """Return whether a cluster is open, or has ended too recently for a member to return."""
@@ -78,12 +107,13 @@ class ClusterWatch:
         for cluster_id in self._open.keys() - self._context.state.open_clusters.keys():
             del self._open[cluster_id]
         self._aborted = [item for item in self._aborted if now_s - item.time_s < ARRIVAL_SPREAD_S]
-        for voter_index, (seated_s, coordinator) in list(self._seats.items()):
-            if now_s - seated_s >= ROSTER_TIMEOUT_S or not self.has_seat(voter_index):
+        for voter_index, seat in list(self._seats.items()):
+            if now_s - seat.seated_s >= ROSTER_TIMEOUT_S or not self.find_seat(voter_index):
                 del self._seats[voter_index]
+                self.last_lost_roster_s = now_s
                 self._on_failure()
-            elif now_s - seated_s >= PROBE_DELAY_S:
-                self._context.liveness.probe_server(coordinator)
+            elif now_s - seat.seated_s >= PROBE_DELAY_S:
+                self._context.liveness.probe_server(seat.coordinator)
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterOpened):

@@ -28,7 +28,7 @@ class FaultWatch:
         self._outage_start_s: float | None = -inf
         # Until this time, devices may be returning from the last outage.
         self.reconnection_end_s = -inf
-        self.last_fault_s = -inf
+        self.last_fault_s = self.last_departure_s = -inf
 
     def check_ledger(self, now_s: float) -> bool:
         """Return whether the ledger is live. Call it on every tick, and before any seating."""
@@ -46,7 +46,7 @@ class FaultWatch:
                 interval_s = now_s - self._departures_s.get(server, -inf)
                 if interval_s >= MIN_FAULT_INTERVAL_S or server == self._root:
                     self._on_fault()
-                self._departures_s[server] = self.last_fault_s = now_s
+                self._departures_s[server] = self.last_fault_s = self.last_departure_s = now_s
             self._live_servers = replica.live_servers
         self._root = self._placement.get_root_lobby()
         return True

@@ -1,18 +1,27 @@
 """The lobby: it applies the rule of docs/lobby-and-close.md to the tickets on this server."""
 
+from collections import Counter
 from collections.abc import Collection
+from contextlib import suppress
 from math import inf
 
 from msgspec.structs import replace
 
 from ruvera.election.exposure import compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
+from ruvera.errors import VerificationError
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.fault_watch import FaultWatch
-from ruvera.node.lobby.messages import StartCluster, SubmitTickets, TicketsDiscarded
+from ruvera.node.lobby.messages import (
+    CancelRoster,
+    StartCluster,
+    SubmitTickets,
+    Ticket,
+    TicketsDiscarded,
+)
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.rule import HOLD_FACTOR, RESERVE_COUNT, LobbyWaitReason, SeatingRule
 from ruvera.node.lobby.seating import (
@@ -22,15 +31,19 @@ from ruvera.node.lobby.seating import (
     list_slow_voters,
     select_rosters,
 )
-from ruvera.node.lobby.tickets import TicketPool
+from ruvera.node.lobby.tickets import MAX_TICKET_COUNT, TicketPool
 from ruvera.runtime import call_periodically
 
-MAX_COMPANION_COUNT = 4 * MAX_CLUSTER_SIZE
+# The root refreshes and hands over this many tickets within its timeouts.
+MAX_COMPANION_COUNT = 20 * MAX_CLUSTER_SIZE
 # No honest root's hold is longer.
 MAX_HOLD_S = HOLD_FACTOR * timing.LOBBY_TIMEOUT_S
 # A report may be false, so the reserve is seated in the grace with the voters who have a single
 # report. The limit bounds the dissolves that real dealers of invalid shares can cause.
 MAX_GRACE_DISSOLVE_COUNT = 2
+# A cancelled roster leaves no trace in the ledger. A ticket whose claims keep failing is therefore
+# seated without one, and its cluster records the absence.
+MAX_REFUSED_CLAIM_COUNT = 2
 
 
 class Lobby:
@@ -52,7 +65,9 @@ class Lobby:
         # From the first ticket that is discarded as stale, until the gateways are told.
         self._has_backlog = False
         self._last_non_root_s = -inf
+        self._refused_claim_counts: Counter[bytes] = Counter()  # by join ID
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
+        context.runtime.subscribe(CancelRoster, self._handle_cancellation)
 
     @property
     def voter_count(self) -> int:
@@ -77,8 +92,10 @@ class Lobby:
             return
         now_s = self._runtime.get_monotonic_s()
         for ticket in message.tickets:
-            if not self._clusters.has_seat(ticket.voter_index):
-                self._pool.add_ticket(sender, ticket, now_s)
+            if (seat := self._clusters.find_seat(ticket.voter_index)) is None:
+                self._add_ticket(sender, ticket, now_s)
+            elif sender == ticket.gateway != seat.voter.ticket.gateway:
+                seat.later_ticket = ticket
         # A root can form or delay any roster in its own turn, so its statements are accepted.
         roots = self._placement.get_previous_root(), self._placement.get_root_lobby()
         if message.lobby_waits_ms and sender in roots:
@@ -89,6 +106,31 @@ class Lobby:
         if self.voter_count >= self._trigger_count and self._faults.check_ledger(now_s):
             self._pool.remove_stale_tickets(now_s)
             self._seat_voters(now_s)
+
+    def _add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
+        self._pool.add_ticket(sender, ticket, now_s)
+        # A wrong clock only costs a claim.
+        delay_s = abs(self._runtime.get_wall_time_s() - ticket.sent_at_s)
+        if delay_s >= timing.PEER_TIMEOUT_S and (
+            voter := self._pool.voters.get(ticket.voter_index)
+        ):
+            voter.needs_claim_until_s = now_s + timing.TICKET_LIFETIME_S
+
+    def _handle_cancellation(self, sender: int, message: CancelRoster) -> None:
+        now_s = self._runtime.get_monotonic_s()
+        if len(self._refused_claim_counts) >= MAX_TICKET_COUNT:
+            self._refused_claim_counts.clear()
+        for seat in self._clusters.remove_roster(sender, message.nonce):
+            # The refused voters may be failing over.
+            self._rule.raise_hold(now_s, now_s + timing.ARRIVAL_SPREAD_S)
+            ticket = seat.voter.ticket
+            if ticket.voter_index in message.refused_voters:
+                self._refused_claim_counts[ticket.join_id] += 1
+            else:
+                self._pool.voters.setdefault(ticket.voter_index, seat.voter)
+            if seat.later_ticket is not None:
+                with suppress(VerificationError):
+                    self._add_ticket(seat.later_ticket.gateway, seat.later_ticket, now_s)
 
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
@@ -232,9 +274,23 @@ class Lobby:
             coordinator = self._placement.select_coordinator(gateways, barred)
             for ticket in tickets:
                 self._pool.remove_seated_voter(ticket.voter_index)
-            self._clusters.record_roster((ticket.voter_index for ticket in tickets), coordinator)
             nonce = self._runtime.rng.randbytes(32)
-            self._runtime.send(coordinator, StartCluster(nonce, tickets, policy.seats_everyone))
+            self._clusters.record_roster(roster, coordinator, nonce)
+            refused_count = max(self._refused_claim_counts[item.join_id] for item in tickets)
+            may_cancel = refused_count < MAX_REFUSED_CLAIM_COUNT
+            sent_at_s = 0.0 if self._needs_claim(roster) else self._runtime.get_wall_time_s()
+            message = StartCluster(nonce, tickets, policy.seats_everyone, sent_at_s, may_cancel)
+            self._runtime.send(coordinator, message)
+
+    def _needs_claim(self, roster: list[WaitingVoter]) -> bool:
+        """Return whether `roster` depends on joins that may have left or have another seat."""
+        now_s = self._runtime.get_monotonic_s()
+        last_loss_s = max(self._faults.last_departure_s, self._clusters.last_lost_roster_s)
+        quorum = compute_confirmation_quorum(self._context.manifest, len(roster))
+        return (
+            now_s - last_loss_s < timing.TICKET_LIFETIME_S
+            or sum(now_s >= voter.needs_claim_until_s for voter in roster) < quorum
+        )
 
     def _list_due_voters(self, now_s: float) -> list[WaitingVoter]:
         """Return all voters if this lobby is too slow to seat them, and otherwise the slow ones."""

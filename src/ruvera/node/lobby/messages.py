@@ -11,7 +11,8 @@ class Ticket(Record, frozen=True):
     """A join that waits for a seat. It expires unless its gateway sends it again.
 
     The servers measure `waited_ms`. The device states `earlier_wait_ms`, which precedes it.
-    `is_silent` means that the device's answer to a heartbeat is late.
+    `is_silent` means that the device's answer to a heartbeat is late. `sent_at_s` is the
+    gateway's Unix time, or 0 if another lobby may have the join.
     """
 
     join: Join
@@ -22,6 +23,7 @@ class Ticket(Record, frozen=True):
     earlier_wait_ms: Index = 0
     is_silent: bool = False
     presence: PresenceProof | None = None
+    sent_at_s: float = 0.0
 
     @property
     def voter_index(self) -> int:
@@ -55,8 +57,40 @@ class StartCluster(Record, frozen=True, tag="start_cluster"):
     """Makes the receiver the coordinator of `tickets`.
 
     `is_last` means that no further roster is expected, so an excluded member would be stranded.
+    `sent_at_s` is the lobby's Unix time, or 0 if too many joins may have left or have another seat.
+    The coordinator claims the tickets unless that time is recent or `may_cancel` is false.
     """
 
     nonce: Bytes32
     tickets: Annotated[tuple[Ticket, ...], CLUSTER_SIZE_LIMIT]
     is_last: bool
+    sent_at_s: float = 0.0
+    may_cancel: bool = True
+
+
+class ClaimTickets(Record, frozen=True, tag="claim_tickets"):
+    """Asks a gateway to lock the tickets of `join_ids` for the roster with `nonce`."""
+
+    nonce: Bytes32
+    join_ids: Annotated[tuple[Bytes32, ...], CLUSTER_SIZE_LIMIT]
+
+
+class ClaimReply(Record, frozen=True, tag="claim_reply"):
+    """Names the claimed joins that have left the gateway, have a seat or are locked."""
+
+    nonce: Bytes32
+    refused_join_ids: Annotated[tuple[Bytes32, ...], CLUSTER_SIZE_LIMIT]
+
+
+class ReleaseTickets(Record, frozen=True, tag="release_tickets"):
+    """Releases the locks of a cancelled roster."""
+
+    nonce: Bytes32
+    join_ids: Annotated[tuple[Bytes32, ...], CLUSTER_SIZE_LIMIT]
+
+
+class CancelRoster(Record, frozen=True, tag="cancel_roster"):
+    """Returns a roster to its lobby, since the claims of `refused_voters` failed."""
+
+    nonce: Bytes32
+    refused_voters: Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]

@@ -10,7 +10,7 @@ from statistics import mode
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
-from ruvera.election.limits import compute_attester_count
+from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_attester_count
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.rule import ROSTER_SIZE
@@ -41,6 +41,8 @@ LOCAL_EXIT_FACTOR = 0.65
 # From this regional rate, the number of ledger entries matters more than the wait for a roster.
 LARGE_ROSTER_CLUSTER_RATE = 20.0
 LARGE_ROSTER_SIZE = 24
+# Bounds the tickets that a gateway sends to the root for voters who may have left.
+MAX_COMPANION_REQUEST_COUNT = 2 * MAX_CLUSTER_SIZE
 
 
 class Placement:
@@ -55,6 +57,7 @@ class Placement:
         self.traffic = TrafficMeter(context)
         self._tickets = RateMeter(context.runtime, RATE_WINDOW_S / 2)
         self._was_local = False
+        self._companion_request_count = 0
         self._region_loads = dict.fromkeys(self._regions, 0.0)
         self._attester_count = compute_attester_count(context.manifest)
         self._view: object = None
@@ -75,6 +78,9 @@ class Placement:
         ticket_rate = self._tickets.get_rate()
         may_be_local = len(workers) >= MIN_LOCAL_REGION_SIZE and not self.is_exempt()
         self._was_local = may_be_local and ticket_rate >= min_rate
+        if self._companion_request_count:
+            self._companion_request_count -= 1
+            return self._root
         if runtime.rng.random() < self._compute_root_share(ticket_rate):
             return self._root
         if self.is_local:
@@ -82,6 +88,11 @@ class Placement:
         lobby_count = 1 + int(self.traffic.get_regional_cluster_rate() / CLUSTER_RATE_PER_LOBBY)
         lobby_count = max(1, min(lobby_count, len(workers) // MIN_SERVERS_PER_LOBBY))
         return workers[self._context.runtime.rng.randrange(lobby_count) if lobby_count > 1 else 0]
+
+    def request_companions(self, count: int) -> None:
+        """Send `count` more new tickets to the root, where an exposed voter waits for them."""
+        total_count = self._companion_request_count + count
+        self._companion_request_count = min(total_count, MAX_COMPANION_REQUEST_COUNT)
 
     def get_root_lobby(self) -> int:
         """Return the lobby that slow lobbies hand their voters to."""

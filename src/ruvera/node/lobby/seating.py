@@ -41,6 +41,7 @@ class WaitingVoter:
     source: int | None = None
     rank: float = 0.0
     was_displaced: bool = False
+    needs_claim_until_s: float = -inf
     displaced: tuple["WaitingVoter", ...] = ()
 
     @property

@@ -1,0 +1,159 @@
+"""A roster of joins that have left or have another seat exposes nobody."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.node.gateway.ticket_lock import TicketLock
+from ruvera.node.lobby.lobby import MAX_REFUSED_CLAIM_COUNT, Lobby
+from ruvera.node.lobby.messages import (
+    CancelRoster,
+    ClaimReply,
+    ClaimTickets,
+    ReleaseTickets,
+    StartCluster,
+    SubmitTickets,
+)
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.timing import QUIET_PERIOD_S, ROSTER_TIMEOUT_S
+from ruvera.serialization import encode
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.gateways import restrict_gateways
+from tests.simulation.observers import list_roster_sizes, record_messages
+
+
+def get_root(election):
+    return election.list_honest_nodes()[0].placement.get_root_lobby()
+
+
+def add_waiting_voters(election, voter_count):
+    """Return the tickets of `voter_count` voters, who have waited in the root for over 1 s."""
+    submissions = record_messages(election, SubmitTickets)
+    election.add_devices(voter_count, rtt_ms=70)
+    election.world.run_for(1.5)
+    tickets = {item.voter_index: item for *_, message in submissions for item in message.tickets}
+    return tuple(tickets[voter_index] for voter_index in range(voter_count))
+
+
+def send_roster(election, coordinator, tickets):
+    message = StartCluster(election.rng.randbytes(32), tickets, False)
+    election.world.hosts[0].runtime.send(coordinator, message)
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.3, 1], ids=["locked", "seated", "counted"])
+def test_roster_that_overlaps_another_by_half_exposes_nobody(election, delay_s):
+    tickets = add_waiting_voters(election, 30)
+    send_roster(election, 1, tickets[:20])
+    election.world.run_for(delay_s)
+    send_roster(election, 2, tickets[10:])
+    wait_for_receipts(election, election.devices, timeout_s=10)
+    assert election.list_exposed_voters() == []
+
+
+def test_cancelled_roster_releases_its_tickets(election):
+    tickets = add_waiting_voters(election, 30)
+    send_roster(election, 1, tickets[:15])
+    election.world.run_for(0.3)
+    releases = record_messages(election, ReleaseTickets)
+    send_roster(election, 2, tickets[5:])
+    election.world.run_for(0.3)
+    assert releases
+    send_roster(election, 3, tickets[15:])
+    wait_for_receipts(election, election.devices, timeout_s=1.5)
+
+
+@pytest.fixture
+def always_claim(monkeypatch):
+    monkeypatch.setattr(Lobby, "_needs_claim", lambda *_: True)
+
+
+@pytest.mark.usefixtures("always_claim")
+@pytest.mark.parametrize("server_count", [8])
+def test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again(election):
+    spared_servers = {get_root(election), election.find_leader()}
+    failed_server, other_server = sorted(set(range(8)) - spared_servers)[:2]
+    for server in (failed_server, other_server):
+        with restrict_gateways(election, [server]):
+            election.add_devices(10, region=server % 4, rtt_ms=20, reading_s=20)
+            election.world.run_for(9)
+    starts = record_messages(election, StartCluster)
+    election.world.run_until(lambda: starts, 60, poll_interval_s=0.001)
+    cancellations = record_messages(election, CancelRoster)
+    election.crash_server(failed_server, is_power_loss=True)
+    wait_for_receipts(election, election.devices, timeout_s=5 + QUIET_PERIOD_S)
+    assert (len(cancellations), list_roster_sizes(election)) == (1, [20])
+    assert election.list_exposed_voters() == []
+
+
+def test_cancelled_roster_returns_to_the_lobby_with_the_tickets_that_failed_over(election):
+    root = get_root(election)
+    lobby = election.world.hosts[root].program.lobby
+    tickets = add_waiting_voters(election, 20)
+    starts = record_messages(election, StartCluster, should_drop=lambda _: True)
+    election.world.run_until(lambda: starts, 10)
+    _, coordinator, start = starts[0]
+    moved = replace(tickets[0], gateway=(tickets[0].gateway + 1) % 5)
+    lobby._handle_tickets(moved.gateway, SubmitTickets((moved,)))
+    cancellation = CancelRoster(start.nonce, (0, 1, 2))
+    lobby._handle_cancellation((coordinator + 1) % 5, cancellation)
+    assert lobby.voter_count == 0
+    lobby._handle_cancellation(coordinator, cancellation)
+    assert lobby.voter_count == 18
+
+
+@pytest.mark.usefixtures("always_claim")
+def test_gateways_that_never_answer_a_claim_cannot_keep_cancelling_rosters(election):
+    record_messages(election, ClaimReply, should_drop=lambda _: True)
+    cancellations = record_messages(election, CancelRoster)
+    wait_for_receipts(election, election.add_devices(15, rtt_ms=70), timeout_s=25)
+    assert len(cancellations) == MAX_REFUSED_CLAIM_COUNT
+
+
+def delay_messages(election, message_type, delay_s):
+    """Deliver each `message_type` late, as an overloaded receiver reads it."""
+    world = election.world
+
+    def delay_message(sender, receiver, message):
+        if not isinstance(message, message_type):
+            return True
+        tag, data = message.__struct_config__.tag, encode(message)
+        world.schedule(delay_s, world.hosts[receiver].runtime.handle_message, sender, tag, data)
+        return False
+
+    world.message_filters.append(delay_message)
+
+
+@pytest.mark.parametrize(
+    "cause", [None, "late_ticket", "late_roster", "failover", "other_lobby", "fault", "lost_roster"]
+)
+def test_tickets_are_claimed_only_if_they_may_be_stale(election, monkeypatch, cause):
+    monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
+    root, claims = get_root(election), record_messages(election, ClaimTickets)
+    other_server = min(set(range(5)) - {root, election.find_leader()})
+    match cause:
+        case "late_ticket":
+            delay_messages(election, SubmitTickets, 1)
+        case "late_roster":
+            delay_messages(election, StartCluster, 0.5)
+        case "other_lobby":
+            monkeypatch.setattr(Placement, "select_lobby", lambda _: other_server)
+        case "fault":
+            election.crash_server(other_server)
+        case "lost_roster":
+            starts = record_messages(election, StartCluster, lambda _: len(starts) == 1)
+    with restrict_gateways(election, [] if cause == "failover" else range(5)):
+        election.add_devices(31, rtt_ms=70)
+        election.world.run_for(3.5)
+    election.add_devices(1, rtt_ms=70)
+    election.wait_until(lambda: list_roster_sizes(election), 10, "roster")
+    assert bool(claims) == (cause is not None)
+
+
+def test_server_locks_a_ticket_only_once(election):
+    lock = TicketLock(election.list_honest_nodes()[0].context)
+    assert lock.acquire(1, b"first")
+    lock.release(2, b"first")
+    assert not lock.acquire(2, b"second")
+    election.world.run_for(ROSTER_TIMEOUT_S)
+    assert lock.acquire(1, b"third")
+    assert lock.acquire(2, b"second")
+    assert not lock.acquire(1, b"third")
