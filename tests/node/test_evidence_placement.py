@@ -113,6 +113,22 @@ def test_coordinator_submits_without_delay_if_the_submitter_cannot(election, att
     assert len(stores) == 2 * 5
 
 
+def test_attester_ignores_a_submitter_that_is_no_holder(election):
+    world = election.world
+
+    def replace_submitter(sender, receiver, message):
+        if not isinstance(message, StoreEvidence) or message.submitter in (None, 999):
+            return True
+        forgery = replace(message, submitter=999)
+        world.schedule(0, world.hosts[sender].runtime.send, receiver, forgery)
+        return False
+
+    world.message_filters.append(replace_submitter)
+    copies = record_messages(election, AttestationCopy)
+    commit_subtotal(election)
+    assert [message.entry is not None for _, _, message in copies] == [True]
+
+
 def test_no_subtotal_is_submitted_before_every_holder_has_its_completion_on_disk(election):
     def check_submission(sender, _receiver, message):
         entry = try_decode_entry(message.payload) if isinstance(message, Submit) else None

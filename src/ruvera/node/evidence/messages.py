@@ -41,7 +41,7 @@ class EvidenceStored(Record, frozen=True, tag="evidence_stored"):
 
 
 class AttestationCopy(Record, frozen=True, tag="attestation_copy"):
-    """An attestation of durable evidence. The coordinator adds `entry`, without attestations."""
+    """An attestation of durable evidence. The coordinator adds `entry` for the submitter."""
 
     cluster_id: Bytes32
     attestation: Signature

@@ -95,7 +95,7 @@ class EvidenceReplication:
             self.verified_draft.verify_current_keys(self._context.electorate)
             self._attestations[sender] = attest_subtotal(self._context, subtotal, completion_digest)
             if self._submitter is not None:
-                entry = self._create_entry(subtotal, self._targets, ())
+                entry = self._create_entry(subtotal, (), ())
                 copy = AttestationCopy(self._cluster_id, self._attestations[sender], entry)
                 self._context.runtime.send(self._submitter, copy)
         elif message.attestation is not None:
@@ -139,7 +139,6 @@ class EvidenceReplication:
             self._add_targets(len(failed_servers))
         else:
             return
-        self._submitter = None
         pending = [
             server
             for server in self._targets
@@ -160,9 +159,9 @@ class EvidenceReplication:
         )
 
     def _select_submitter(self) -> int | None:
-        """Return a holder in the leader's region, if no holder would reach it through a third.
+        """Return a holder in the leader's region, if no holder is in a third region.
 
-        The submitter knows the holders from the ledger, and their copies from their attestations.
+        The submitter knows only the holders that the ledger names.
         """
         context, leader = self._context, self._context.replica.leader_index
         cluster = context.state.open_clusters.get(self._cluster_id)
@@ -171,8 +170,7 @@ class EvidenceReplication:
         servers = context.manifest.servers
         remote_holders = [server for server in self._targets if not self._is_local(server)]
         is_direct = {servers[item].region for item in remote_holders} == {servers[leader].region}
-        is_attested_by_all = len(self._targets) == self._attester_count
-        return remote_holders[0] if is_direct and is_attested_by_all else None
+        return remote_holders[0] if is_direct else None
 
     def _has_enough_copies(self, holders: set[int], required_count: int) -> bool:
         """Also require a copy in another region, unless this one is a majority by itself."""

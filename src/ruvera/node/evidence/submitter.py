@@ -22,7 +22,7 @@ MAX_ENTRY_BYTES = 8192
 
 @dataclass(slots=True)
 class _Submission:
-    """The coordinator's entry without attestations, and each holder's first attestation."""
+    """The coordinator's incomplete entry, and each holder's first attestation."""
 
     entry: SubtotalCommitted | None = None
     attestations: dict[int, bytes] = field(default_factory=dict)
@@ -53,7 +53,10 @@ class SubtotalSubmitter:
         if submission.entry is None or len(submission.attestations) < len(cluster.holders):
             return
         signatures = (ServerSignature(*item) for item in sorted(submission.attestations.items()))
-        payload = encode_entry(replace(submission.entry, attestations=tuple(signatures)))
+        holders = tuple(sorted(cluster.holders))
+        payload = encode_entry(
+            replace(submission.entry, holders=holders, attestations=tuple(signatures))
+        )
         if not context.machine.is_admissible(payload):
             raise VerificationError(f"the entry of cluster {message.cluster_id.hex()} is invalid")
         context.replica.submit(payload)
