@@ -32,6 +32,7 @@ def run_module(*arguments):
         ("ledger_catch_up --subtotals 20 --repeats 1", "no peer in its region"),
         ("ledger_messages --servers 5 --rate 20 --seeds 1", "no-longer-fetch-delay seed 0"),
         ("ledger_trust --servers 5 --duration-s 1", "signed votes"),
+        ("roster_model --duration-s 3", "medium, no wait for the opening"),
         ("state_machine --servers 5 --subtotals 20 --repeats 1", "truncation"),
     ],
 )
