@@ -335,15 +335,13 @@ def record_invalid_dealer(recorder: Recorder) -> None:
     cluster = recorder.start_cluster({3: InconsistentDealer})
     cluster.collect_deals()
     proposal = cluster.build_proposal(cluster.members, 1)
-    dealers = [
-        frames.SignedCommitments(position, deal.commitments, deal.signature)
-        for position, deal in cluster.deals.deals.items()
-    ]
+    frame = cluster.deals.build_dealer_commitments(cluster.deals.build_draft(proposal.positions), 1)
     recorder.add_valid("inconsistent share", proposal)
-    frame = frames.DealerCommitments(cluster.cluster_id, proposal, tuple(dealers))
     recorder.add_valid("dealer commitments", frame)
-    dealers[1] = replace(dealers[1], commitments=dealers[2].commitments)
-    recorder.add_invalid("unsigned dealer commitments", replace(frame, dealers=dealers))
+    for name in ("commitments", "shares_digest"):
+        dealers = list(frame.dealers)
+        dealers[1] = replace(dealers[1], **{name: getattr(dealers[2], name)})
+        recorder.add_invalid(f"unsigned dealer {name}", replace(frame, dealers=dealers))
 
 
 def record_exposed_members(recorder: Recorder) -> None:

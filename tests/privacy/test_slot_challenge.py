@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from ruvera.crypto.channel import encrypt_once
 from ruvera.crypto.group import encode_points
 from ruvera.crypto.sharing import evaluate_commitments
-from ruvera.protocol import frames
+from ruvera.crypto.signing import SigningKey
+from ruvera.protocol import digests, frames
 from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.shares import ShareExchange, decode_coefficients, encode_openings
 from tests.support.clusters import ScriptedCluster, create_open_ledger, start_voters
@@ -30,6 +31,16 @@ def create_exchange(cluster, position):
     return ShareExchange(key, SLOT_COUNT, seat.cluster, position, seat.pair_keys)
 
 
+def sign_shares(cluster, shares):
+    """Return the deal of DEALER with other `shares`."""
+    deal = cluster.deals.deals[DEALER]
+    shares_digest = digests.compute_shares_digest(cluster.ledger.manifest, shares)
+    coefficients_digest = digests.compute_coefficients_digest(deal.commitments, shares_digest)
+    digest = digests.compute_deal_digest(cluster.cluster_id, DEALER, coefficients_digest)
+    key = SigningKey(decode_device_state(cluster.members[DEALER].state).attempt.signing_seed)
+    return replace(deal, shares=shares, signature=key.sign(digest))
+
+
 @pytest.mark.parametrize(
     "choose_errors",
     [
@@ -50,7 +61,7 @@ def test_wrong_share_is_detected_in_any_slot(cluster, choose_errors):
     shares = encrypt_once(key, encode_openings(share)) * 12
     deals = ScriptedCluster(list(cluster.members.values())).deals
     for position, deal in cluster.deals.deals.items():
-        deals.add_deal(position, replace(deal, shares=shares) if position == DEALER else deal)
+        deals.add_deal(position, sign_shares(cluster, shares) if position == DEALER else deal)
     frame = deals.build_dealer_commitments(deals.build_draft(tuple(cluster.members)), 1)
     assert cluster.members[1].deliver_frame(frame.proposal) == frames.Complaint(cluster.cluster_id)
     assert cluster.members[1].deliver_frame(frame) == frames.Report(cluster.cluster_id, DEALER)

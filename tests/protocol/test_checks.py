@@ -4,9 +4,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from ruvera.crypto.hashing import hash_fields
 from ruvera.election.cluster import MemberSignature
 from ruvera.errors import InputError, VerificationError
-from ruvera.protocol import frames
+from ruvera.protocol import digests, frames
 from ruvera.protocol.device import Device
 from ruvera.protocol.device_state import StateCipher
 from ruvera.protocol.evidence import PartialSum, verify_draft
@@ -59,6 +60,30 @@ def test_ballot_must_match_its_header(cluster, digest):
     header = replace(join.header, ballot_digest=digest)
     with pytest.raises(VerificationError, match="differs from the signed ballot_digest"):
         verify_sealed_ballot(ledger.manifest, ledger.state.election_key, header, join.ballot)
+
+
+@pytest.mark.parametrize("name", frames.SealedBallot.__struct_fields__)
+def test_header_covers_every_field_of_the_ballot(cluster, name):
+    ledger, join = cluster.ledger, cluster.members[1].join
+    ballot = replace(join.ballot, **{name: getattr(cluster.members[2].join.ballot, name)})
+    with pytest.raises(VerificationError, match="differs from the signed ballot_digest"):
+        verify_sealed_ballot(ledger.manifest, ledger.state.election_key, join.header, ballot)
+
+
+def test_deal_signature_covers_the_shares(cluster):
+    deal = cluster.members[1].deliver_frame(cluster.roster)
+    with pytest.raises(VerificationError, match="deal of position 1: signature is invalid"):
+        cluster.deals.add_deal(1, replace(deal, shares=bytes(len(deal.shares))))
+    cluster.deals.add_deal(1, deal)
+
+
+def test_election_of_version_2_keeps_the_digests_of_its_stored_joins_and_deals(cluster):
+    manifest, ballot = replace(cluster.ledger.manifest, version=2), cluster.members[1].join.ballot
+    expected = hash_fields("ballot", ballot.commitments, ballot.sealed_share)
+    assert digests.compute_ballot_digest(manifest, ballot) == expected
+    shares_digest = digests.compute_shares_digest(manifest, b"shares")
+    expected = hash_fields("coefficients", b"commitments")
+    assert digests.compute_coefficients_digest(b"commitments", shares_digest) == expected
 
 
 @pytest.mark.parametrize("cluster_id", EXTREME_DIGESTS)

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets, Ticket
-from ruvera.protocol.digests import compute_join_id
+from ruvera.protocol.digests import compute_ballot_digest, compute_join_id
 from ruvera.protocol.join import sign_header
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
@@ -25,8 +25,10 @@ def election():
 def create_ticket(election, header_fields, ballot_fields):
     join, manifest = election.create_hello(VOTER).join, election.manifest
     voter_key = election.configuration.credentials[VOTER].derive_signing_key()
-    header = sign_header(manifest, replace(join.header, **header_fields), voter_key)
-    join = replace(join, header=header, ballot=replace(join.ballot, **ballot_fields))
+    ballot = replace(join.ballot, **ballot_fields)
+    header = replace(join.header, ballot_digest=compute_ballot_digest(manifest, ballot))
+    header = sign_header(manifest, replace(header, **header_fields), voter_key)
+    join = replace(join, header=header, ballot=ballot)
     return Ticket(join, compute_join_id(manifest.digest, header), MALICIOUS_SERVER, 70, 0)
 
 
@@ -35,6 +37,7 @@ def create_ticket(election, header_fields, ballot_fields):
     [
         pytest.param({}, {}, True, id="valid"),
         pytest.param({"exchange_key": bytes(32)}, {}, False, id="small_order_key"),
+        pytest.param({"ballot_digest": bytes(32)}, {}, False, id="unsigned_ballot"),
         *(
             pytest.param({}, {name: bytes(2**16)}, False, id=f"oversized_{name}")
             for name in ("commitments", "validity_proof", "sealed_share", "sealed_share_proof")

@@ -120,7 +120,7 @@ def _create_member(
         signing_key=signing_key.public_key,
         exchange_key=rng.randbytes(32),
         exposure_count=0,
-        ballot_digest=digests.compute_ballot_digest(ballot),
+        ballot_digest=digests.compute_ballot_digest(manifest, ballot),
         signature=bytes(64),
     )
     header = sign_header(manifest, header, credential.derive_signing_key())

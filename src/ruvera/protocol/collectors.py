@@ -18,7 +18,11 @@ from ruvera.election.entries import Subtotal
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.confirmation_macs import get_mac
-from ruvera.protocol.digests import compute_coefficients_digest, compute_set_digest
+from ruvera.protocol.digests import (
+    compute_coefficients_digest,
+    compute_set_digest,
+    compute_shares_digest,
+)
 from ruvera.protocol.evidence import (
     EVIDENCE_VERSION,
     Completion,
@@ -60,6 +64,7 @@ class DealCollector:
         self._nonce = nonce
         self._joins = joins
         self._dealers: dict[int, Dealer] = {}
+        self._signed_commitments: dict[int, SignedCommitments] = {}
         self._coefficients: dict[int, list[Point]] = {}
         self._combinations: dict[tuple[int, ...], tuple[bytes, bytes]] = {}
 
@@ -70,7 +75,8 @@ class DealCollector:
         cluster, slot_count = self.cluster, self._slot_count
         if len(deal.shares) != cluster.size * compute_share_size(slot_count):
             raise VerificationError(f"deal of position {position} lacks one share for each member")
-        digest = compute_coefficients_digest(deal.commitments)
+        shares_digest = compute_shares_digest(self._manifest, deal.shares)
+        digest = compute_coefficients_digest(deal.commitments, shares_digest)
         verify_deal_signature(cluster, position, digest, deal.signature)
         ballot = self._joins[position - 1].ballot
         coefficients = decode_coefficients(deal.commitments, cluster, slot_count)
@@ -84,6 +90,9 @@ class DealCollector:
                 raise VerificationError(f"deal of position {position} does not share its ballot")
         self.deals[position] = deal
         self._dealers[position] = Dealer(position, ballot, digest, deal.signature)
+        self._signed_commitments[position] = SignedCommitments(
+            position, deal.commitments, deal.signature, shares_digest
+        )
         self._coefficients[position] = [point for points in coefficients for point in points]
 
     def list_voters_except(self, positions: Container[int]) -> tuple[int, ...]:
@@ -120,12 +129,7 @@ class DealCollector:
 
     def build_dealer_commitments(self, draft: Draft, receiver: int) -> DealerCommitments:
         """Return what the member at position `receiver` needs to find an invalid share."""
-        dealers = tuple(
-            SignedCommitments(
-                dealer.position, self.deals[dealer.position].commitments, dealer.signature
-            )
-            for dealer in draft.dealers
-        )
+        dealers = tuple(self._signed_commitments[position] for position in draft.positions)
         proposal = self.build_proposal(draft, receiver)
         return DealerCommitments(self.cluster.cluster_id, proposal, dealers)
 

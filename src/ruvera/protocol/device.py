@@ -34,6 +34,7 @@ from ruvera.protocol.digests import (
     compute_deal_digest,
     compute_gateway_digest,
     compute_presence_digest,
+    compute_shares_digest,
 )
 from ruvera.protocol.exclusion import is_exposed_by
 from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, Period, RefusalReason, WaitReason
@@ -355,7 +356,7 @@ class Device:
             signing_key=signing_key.public_key,
             exchange_key=exchange_key.public_key,
             exposure_count=state.exposure_count,
-            ballot_digest=compute_ballot_digest(ballot),
+            ballot_digest=compute_ballot_digest(manifest, ballot),
             signature=b"",
         )
         join = frames.Join(sign_header(manifest, header, self._voter_key), ballot)
@@ -389,15 +390,13 @@ class Device:
         pair_keys = derive_pair_keys(pair_secrets, cluster.cluster_id, position)
         exchange = self._create_exchange(cluster, position, pair_keys)
         commitments, shares = self._split_ballot(exchange, remainders)
+        ciphertexts = exchange.encrypt_shares(shares, pair_secrets)
+        shares_digest = compute_shares_digest(self._manifest, ciphertexts)
         digest = compute_deal_digest(
-            cluster.cluster_id, position, compute_coefficients_digest(commitments)
+            cluster.cluster_id, position, compute_coefficients_digest(commitments, shares_digest)
         )
-        deal = frames.Deal(
-            cluster.cluster_id,
-            commitments,
-            exchange.encrypt_shares(shares, pair_secrets),
-            SigningKey(attempt.signing_seed).sign(digest),
-        )
+        signature = SigningKey(attempt.signing_seed).sign(digest)
+        deal = frames.Deal(cluster.cluster_id, commitments, ciphertexts, signature)
         attempt.seat, attempt.encrypted_secrets = Seat(cluster, position, pair_keys, deal), b""
         self._dealt_at_s = self.wall_clock()
         self._agreeing_servers.clear()  # An earlier refusal says nothing about this seat.

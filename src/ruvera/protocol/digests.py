@@ -11,9 +11,13 @@ def compute_commitment_digest(manifest: Manifest, ballot: SealedBallot) -> bytes
     return hash_fields("commitment", ballot.commitments)[: get_commitment_digest_size(manifest)]
 
 
-def compute_ballot_digest(ballot: SealedBallot) -> bytes:
-    """Return the digest that binds `ballot` to its join header."""
-    return hash_fields("ballot", ballot.commitments, ballot.sealed_share)
+def compute_ballot_digest(manifest: Manifest, ballot: SealedBallot) -> bytes:
+    """Return the digest that binds `ballot` to its join header.
+
+    From manifest version 3 it covers the proofs, so that no gateway can invalidate them.
+    """
+    proofs = (ballot.validity_proof, ballot.sealed_share_proof) if manifest.version >= 3 else ()
+    return hash_fields("ballot", ballot.commitments, ballot.sealed_share, *proofs)
 
 
 def compute_join_id(manifest_digest: bytes, header: JoinHeader) -> bytes:
@@ -50,9 +54,17 @@ def compute_release_context(cluster_id: bytes, position: int) -> bytes:
     return hash_fields("release-context", cluster_id, position)
 
 
-def compute_coefficients_digest(commitments: bytes) -> bytes:
-    """Return the digest that represents a dealer's coefficient commitments in the evidence."""
-    return hash_fields("coefficients", commitments)
+def compute_shares_digest(manifest: Manifest, shares: bytes) -> bytes:
+    """Return the digest of a deal's encrypted `shares`, which is empty before manifest version 3.
+
+    The deal's signature covers it, so that no gateway can make an honest dealer's shares invalid.
+    """
+    return hash_fields("shares", shares) if manifest.version >= 3 else b""
+
+
+def compute_coefficients_digest(commitments: bytes, shares_digest: bytes) -> bytes:
+    """Return the digest that represents a dealer's commitments and shares in the evidence."""
+    return hash_fields("coefficients", commitments, *([shares_digest] if shares_digest else []))
 
 
 def compute_deal_digest(cluster_id: bytes, position: int, coefficients_digest: bytes) -> bytes:

@@ -76,11 +76,12 @@ class RosterMember(Record, frozen=True):
 
 
 class SignedCommitments(Record, frozen=True):
-    """One dealer's coefficient commitments with its deal signature."""
+    """One dealer's coefficient commitments with its deal signature, and the rest that it signed."""
 
     position: Position
     commitments: bytes
     signature: Signature
+    shares_digest: bytes
 
 
 # Frames from the gateway.

@@ -131,7 +131,7 @@ def verify_sealed_ballot(
     context = compute_ballot_context(manifest.digest, header.voter_index, header.signing_key)
     is_legacy = accepts_version_1_proofs(manifest)
     try:
-        if compute_ballot_digest(ballot) != header.ballot_digest:
+        if compute_ballot_digest(manifest, ballot) != header.ballot_digest:
             raise VerificationError("the digest differs from the signed ballot_digest")
         commitments = decode_points(ballot.commitments, manifest.slot_count)
         sealed_share = decode_ciphertexts(ballot.sealed_share, manifest.slot_count)

@@ -75,7 +75,7 @@ class Member(Struct, frozen=True):
         shares = self.exchange.decrypt_shares(frame.proposal)
         invalid_positions = []
         for dealer, share in zip(frame.dealers, shares, strict=True):
-            digest = compute_coefficients_digest(dealer.commitments)
+            digest = compute_coefficients_digest(dealer.commitments, dealer.shares_digest)
             verify_deal_signature(cluster, dealer.position, digest, dealer.signature)
             opening = self.exchange.sum_shares([share])
             if not self.exchange.matches_commitments(opening, dealer.commitments):

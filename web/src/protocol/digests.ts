@@ -9,8 +9,9 @@ export function computeCommitmentDigest(manifest: Manifest, ballot: SealedBallot
   return hashFields("commitment", ballot.commitments).slice(0, getCommitmentDigestSize(manifest));
 }
 
-export function computeBallotDigest(ballot: SealedBallot): Uint8Array {
-  return hashFields("ballot", ballot.commitments, ballot.sealedShare);
+export function computeBallotDigest(manifest: Manifest, ballot: SealedBallot): Uint8Array {
+  const proofs = manifest.version >= 3 ? [ballot.validityProof, ballot.sealedShareProof] : [];
+  return hashFields("ballot", ballot.commitments, ballot.sealedShare, ...proofs);
 }
 
 export function computeJoinId(
@@ -53,12 +54,18 @@ export function computeReleaseContext(clusterId: Uint8Array, position: number): 
   return hashFields("release-context", clusterId, position);
 }
 
+export function computeSharesDigest(manifest: Manifest, shares: Uint8Array): Uint8Array {
+  return manifest.version >= 3 ? hashFields("shares", shares) : new Uint8Array();
+}
+
 export function computeDealDigest(
   clusterId: Uint8Array,
   position: number,
   commitments: Uint8Array,
+  sharesDigest: Uint8Array,
 ): Uint8Array {
-  return hashFields("deal", clusterId, position, hashFields("coefficients", commitments));
+  const fields = sharesDigest.length > 0 ? [commitments, sharesDigest] : [commitments];
+  return hashFields("deal", clusterId, position, hashFields("coefficients", ...fields));
 }
 
 export function computeSetDigest(clusterId: Uint8Array, positions: readonly number[]): Uint8Array {

@@ -81,7 +81,12 @@ export type Certificate = z.output<typeof Certificate>;
 const DealerCommitments = defineClusterFrame("dealer_commitments", {
   proposal: Proposal,
   dealers: defineMemberArray(
-    defineRecord({ position: Position, commitments: Bytes, signature: Signature }),
+    defineRecord({
+      position: Position,
+      commitments: Bytes,
+      signature: Signature,
+      sharesDigest: Bytes,
+    }),
   ),
 });
 export type DealerCommitments = z.output<typeof DealerCommitments>;

@@ -47,7 +47,7 @@ export async function createAttempt(
     signingKey,
     exchangeKey,
     exposureCount: state.exposure_count,
-    ballotDigest: computeBallotDigest(ballot),
+    ballotDigest: computeBallotDigest(election.manifest, ballot),
   };
   const signature = await signMessage(credential.signingKey, computeJoinId(digest, header));
   const join = { header: { ...header, signature }, ballot };

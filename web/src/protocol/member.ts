@@ -17,6 +17,7 @@ import {
   computeJoinId,
   computeReleaseContext,
   computeSetDigest,
+  computeSharesDigest,
 } from "./digests.ts";
 import type { Certificate, DealerCommitments, DeviceFrame, Proposal, Roster } from "./frames.ts";
 import { derivePairKeys } from "./pair-keys.ts";
@@ -56,7 +57,8 @@ export async function createSeat(
   const exchange = new ShareExchange(election, { cluster, position, pairKeys });
   const remainders = decodeOpenings(secrets.subarray(SEED_SIZE), manifest.slotCount);
   const { commitments, shares } = await exchange.dealShares(remainders, pairSecrets);
-  const digest = computeDealDigest(cluster.clusterId, position, commitments);
+  const sharesDigest = computeSharesDigest(manifest, shares);
+  const digest = computeDealDigest(cluster.clusterId, position, commitments, sharesDigest);
   const signature = await signMessage(await importKeyPair("Ed25519", attempt.signingSeed), digest);
   return {
     cluster,
@@ -121,8 +123,9 @@ export class Member {
     }
     const shares = await this.#exchange.decryptShares(proposal);
     const invalidPositions: number[] = [];
-    for (const [{ position, commitments, signature }, share] of zipArrays(dealers, shares)) {
-      const digest = computeDealDigest(clusterId, position, commitments);
+    for (const [dealer, share] of zipArrays(dealers, shares)) {
+      const { position, commitments, signature, sharesDigest } = dealer;
+      const digest = computeDealDigest(clusterId, position, commitments, sharesDigest);
       const key = getItem(cluster.keys.signingKeys, position - 1);
       await verifyNamed(`deal of position ${position}`, () =>
         verifySignature(key, digest, signature),

@@ -73,7 +73,7 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
     _verify_election(context, hello)
     header = hello.join.header
     # Clustermates see the header but not the ballot, so this keeps them from resuming as the voter.
-    if compute_ballot_digest(hello.join.ballot) != header.ballot_digest:
+    if compute_ballot_digest(context.manifest, hello.join.ballot) != header.ballot_digest:
         raise RefusalError(RefusalReason.INVALID_BALLOT)
     try:
         voter_key = context.electorate.get_public_key(header.voter_index)

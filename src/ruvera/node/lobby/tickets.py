@@ -12,6 +12,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket, WithdrawTicket
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.timing import LOBBY_TIMEOUT_S, PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICKET_LIFETIME_S
+from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.join import verify_header, verify_presence
 
 MAX_TICKET_COUNT = 10_000
@@ -26,6 +27,8 @@ def verify_ticket(context: NodeContext, ticket: Ticket) -> None:
         raise VerificationError(f"the ticket's gateway {ticket.gateway} is not in the manifest")
     if header.voter_index >= context.state.amendments.index_count:
         raise VerificationError(f"the ticket's voter {header.voter_index} is not on the roll")
+    if compute_ballot_digest(manifest, ticket.join.ballot) != header.ballot_digest:
+        raise VerificationError(f"the ticket of voter {header.voter_index} has an unsigned ballot")
     verify_exchange_key(header.exchange_key)
     key = context.electorate.find_signing_key(header.voter_index, ticket.join_id, header.signature)
     if verify_header(manifest, header, key) != ticket.join_id:
