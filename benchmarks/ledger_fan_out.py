@@ -74,6 +74,10 @@ class Report:
         self.uncommitted.append(payload)
         return b"accepted"
 
+    def create_snapshot(self, root: bytes) -> bytes:
+        """Return no snapshot, since these servers never restart."""
+        return b""
+
     def truncate(self, size: int) -> None:
         while self.size + len(self.uncommitted) > size:
             self.uncommitted.pop()

@@ -50,11 +50,12 @@ class Runtime(Protocol):
 
 
 class Table(Enum):
-    """The key-value tables of a data directory. A corrupt row of EVIDENCE reads as missing."""
+    """The tables of a data directory. A corrupt row of EVIDENCE or CACHE reads as missing."""
 
     METADATA = "metadata"
     LOG = "log"
     EVIDENCE = "evidence"
+    CACHE = "cache"
 
 
 class Put(Record, frozen=True):

@@ -142,6 +142,16 @@ async def test_full_disk_aborts_without_acknowledging(database, storage, exit_st
     assert not acknowledged.is_set()
 
 
+def test_cache_table_is_added_to_an_older_file_and_may_be_corrupt(tmp_path, database):
+    database._writer.execute("DROP TABLE cache")
+    database.close()
+    with closing(Database(tmp_path, DIGEST)) as reopened:
+        commit_operations(reopened, Put(Table.CACHE, b"key", b"original value"))
+        assert reopened.get(Table.CACHE, b"key") == b"original value"
+        reopened._writer.execute("UPDATE cache SET value = ?", (b"changed value",))
+        assert reopened.get(Table.CACHE, b"key") is None
+
+
 def test_corrupt_evidence_reads_as_missing_and_can_be_stored_again(tmp_path, database):
     write = Put(Table.EVIDENCE, b"key", b"original value")
     commit_operations(database, write)

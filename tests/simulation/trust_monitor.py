@@ -56,6 +56,10 @@ class TrustMonitor(LedgerMonitor):
             payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
         ) -> bytes:
             index = context.machine.size
+            for pair in context.replica.read_entries(
+                len(log_digests) - 1, index - len(log_digests) + 1
+            ):
+                log_digests.append(sha256(log_digests[-1] + b"".join(pair)).digest())  # a snapshot
             verdict = append_payload(payload, known_verdict, is_vouched)
             log_digests[index + 1 :] = [sha256(log_digests[index] + payload + verdict).digest()]
             if known_verdict is None:

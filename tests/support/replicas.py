@@ -95,7 +95,8 @@ class Server:
 
     def commit(self, size: int) -> None:
         checkpoint = self.replica.checkpoint
-        assert checkpoint is not None and checkpoint.size == size > self.committed_size
+        assert checkpoint is not None and checkpoint.size >= size > self.committed_size
+        assert checkpoint.size == size or self.replica.is_replaying
         entries = self.entries[self.committed_size : size]
         if self.index not in self.cluster.dropped_branch_servers:
             self.cluster.record_commit(checkpoint, self.committed_size, entries)

@@ -3,7 +3,7 @@
 from array import array
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import islice
 from typing import Protocol
@@ -28,9 +28,11 @@ from ruvera.errors import InvariantError, VerificationError
 
 # The verdict of a record that the state machine has yet to judge.
 NO_VERDICT = b""
-# Replay and catch-up commit at stored checkpoints, which bounds their uncommitted entries.
+# A catch-up commits at stored checkpoints, which bounds its uncommitted entries.
 CHECKPOINT_INTERVAL_ENTRIES = 1024
 REPLAY_SLICE_ENTRIES = 256
+# Applying this many entries takes about a second, and a snapshot stalls its server for 0.1 s.
+SNAPSHOT_INTERVAL_ENTRIES = 32_768
 CACHE_ENTRIES = 2048
 MAX_UNSYNCED_ENTRIES = 4096
 MAX_PENDING_CALLBACKS = 1024
@@ -58,6 +60,14 @@ class StateMachine(Protocol):
     def commit(self, size: int) -> None:
         """Make the first `size` entries final."""
 
+    def create_snapshot(self, root: bytes) -> bytes:
+        """Return a snapshot of the committed entries, which have the Merkle root `root`."""
+
+    def restore_snapshot(
+        self, snapshot: bytes, root: bytes, read_entry: Callable[[int], tuple[bytes, bytes]]
+    ) -> bool:
+        """Commit the entries under `root` at once, unless `snapshot` is not valid for them."""
+
     def verify_upgrade(self) -> None:
         """Raise an error if the entries of an earlier release may not be continued."""
 
@@ -79,6 +89,9 @@ class Log:
         self._cache: deque[LogRecord] = deque()
         self._unsynced_count = 0
         self._stored_checkpoint_sizes: list[int] = []
+        self._snapshot_size = 0
+        # How many stored entries the state machine has, or None until all of them are verified.
+        self._replayed_size: int | None = None
 
     @property
     def size(self) -> int:
@@ -149,21 +162,21 @@ class Log:
         return self.tree.get_root(size)
 
     def replay_slice(self) -> bool:
-        """Load the next stored records. Return whether the whole log is loaded."""
-        records = self._store.read_records(self.size, REPLAY_SLICE_ENTRIES)
-        self._apply_records(records, is_vouched=False)
-        self._terms.extend([record.term for record in records])
-        checkpoint = self._store.read_checkpoint(len(self._stored_checkpoint_sizes))
-        if checkpoint is not None and (checkpoint.size <= self.size or not records):
-            self._stored_checkpoint_sizes.append(checkpoint.size)
-            self.commit(checkpoint)
+        """Load the next stored records. Return whether the whole log is loaded.
+
+        All records are verified first. Only those after the snapshot then run the state machine.
+        """
+        if self._replayed_size is None:
+            if self._verify_slice():
+                self._replayed_size = self._snapshot_size = self._restore_snapshot()
             return False
-        if not records:
-            for checkpoint in filter(
-                None, [self._store.read_latest_checkpoint(), self.lock.certificate]
-            ):
-                self.commit(checkpoint)
-        return not records
+        first_index = self._replayed_size
+        self._replayed_size = min(first_index + REPLAY_SLICE_ENTRIES, self.size)
+        for record in self.read_records(first_index, self._replayed_size):
+            self._machine.append(record.payload, record.verdict, False)
+        if first_index < self.committed_size:
+            self._machine.commit(min(self._replayed_size, self.committed_size))
+        return self._replayed_size == self.size
 
     def append_records(self, records: Sequence[LogRecord], is_vouched: bool = False) -> None:
         """Add `records` at the end, judging those with NO_VERDICT.
@@ -173,11 +186,13 @@ class Log:
         if not records:
             return
         first_index, term, judged_records = self.size, self.get_last_term(self.size), []
-        for record, verdict in zip(records, self._apply_records(records, is_vouched), strict=True):
+        for record in records:
             if (started_term := read_started_term(record.payload)) > term:
                 term = started_term
-            self._terms.append(term)
-            judged_records.append(LogRecord(term, record.payload, verdict))
+            known_verdict = record.verdict or None
+            verdict = self._machine.append(record.payload, known_verdict, is_vouched)
+            judged_records.append(LogRecord(term, record.payload, known_verdict or verdict))
+        self._index_records(judged_records)
         self._cache.extend(judged_records)
         self._unsynced_count += len(records)
         on_durable = partial(self._evict_records, len(records))
@@ -212,28 +227,18 @@ class Log:
 
     def commit(self, checkpoint: Checkpoint) -> None:
         """Commit the entries under `checkpoint`, all of which this log must hold."""
-        if checkpoint.size <= self.committed_size:
-            return
-        if checkpoint.size > self.size:
-            raise CorruptLedgerError(
-                f"it has {self.size} entries, but {checkpoint.size} were committed"
-            )
-        if self.get_root(checkpoint.size) != checkpoint.root:
-            raise CorruptLedgerError(
-                f"its first {checkpoint.size} entries differ from those that a quorum signed"
-            )
-        self.checkpoint, self.committed_size = checkpoint, checkpoint.size
-        sizes = self._stored_checkpoint_sizes
-        if checkpoint.size >= (sizes[-1] if sizes else 0) + CHECKPOINT_INTERVAL_ENTRIES:
-            self._store.write_checkpoint(len(sizes), checkpoint)
-            sizes.append(checkpoint.size)
-        self._machine.commit(checkpoint.size)
+        if self._adopt_checkpoint(checkpoint):
+            self._machine.commit(checkpoint.size)
 
     def save_checkpoint(self) -> None:
         """Store `checkpoint`, so that its entries stay committed after a restart."""
         if self.checkpoint is not None and self.checkpoint is not self._saved_checkpoint:
             self._saved_checkpoint = self.checkpoint
             self._store.write_latest_checkpoint(self.checkpoint)
+            if self.committed_size >= self._snapshot_size + SNAPSHOT_INTERVAL_ENTRIES:
+                self._snapshot_size = self.committed_size
+                snapshot = self._machine.create_snapshot(self.checkpoint.root)
+                self._store.write_snapshot(self._snapshot_size, snapshot)
         self._store.flush_writes()
 
     def find_checkpoint(self, min_size: int, max_size: int) -> Checkpoint | None:
@@ -265,18 +270,58 @@ class Log:
         proof = self.tree.prove_inclusion(index, self.committed_size)
         return ProvenEntry(index, record.payload, record.verdict, proof, self.checkpoint)
 
-    def _apply_records(self, records: Sequence[LogRecord], is_vouched: bool) -> list[bytes]:
-        """Pass `records` to the state machine and the tree, and return their verdicts."""
-        verdicts, leaf_hashes = [], []
+    def _index_records(self, records: Sequence[LogRecord]) -> None:
         for index, record in enumerate(records, self.size):
-            payload, known_verdict = record.payload, record.verdict or None
-            verdict = self._machine.append(payload, known_verdict, is_vouched)
-            verdicts.append(verdict := known_verdict or verdict)
-            leaf_hashes.append(hash_ledger_leaf(payload, verdict))
-            if has_consensus_tag(payload):
-                self.incarnations.record_entry(index, payload)
-        self.tree.extend(leaf_hashes)
-        return verdicts
+            if has_consensus_tag(record.payload):
+                self.incarnations.record_entry(index, record.payload)
+        self.tree.extend([hash_ledger_leaf(record.payload, record.verdict) for record in records])
+        self._terms.extend([record.term for record in records])
+
+    def _adopt_checkpoint(self, checkpoint: Checkpoint) -> bool:
+        """Return whether `checkpoint` commits further entries, after verifying that it has them."""
+        if checkpoint.size <= self.committed_size:
+            return False
+        if checkpoint.size > self.size:
+            raise CorruptLedgerError(
+                f"it has {self.size} entries, but {checkpoint.size} were committed"
+            )
+        if self.get_root(checkpoint.size) != checkpoint.root:
+            raise CorruptLedgerError(
+                f"its first {checkpoint.size} entries differ from those that a quorum signed"
+            )
+        self.checkpoint, self.committed_size = checkpoint, checkpoint.size
+        sizes = self._stored_checkpoint_sizes
+        if checkpoint.size >= (sizes[-1] if sizes else 0) + CHECKPOINT_INTERVAL_ENTRIES:
+            self._store.write_checkpoint(len(sizes), checkpoint)
+            sizes.append(checkpoint.size)
+        return True
+
+    def _verify_slice(self) -> bool:
+        """Index the next stored records. Return whether all records and checkpoints are read."""
+        records = self._store.read_records(self.size, REPLAY_SLICE_ENTRIES)
+        self._index_records(records)
+        if records:
+            return False
+        while checkpoint := self._store.read_checkpoint(len(self._stored_checkpoint_sizes)):
+            self._stored_checkpoint_sizes.append(checkpoint.size)
+            self._adopt_checkpoint(checkpoint)
+        for checkpoint in (self._store.read_latest_checkpoint(), self.lock.certificate):
+            if checkpoint is not None:
+                self._adopt_checkpoint(checkpoint)
+        return True
+
+    def _restore_snapshot(self) -> int:
+        """Return how many entries the state machine has restored from the stored snapshot."""
+
+        def read_entry(index: int) -> tuple[bytes, bytes]:
+            (record,) = self.read_records(index, index + 1)
+            return record.payload, record.verdict
+
+        size, snapshot = self._store.read_snapshot()
+        is_restored = 0 < size <= self.committed_size and self._machine.restore_snapshot(
+            snapshot, self.get_root(size), read_entry
+        )
+        return size if is_restored else 0
 
     def _is_recovered(self, view: View) -> bool:
         manifest, term, index = self._manifest, view.term, view.base.size + 1

@@ -1,4 +1,4 @@
-"""The ledger's format on disk: checksummed metadata, log records, checkpoints and the lock."""
+"""The ledger's format on disk: checksummed metadata, records, checkpoints, lock and snapshot."""
 
 import zlib
 from collections import deque
@@ -20,6 +20,7 @@ _METADATA_KEY = b"ledger/metadata"
 _CHECKPOINT_PREFIX = b"ledger/checkpoint/"
 _LATEST_CHECKPOINT_KEY = b"ledger/latest-checkpoint"
 _LOCK_KEY = b"ledger/lock"
+_SNAPSHOT_KEY = b"ledger/snapshot"
 _INDEX_SIZE = 8
 _CHECKSUM_SIZE = 4
 
@@ -166,6 +167,15 @@ class LedgerStore:
     def write_latest_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Replace the one stored checkpoint that has no sequence number."""
         self._operations.append(_encode_row(Table.METADATA, _LATEST_CHECKPOINT_KEY, checkpoint))
+
+    def read_snapshot(self) -> tuple[int, bytes]:
+        """Return the unverified arguments of the last `write_snapshot`, or a size of 0."""
+        value = self._storage.get(Table.CACHE, _SNAPSHOT_KEY) or b""
+        return int.from_bytes(value[:_INDEX_SIZE]), value[_INDEX_SIZE:]
+
+    def write_snapshot(self, size: int, snapshot: bytes) -> None:
+        """Replace the state machine's `snapshot`, which covers the first `size` entries."""
+        self._operations.append(Put(Table.CACHE, _SNAPSHOT_KEY, _encode_index(size) + snapshot))
 
     def _read_checkpoint_row(self, key: bytes, description: str) -> Checkpoint | None:
         value = self._storage.get(Table.METADATA, key)

@@ -7,8 +7,10 @@ from typing import get_args
 
 from ruvera.election.entries import (
     ENTRY_VERSION,
+    ClusterReassigned,
     Entry,
     Verdict,
+    decode_entry,
     decode_verdict,
     encode_verdict,
     get_entry_version,
@@ -18,6 +20,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.rules.admissibility import verify_admissibility
+from ruvera.ledger.snapshot import SnapshotCodec
 from ruvera.ledger.state import ElectionState
 
 Listener = Callable[[int, Entry, Verdict], None]
@@ -31,9 +34,12 @@ class ElectionMachine:
 
     A verdict is part of its entry's Merkle leaf. Computing it before the commit lets a server sign
     the root in its acknowledgement, so one round trip yields both the commit and the checkpoint.
+
+    Without a `snapshot_secret`, which only this server knows, it has no snapshots.
     """
 
-    def __init__(self, manifest: Manifest) -> None:
+    def __init__(self, manifest: Manifest, snapshot_secret: bytes | None = None) -> None:
+        self._codec = SnapshotCodec(snapshot_secret, manifest.digest) if snapshot_secret else None
         self.committed = ElectionState(manifest)
         # Built when a verdict is first needed, so that a replay applies each entry only once.
         self._speculative: ElectionState | None = None
@@ -52,7 +58,9 @@ class ElectionMachine:
         """Call `listener(index, entry, verdict)` after each entry is applied to `committed`.
 
         With `entry_types`, it gets only those and their subclasses. Rejected entries are
-        included, except for payloads that do not decode.
+        included, except for payloads that do not decode. The entries under a snapshot are all
+        applied first. It then gets the accepted ones, except for the opening, reassignments and
+        subtotal of a cluster that has ended.
         """
         for entry_type, listeners in self._listeners.items():
             if not entry_types or issubclass(entry_type, entry_types):
@@ -134,6 +142,33 @@ class ElectionMachine:
                     listener(index, entry, verdict)
         for commit_listener in self._commit_listeners:
             commit_listener()
+
+    def create_snapshot(self, root: bytes) -> bytes:
+        """Return a snapshot of the committed entries, which have the Merkle root `root`."""
+        return self._codec.encode_state(self.committed, root) if self._codec else b""
+
+    def restore_snapshot(
+        self, snapshot: bytes, root: bytes, read_entry: Callable[[int], tuple[bytes, bytes]]
+    ) -> bool:
+        """Commit the entries under `root` at once, unless `snapshot` is not valid for them.
+
+        `read_entry(index)` returns the payload and the verdict of one of them.
+        """
+        if self.size:
+            raise InvariantError(f"cannot restore a snapshot after {self.size} entries")
+        state = self._codec.decode_state(snapshot, root) if self._codec else None
+        if state is None:
+            return False
+        self.committed, self._speculative = state, None
+        for index in state.list_retained_indexes():
+            payload, verdict = read_entry(index)
+            entry = decode_entry(payload)
+            if isinstance(entry, ClusterReassigned) and entry.cluster_id not in state.open_clusters:
+                continue
+            for listener in self._listeners[type(entry)]:
+                listener(index, entry, _decode_known_verdict(verdict))
+        self.commit(state.size)
+        return True
 
     def _get_speculative_state(self) -> ElectionState:
         if self._speculative is None:

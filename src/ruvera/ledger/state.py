@@ -95,6 +95,7 @@ class OpenCluster(Record, frozen=True):
     opening: ClusterOpened | None = None
     prefix_digest: bytes = bytes(32)
     number: int = NO_CLUSTER
+    opened_index: int | None = None
 
 
 class Recovery(NamedTuple):
@@ -119,6 +120,8 @@ class ElectionState:
         self.legacy = LegacyState(manifest)
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
+        # The accepted entries other than ClusterOpened and SubtotalCommitted.
+        self._other_indexes = array("I")
         self.term = 0
         self.recoveries: list[Recovery] = []
         # A recovery may have dropped amendments, so voting waits until the officer confirms it.
@@ -245,6 +248,11 @@ class ElectionState:
         """Return how many clusters recorded the voter as reported."""
         return self._reports.counts[voter_index]
 
+    def list_retained_indexes(self) -> list[int]:
+        """Return the accepted entries, without subtotals and the openings of ended clusters."""
+        indexes = [cluster.opened_index for cluster in self.open_clusters.values()]
+        return sorted([*self._other_indexes, *(index for index in indexes if index is not None)])
+
     def create_copy(self) -> "ElectionState":
         """Return an independent copy. Containers hold immutable values, so one level suffices."""
         result = copy(self)
@@ -266,6 +274,7 @@ class ElectionState:
             elif type(entry) is SubtotalCommitted:
                 self._count_subtotal(entry)
             else:
+                self._other_indexes.append(self.size)
                 self._apply_other_entry(entry, verdict)
         self.size += 1
 
@@ -352,7 +361,14 @@ class ElectionState:
         if self.min_entry_version == 2:
             self.legacy.opening_leaders[cluster_id] = self.leader
         self.open_clusters[cluster_id] = OpenCluster(
-            entry.coordinator, 0, voters, entry.holders, opening, self.prefix_digest, number
+            entry.coordinator,
+            0,
+            voters,
+            entry.holders,
+            opening,
+            self.prefix_digest,
+            number,
+            self.size,
         )
         if self.grace_started_index is not None:
             self._grace_clusters.add(entry.cluster_id)

@@ -38,7 +38,7 @@ class TallyNode:
         identity: ServerIdentity,
         closing_store: ClosingStore,
     ) -> None:
-        machine = ElectionMachine(manifest)
+        machine = ElectionMachine(manifest, snapshot_secret=identity.signing_key.seed)
         replica = Replica(
             runtime,
             storage,

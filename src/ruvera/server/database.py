@@ -108,19 +108,24 @@ class Database:
                 f"data directory {self._directory} belongs to another election: "
                 f"it was not created for the manifest with digest {manifest_digest.hex()}"
             )
+        # Earlier releases lack this table, and ignore it.
+        self._create_table(Table.CACHE)
 
     def _create_schema(self, manifest_digest: bytes) -> None:
         self._writer.execute("BEGIN IMMEDIATE")
-        # Rowid tables append large values in arrival order; only the key index is random access.
         for table in Table:
-            self._writer.execute(
-                f"CREATE TABLE {table.value} "
-                "(key BLOB PRIMARY KEY NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL)"
-            )
+            self._create_table(table)
         self._writer.execute("CREATE TABLE election (manifest_digest BLOB NOT NULL)")
         self._writer.execute("INSERT INTO election VALUES (?)", (manifest_digest,))
         self._writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
         self._writer.commit()
+
+    def _create_table(self, table: Table) -> None:
+        # Rowid tables append large values in arrival order; only the key index is random access.
+        self._writer.execute(
+            f"CREATE TABLE IF NOT EXISTS {table.value} "
+            "(key BLOB PRIMARY KEY NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL)"
+        )
 
     def _select_rows(
         self, table: Table, condition: str, parameters: tuple[bytes | int, ...]
@@ -134,6 +139,8 @@ class Database:
             has_blobs = isinstance(key, bytes) and isinstance(value, bytes)
             if has_blobs and _compute_checksum(key, value) == checksum:
                 valid_rows.append((key, value))
+            elif table is Table.CACHE:
+                logger.warning("a cached row fails its checksum and counts as missing")
             elif table is Table.EVIDENCE:
                 logger.warning("a copy of evidence fails its checksum and counts as missing")
             else:

@@ -1,0 +1,49 @@
+"""A disposable copy of the election state, which shortens a restart."""
+
+import hmac
+import pickle
+from functools import cache
+from hashlib import sha256
+from pathlib import Path
+
+from ruvera.crypto.hashing import DIGEST_SIZE, hash_fields
+from ruvera.ledger.state import ElectionState
+
+# These define the classes in a state, and how entries change it.
+_PACKAGE_NAMES = ("crypto", "election", "ledger")
+
+
+class SnapshotCodec:
+    """Pickles a state under a MAC, so that nothing is unpickled but this server's own output.
+
+    The MAC covers `secret`, the manifest, the ledger's root and the source code. So the format
+    needs no version: a snapshot of any other release is ignored.
+    """
+
+    def __init__(self, secret: bytes, manifest_digest: bytes) -> None:
+        # The files are read now, because an upgrade may replace them while this process runs.
+        self._key = hash_fields("snapshot-key", secret, manifest_digest, _hash_source_code())
+
+    def encode_state(self, state: ElectionState, root: bytes) -> bytes:
+        """Return a snapshot of `state`, whose entries have the Merkle root `root`."""
+        data = pickle.dumps(state)
+        return self._compute_mac(data, root) + data
+
+    def decode_state(self, snapshot: bytes, root: bytes) -> ElectionState | None:
+        """Return the state in `snapshot`, or None unless `encode_state` made it for `root`."""
+        mac, data = snapshot[:DIGEST_SIZE], snapshot[DIGEST_SIZE:]
+        if not hmac.compare_digest(mac, self._compute_mac(data, root)):
+            return None
+        state: ElectionState = pickle.loads(data)
+        return state
+
+    def _compute_mac(self, data: bytes, root: bytes) -> bytes:
+        message = hash_fields("snapshot", root, sha256(data).digest())
+        return hmac.digest(self._key, message, "sha256")
+
+
+@cache
+def _hash_source_code() -> bytes:
+    directories = [Path(__file__).parents[1] / name for name in _PACKAGE_NAMES]
+    paths = sorted(path for directory in directories for path in directory.rglob("*.py"))
+    return hash_fields("source-code", *(sha256(path.read_bytes()).digest() for path in paths))

@@ -1,0 +1,104 @@
+"""A restart from a snapshot gives the state of a full replay, and trusts no other snapshot."""
+
+import pytest
+
+from ruvera.consensus.errors import CorruptLedgerError
+from ruvera.consensus.log import Log
+from ruvera.consensus.messages import LogRecord
+from ruvera.consensus.store import LedgerStore
+from ruvera.election import entries
+from ruvera.ledger.machine import ElectionMachine
+from tests.ledger.test_machine import ELECTION, get_state_fields
+from tests.simulation.world import Disk
+from tests.support.ledgers import build_complete_ledger, open_ledger, sign_checkpoint
+
+SECRET = b"secret"
+
+
+@pytest.fixture(scope="module")
+def ledger():
+    return build_complete_ledger(ELECTION)
+
+
+@pytest.fixture(autouse=True)
+def shorten_intervals(monkeypatch):
+    monkeypatch.setattr("ruvera.consensus.log.SNAPSHOT_INTERVAL_ENTRIES", 1)
+    monkeypatch.setattr("ruvera.consensus.log.REPLAY_SLICE_ENTRIES", 4)
+
+
+def write_ledger(pairs, snapshot_size):
+    """Return a store with all `pairs` committed, and a snapshot of the first `snapshot_size`."""
+    store = LedgerStore(Disk())
+    log = Log(ELECTION.manifest, store, ElectionMachine(ELECTION.manifest, SECRET))
+    log.append_records([LogRecord(0, *pair) for pair in pairs])
+    log.commit(sign_checkpoint(ELECTION, 0, snapshot_size, log.get_root(snapshot_size)))
+    log.save_checkpoint()
+    store.write_latest_checkpoint(sign_checkpoint(ELECTION, 0, log.size, log.get_root(log.size)))
+    return store
+
+
+def restart_machine(store, secret=SECRET, listener=lambda *_: None):
+    """Return the state after a restart, and how many entries were applied to reach it."""
+    store.flush_writes()
+    machine, calls = ElectionMachine(ELECTION.manifest, secret), []
+    append_payload = machine.append
+    machine.append = lambda *arguments: calls.append(append_payload(*arguments))
+    machine.subscribe(listener)
+    log = Log(ELECTION.manifest, store, machine)
+    while not log.replay_slice():
+        pass
+    return get_state_fields(machine.committed), len(calls)
+
+
+def test_snapshot_at_any_index_gives_the_state_of_a_full_replay(ledger):
+    for size in range(1, len(ledger.log) + 1):
+        expected = (get_state_fields(ledger.state), len(ledger.log) - size)
+        assert restart_machine(write_ledger(ledger.log, size)) == expected
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda size, data: (size, data[:-1]),
+        lambda size, data: (size, data[:500] + bytes([data[500] ^ 1]) + data[501:]),
+        lambda size, data: (size, b""),
+        lambda size, data: (size - 1, data),
+        lambda size, data: (size + 1000, data),
+    ],
+    ids=["truncated", "flipped_bit", "empty", "wrong_size", "beyond_the_log"],
+)
+def test_damaged_snapshot_is_ignored(ledger, damage):
+    store = write_ledger(ledger.log, 20)
+    store.write_snapshot(*damage(*store.read_snapshot()))
+    assert restart_machine(store) == (get_state_fields(ledger.state), len(ledger.log))
+
+
+def test_snapshot_of_another_ledger_server_or_release_is_ignored(ledger, monkeypatch):
+    expected = (get_state_fields(ledger.state), len(ledger.log))
+    store = write_ledger(ledger.log, 5)
+    assert restart_machine(store, b"other secret") == expected
+    with monkeypatch.context() as patch:
+        patch.setattr("ruvera.ledger.snapshot._hash_source_code", lambda: b"other release")
+        assert restart_machine(store) == expected
+    store.write_snapshot(*write_ledger(open_ledger(ELECTION).log, 5).read_snapshot())
+    assert restart_machine(store) == expected
+
+
+def test_replaced_entry_under_a_snapshot_stops_the_server(ledger):
+    store = write_ledger(ledger.log, 20)
+    store.write_records(3, [LogRecord(0, *ledger.log[2])], lambda: None)
+    with pytest.raises(CorruptLedgerError, match="differ from those that a quorum signed"):
+        restart_machine(store)
+
+
+def test_listener_gets_the_aborts_and_the_entries_of_open_clusters():
+    ledger = open_ledger(ELECTION)
+    ledger.count_ballots(range(10))
+    aborted_id = ledger.open_cluster(range(10, 20))
+    ledger.append_entry(entries.ClusterReassigned(aborted_id, 3, 1))
+    ledger.append_entry(entries.ClusterAborted(aborted_id, None, (), ()))
+    open_id = ledger.open_cluster(range(20, 30))
+    ledger.append_entry(entries.ClusterReassigned(open_id, 2, 1))
+    size, indexes = len(ledger.log), []
+    restart_machine(write_ledger(ledger.log, size), listener=lambda i, *_: indexes.append(i))
+    assert indexes == [*range(ledger.state.opened_index + 1), *range(size - 3, size)]
