@@ -40,6 +40,7 @@ ROSTER_SIZE = 21
 DROPOUT_PROBABILITY = 0.03
 # A cluster stays open for about a second.
 OPEN_ROUND_COUNT = 10
+ROUNDS_PER_SAVE = 40
 # A quorum's packed signatures, which each round stores.
 SIGNATURES = bytes(103 * 66)
 
@@ -89,7 +90,7 @@ async def apply_rounds(
     context = node.context.replica._context
     log, sizes = context.log, deque([context.log.size] * 2)
     batches = [payloads[i : i + round_size] for i in range(0, len(payloads), round_size)]
-    for batch in [*batches, [], []]:
+    for round_index, batch in enumerate([*batches, [], []]):
         log.append_records([LogRecord(1, payload, NO_VERDICT) for payload in batch], True)
         sizes.append(log.size)
         is_durable, size = asyncio.Event(), sizes.popleft()
@@ -98,6 +99,8 @@ async def apply_rounds(
         log.set_lock(Lock(1, size, root, certificate))
         context.store.call_when_durable(is_durable.set)
         log.commit(certificate)
+        if round_index % ROUNDS_PER_SAVE == 0:
+            log.save_checkpoint()
         await is_durable.wait()
         await asyncio.sleep(interval_s)
     log.save_checkpoint()
