@@ -98,6 +98,12 @@ def test_late_answer_keeps_the_connection_if_the_next_is_not_up(network, create_
     assert list_sent_types(network) == [[frames.Open, frames.Hello], []]
 
 
+def test_late_answer_to_the_hello_does_not_lengthen_the_slack(network, create_gateway):
+    replies = iter([[(0.1, frames.Waiting(1000, False))], [], [(0, network.counted)]])
+    cast_after_reading(network, lambda _: create_gateway(next(replies)), 5)
+    assert network.connections[2].start_s == pytest.approx(5 + ROUND_TRIP_S + 0.1 + 1 + 0.15)
+
+
 def test_busy_gateway_need_not_answer_the_hello_at_once(network, create_gateway):
     replies = [(2.5, network.counted)]
     cast_after_reading(network, lambda _: create_gateway(replies, busy_next_frame_ms=2600), 5)
