@@ -122,5 +122,34 @@ p99 was 1.3 s.
 So the budget did multiply handshakes and CPU time, and that is fixed. **Voters' p99 is no better.** A
 page costs about 2 ms on this host, so 800 a second fill the core in either build. With 8,000 pages, p99
 was 3.8 s before, 4.7 and 2.8 s after, and 3.9 s without any budget. Refusing status with a 503 instead
-gave 29 s in one run with 16,000. Only a separate port or name lets a server refuse readers before the
-handshake.
+gave 29 s in one run with 16,000.
+
+## Devices before readers, by the ClientHello
+
+**Wrong guess.** We had concluded that only a separate port or name tells a reader from a voter before the handshake.
+But the ClientHello has arrived when the server accepts a connection, and its ALPN list differs:
+
+| Browser | WebSocket | `fetch` |
+| --- | --- | --- |
+| Chromium 156, WebKitGTK | `http/1.1` | `h2`, `http/1.1` |
+| Firefox 153 | `h2`, `http/1.1` | The same |
+
+Safari itself was not tested. The server peeks at the ClientHello and starts a WebSocket's handshake at once. Any other
+connection waits in a queue of 256, from which one starts in each iteration of the event loop. So the kernel's queue stays
+empty, iterations stay short, and readers get the CPU time that is left. The list is a hint, and no defense against an attacker.
+
+A fixed rate for readers was rejected without building it. A status page that gets no answer tries up to 16 servers, so
+refusing pages while the core is idle would multiply their connections.
+
+The defect is real, but needs a saturated core. On an idle host 800 pages a second no longer fill it, and p99 was 1.47 s before
+and 0.92 s after, against 0.91 s without readers. So we opened the 16,000 pages within 8 s, from eight processes, with voters
+for 12 s. Alternating on a dedicated 32-core machine:
+
+| Build | Voters' p50, s | p99, s | Refreshes in 20 s, thousands |
+| --- | --- | --- | --- |
+| Before | 2.28, 2.09, 2.11 | 29.4, 26.8, 29.0 | 12.2, 13.9, 13.4 |
+| After | 0.73, 0.71 | 1.08, 0.96 | 10.4, 11.6 |
+
+A third run of the new build timed out with almost no CPU time. We had cut the benchmark's first phase to 300 ballots, and
+that phase alone then hangs in about one run of ten, in both builds. It abandons each process's last 50 voters, which probably
+leaves others without a cluster.
