@@ -21,7 +21,8 @@ quorum without the malicious server, and too few servers prove the fork for anyo
 **This is an error in the design, and not only of liveness.** One malicious server could drop receipts that a
 consenting server still held, where the guide promises the most advanced reachable log. Only honest candidates waited
 for higher locks. With restored disks the same worked as a cold start, which leaves no `recovered` entry. The monitors
-missed it because they allow any loss during a recovery.
+missed it because they allowed any loss during a recovery. A first recovery must now keep every commit on an honest disk.
+On the workload below, that check fails 1 of 200 runs before the fix, and none of 699 after it.
 
 ## Options
 

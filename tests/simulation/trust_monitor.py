@@ -7,6 +7,7 @@ from hashlib import sha256
 from math import inf
 
 from ruvera.consensus.messages import AcknowledgementBatch, Append, RelayRequest, VoteReply
+from ruvera.consensus.store import LedgerStore
 from ruvera.election import entries
 from ruvera.election.entries import Entry, Verdict
 from ruvera.election.manifest import Manifest
@@ -43,6 +44,7 @@ class TrustMonitor(LedgerMonitor):
         # Those that were started on a disk from before a recovery, and may halt for that.
         self.servers_with_dropped_commits: set[int] = set()
         self._dropped_commits: set[tuple[int, tuple[bytes, bytes]]] = set()
+        self._surviving_size = 0  # of the longest commit on an honest disk at the last consent
         self._final_size = 0  # of the ledger at the end of the last recovery
 
     def attach_node(self, node: TallyNode) -> None:
@@ -89,6 +91,11 @@ class TrustMonitor(LedgerMonitor):
 
     def start_recovery(self) -> None:
         """Follow the log of whichever honest server committed last, until `finish_recovery`."""
+        # After an earlier recovery, a disk may hold a branch that was dropped then.
+        hosts = [] if self.recoveries else self._world.hosts
+        honest_hosts = [host for host in hosts if host.index not in self._malicious_servers]
+        checkpoints = [LedgerStore(host.disk).read_latest_checkpoint() for host in honest_hosts]
+        self._surviving_size = max((item.size for item in checkpoints if item), default=0)
         if not self.is_recovering:
             self.recoveries.append(Recovery(self._list_ended_clusters()))
 
@@ -155,6 +162,11 @@ class TrustMonitor(LedgerMonitor):
                     return
                 if not self.is_recovering:
                     raise ViolationError("P1", f"committed entry {pair_index} was replaced")
+                if pair_index < self._surviving_size:
+                    description = (
+                        f"a recovery dropped entry {pair_index} of an honest server's disk"
+                    )
+                    raise ViolationError("P1", description)
                 self._follow_log(node, pair_index + 1)
         if verdict.is_accepted:
             self._check_accepted_entry(node, entry)
