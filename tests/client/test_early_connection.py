@@ -98,10 +98,19 @@ def test_late_answer_keeps_the_connection_if_the_next_is_not_up(network, create_
     assert list_sent_types(network) == [[frames.Open, frames.Hello], []]
 
 
-def test_late_answer_to_the_hello_does_not_lengthen_the_slack(network, create_gateway):
+@pytest.mark.parametrize(("round_trip_s", "slack_s"), [(0.07, 0.3), (0.16, 0.15)])
+def test_late_answer_to_the_hello_doubles_the_slack_only_on_a_fast_link(
+    network, create_gateway, round_trip_s, slack_s
+):
     replies = iter([[(0.1, frames.Waiting(1000, False))], [], [(0, network.counted)]])
-    cast_after_reading(network, lambda _: create_gateway(next(replies)), 5)
-    assert network.connections[2].start_s == pytest.approx(5 + ROUND_TRIP_S + 0.1 + 1 + 0.15)
+
+    def create_connection(_server):
+        gateway = create_gateway(next(replies))
+        gateway.round_trip_s = round_trip_s
+        return gateway
+
+    cast_after_reading(network, create_connection, 5)
+    assert network.connections[2].start_s == pytest.approx(5 + ROUND_TRIP_S + 0.1 + 1 + slack_s)
 
 
 def test_busy_gateway_need_not_answer_the_hello_at_once(network, create_gateway):

@@ -9,7 +9,7 @@ from random import Random
 import pytest
 
 from ruvera.client.failover import UnreachableError, iterate_servers, run_hedged
-from ruvera.client.gateway_link import PROGRESS_TIMEOUT_S
+from ruvera.client.gateway_link import FRAME_SLACK_S, PROGRESS_TIMEOUT_S
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.errors import RuveraError
@@ -370,13 +370,13 @@ def test_lagging_event_loop_delays_the_hedge(network):
 
 
 @pytest.mark.parametrize("announced_ms", [(2000, 2000, 2000), (2000, 20_000), (20_000, 500)])
-@pytest.mark.parametrize(("round_trip_s", "slack_s"), [(0.07, 0.15), (0.2, 0.1), (0.4, 0.05)])
-def test_frame_timeout_follows_the_last_heartbeat(network, announced_ms, round_trip_s, slack_s):
+def test_frame_timeout_follows_the_last_heartbeat(network, announced_ms):
     heartbeats = [frames.Waiting(delay_ms, False) for delay_ms in announced_ms]
     scripts = iter([heartbeats, [network.counted]])
-    network.cast_ballot(lambda _: MockConnection(next(scripts), round_trip_s))
+    network.cast_ballot(lambda _: MockConnection(next(scripts), 0.4))
     # Two round trips to connect, and one for each heartbeat.
-    expected_s = (2 + len(announced_ms)) * round_trip_s + announced_ms[-1] / 1000 + slack_s
+    expected_s = (2 + len(announced_ms)) * 0.4 + announced_ms[-1] / 1000
+    expected_s += FRAME_SLACK_S
     assert network.compute_intervals_s() == pytest.approx([expected_s])
 
 

@@ -19,9 +19,6 @@ CONNECT_TIMEOUT_S = 20.0
 # The next connection's handshakes add two round trips. See journal/gateway-failover.md.
 FRAME_SLACK_S = 0.15
 MAX_FRAME_SLACK_S = 12.0
-# On a slow link those handshakes are slack enough, so it deducts its round trip beyond
-# FRAME_SLACK_S. The rest keeps a timely answer ahead of the TLS handshake.
-MAX_SLACK_DEDUCTION_S = 0.1
 # Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 PROGRESS_TIMEOUT_S = 45.0
 # Under overload, each change costs a handshake.
@@ -57,7 +54,7 @@ class GatewayLink:
         self._rng = rng
         self._loop = asyncio.get_running_loop()
         self._frame_slack_s = FRAME_SLACK_S
-        self._has_announced_delay = False
+        self._is_timeout_routine = False
         self._connect_at_s = self._loop.time()
         self._connect_task: asyncio.Task[Gateway] | None = None
         self._receive_task: asyncio.Task[bytes] | None = None
@@ -77,9 +74,9 @@ class GatewayLink:
             self._was_queued |= reason is WaitReason.QUEUED
             timeout_s = QUEUED_PROGRESS_TIMEOUT_S if self._was_queued else PROGRESS_TIMEOUT_S
             self._progress_deadline_s = self._progress_s + timeout_s
-            self._has_announced_delay = delay_s > 0
-            excess_s = max(self.gateway.round_trip_s - FRAME_SLACK_S, 0.0)
-            delay_s += self._frame_slack_s - min(excess_s, MAX_SLACK_DEDUCTION_S)
+            # On a slow link, even an immediate answer takes longer than the slack.
+            self._is_timeout_routine = delay_s == 0 and self.gateway.round_trip_s > FRAME_SLACK_S
+            delay_s += self._frame_slack_s
             self._connect_at_s = min(self._loop.time() + delay_s, self._progress_deadline_s)
 
     def interrupt(self) -> None:
@@ -124,8 +121,9 @@ class GatewayLink:
             if self._interrupt.done():
                 self._interrupt = self._loop.create_future()
                 return None
-            # An immediate answer takes a round trip, so its timeout is routine on a slow link.
-            is_late = self._has_announced_delay and self._connect_at_s < self._progress_deadline_s
+            is_late = (
+                not self._is_timeout_routine and self._connect_at_s < self._progress_deadline_s
+            )
             if self.gateway is not None and is_late:
                 # With low bandwidth, a fixed slack would interrupt the same frame forever.
                 self._frame_slack_s = min(2 * self._frame_slack_s, MAX_FRAME_SLACK_S)

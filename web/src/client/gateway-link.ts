@@ -11,9 +11,6 @@ const CONNECT_HEDGE_DELAY_MS = 2000;
 // The next connection's handshakes add three round trips. See journal/gateway-failover.md.
 const FRAME_SLACK_MS = 150;
 const MAX_FRAME_SLACK_MS = 12_000;
-// On a slow link those handshakes are slack enough, so it deducts its round trip beyond
-// FRAME_SLACK_MS. The rest keeps a timely answer ahead of the TLS handshake.
-const MAX_SLACK_DEDUCTION_MS = 100;
 // Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 const PROGRESS_TIMEOUT_MS = 45_000;
 // Under overload, each change costs a handshake.
@@ -33,7 +30,7 @@ export class GatewayLink {
   #connecting: AbortController | null = null;
   #connectTimer: ReturnType<typeof setTimeout> | undefined;
   #frameSlackMs = FRAME_SLACK_MS;
-  #hasAnnouncedDelay = false;
+  #isTimeoutRoutine = false;
   #preferredServers: Server[] = [];
   #lastRegion?: number;
   #wasReferred = false;
@@ -59,10 +56,9 @@ export class GatewayLink {
   /** Starts a failover unless the gateway sends a frame within `delayMs`. */
   expectFrame(delayMs: number, isQueued = false): void {
     this.#wasQueued ||= isQueued;
-    this.#hasAnnouncedDelay = delayMs > 0;
-    const excessMs = Math.max((this.connection?.roundTripMs ?? 0) - FRAME_SLACK_MS, 0);
-    const slackMs = this.#frameSlackMs - Math.min(excessMs, MAX_SLACK_DEDUCTION_MS);
-    this.#scheduleConnect(Math.min(delayMs + slackMs, this.#getTimeUntilStallMs()));
+    // On a slow link, even an immediate answer takes longer than the slack.
+    this.#isTimeoutRoutine = delayMs === 0 && (this.connection?.roundTripMs ?? 0) > FRAME_SLACK_MS;
+    this.#scheduleConnect(Math.min(delayMs + this.#frameSlackMs, this.#getTimeUntilStallMs()));
   }
 
   /** Makes `receive` return, and forgets the delays that earlier failures caused. */
@@ -127,8 +123,7 @@ export class GatewayLink {
     clearTimeout(this.#connectTimer);
     this.#connectTimer = setTimeout(() => {
       if (this.#connecting || this.isClosed) return;
-      // An immediate answer takes a round trip, so its timeout is routine on a slow link.
-      const isLate = this.#hasAnnouncedDelay && this.#getTimeUntilStallMs() > FRAME_SLACK_MS;
+      const isLate = !this.#isTimeoutRoutine && this.#getTimeUntilStallMs() > FRAME_SLACK_MS;
       // With low bandwidth, a fixed slack would interrupt the same frame forever.
       if (this.connection && isLate)
         this.#frameSlackMs = Math.min(2 * this.#frameSlackMs, MAX_FRAME_SLACK_MS);

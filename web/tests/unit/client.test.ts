@@ -119,22 +119,25 @@ describe("GatewayLink", () => {
   });
 
   test.each([
-    [70, 150],
-    [400, 50],
-  ])("has the same slack after a late first answer (%i ms)", async (roundTripMs, slackMs) => {
-    const { link, open } = await createLink();
-    Object.assign(link.connection ?? {}, { roundTripMs });
-    link.expectFrame(0);
-    await vi.advanceTimersByTimeAsync(roundTripMs + 100);
-    link.connection?.frames.push(new Uint8Array(1));
-    await link.receive();
-    link.expectFrame(1000);
-    await vi.advanceTimersByTimeAsync(1000 + slackMs - 1);
-    expect(open).toHaveBeenCalledTimes(2);
-    await vi.advanceTimersByTimeAsync(2);
-    expect(open).toHaveBeenCalledTimes(3);
-    link.close();
-  });
+    [70, 300],
+    [400, 150],
+  ])(
+    "doubles the slack after a late first answer only on a fast link (%i ms)",
+    async (roundTripMs, slackMs) => {
+      const { link, open } = await createLink();
+      Object.assign(link.connection ?? {}, { roundTripMs });
+      link.expectFrame(0);
+      await vi.advanceTimersByTimeAsync(roundTripMs + 100);
+      link.connection?.frames.push(new Uint8Array(1));
+      await link.receive();
+      link.expectFrame(1000);
+      await vi.advanceTimersByTimeAsync(1000 + slackMs - 1);
+      expect(open).toHaveBeenCalledTimes(2);
+      await vi.advanceTimersByTimeAsync(2);
+      expect(open).toHaveBeenCalledTimes(3);
+      link.close();
+    },
+  );
 
   test("follows only every second referral", async () => {
     const { link, open } = await createLink();
