@@ -21,3 +21,5 @@ Moving only the attesters closer cannot save network time, because the entry wai
 Neither. Near holders gain 48 ms, 1.5% of p99, but put three of five copies of irreplaceable evidence
 in one region instead of two. Faster rounds gain 17 ms for up to 2.5 times the fsyncs on every server
 and signature checks on the leader.
+
+Large regions later got near holders, with a backup in a third region; see [critical-path.md](critical-path.md).

@@ -31,3 +31,5 @@ A fixed value also fits only one population. With 20% browsers that need 0.3 to 
 Adaptive, with the base at 0.4 s. A base of 0.2 s gains 30 ms, but the benchmark's devices have
 constant round trips and no CPU time, so it cannot show the cost: on a fast link, one TCP
 retransmission (at least 200 ms on Linux) would use up nearly the whole grace.
+
+Heavy traffic later got a base of 0.25 s; see [critical-path.md](critical-path.md).

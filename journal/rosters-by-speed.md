@@ -35,6 +35,8 @@ dropout; we did not measure that case.
 At 1,400 a minute two slow devices rarely meet within 5 s, and holding them raised p99.9 from 3.4 to
 8.2 s. The rule therefore applies from 80 voters a second.
 
+A model with more casts later moved the limit to 1 s; see [critical-path.md](critical-path.md).
+
 ## Roster size in a surge
 
 Bytes for each ballot, counted in virtual time on 12 servers at 12,000 a minute (one seed). "Entries"
