@@ -9,7 +9,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AdoptionRequest
 from ruvera.node.coordinator.region_watch import RegionWatch
 from ruvera.node.lifecycle.clock import ElectionClock
-from ruvera.node.live_clock import LiveClock
+from ruvera.node.live_clock import MAX_STEP_S, LiveClock
 from ruvera.node.submission import sign_entry
 from ruvera.runtime import ConditionalTimer
 
@@ -22,6 +22,8 @@ GRACE_CLUSTER_TIMEOUT_S = timing.ROUND_TIMEOUT_S / 2
 # A device can invent cluster IDs, and each adoption costs two ledger entries and a round.
 ADOPTION_INTERVAL_PER_VOTER_S = timing.DEVICE_TIMEOUT_S
 MAX_RECENT_ADOPTIONS_PER_SERVER = 200
+# The most ticks that a LiveClock allows between its readings.
+AGE_INTERVAL_S = MAX_STEP_S - timing.TICK_INTERVAL_S
 
 timing.verify_ascending(timing.ROUND_TIMEOUT_S, COORDINATOR_TIMEOUT_S, CLUSTER_TIMEOUT_S / 2)
 
@@ -45,19 +47,31 @@ class Supervisor:
         # The time and the adopting server of each recent adoption, by voter.
         self._adoptions: dict[int, tuple[float, int]] = {}
         self._adoption_counts: Counter[int] = Counter()
-        self._timer = ConditionalTimer(
+        self._age_timer = ConditionalTimer(
             context.runtime,
-            timing.TICK_INTERVAL_S,
-            self._handle_tick,
-            lambda: bool(
-                context.state.open_clusters
-                or self._first_seen_s
-                or self._submitted_s
-                or self._adoptions
-            ),
+            AGE_INTERVAL_S,
+            self._update_ages,
+            lambda: bool(context.state.open_clusters or self._first_seen_s),
+        )
+        self._timer = ConditionalTimer(
+            context.runtime, timing.TICK_INTERVAL_S, self._handle_tick, self._needs_ticks
         )
         context.runtime.subscribe(AdoptionRequest, self._handle_adoption_request)
-        context.machine.subscribe_commits(self._timer.start)
+        context.machine.subscribe_commits(self._handle_commit)
+
+    def _needs_ticks(self) -> bool:
+        has_clusters = self._context.replica.is_leader and self._context.state.open_clusters
+        return bool(has_clusters or self._submitted_s or self._adoptions)
+
+    def _handle_commit(self) -> None:
+        self._age_timer.start()
+        if self._context.replica.is_leader:
+            self._timer.start()
+
+    def _update_ages(self) -> None:
+        """Followers do this too, so that a change of leader restarts no timeout."""
+        now_s, open_clusters = self._clock.get_time_s(), self._context.state.open_clusters
+        self._first_seen_s = {key: self._first_seen_s.get(key, now_s) for key in open_clusters}
 
     def _handle_adoption_request(self, sender: int, request: AdoptionRequest) -> None:
         replica, state, cluster_id = self._context.replica, self._context.state, request.cluster_id
@@ -77,8 +91,6 @@ class Supervisor:
     def _handle_tick(self) -> None:
         replica, open_clusters = self._context.replica, self._context.state.open_clusters
         now_s = self._clock.get_time_s()
-        # Followers track the ages too, so that a change of leader restarts no timeout.
-        self._first_seen_s = {key: self._first_seen_s.get(key, now_s) for key in open_clusters}
         self._submitted_s = {
             cluster_id: time_s
             for cluster_id, time_s in self._submitted_s.items()
@@ -99,7 +111,7 @@ class Supervisor:
         for cluster_id, cluster in list(open_clusters.items()):
             if cluster_id in self._submitted_s:
                 continue
-            age_s = now_s - self._first_seen_s[cluster_id]
+            age_s = now_s - self._first_seen_s.setdefault(cluster_id, now_s)
             is_overdue = age_s >= (cluster.epoch + 1) * COORDINATOR_TIMEOUT_S
             if cluster.coordinator in self._context.state.suspended_servers:
                 is_overdue = age_s >= timing.DEVICE_TIMEOUT_S

@@ -35,6 +35,7 @@ class EvidenceRepair:
         self._context = context
         self._fetcher = fetcher
         self._clock = LiveClock(context)
+        self._live_servers: tuple[int, ...] = ()
         self._down_since_s: dict[int, float] = {}
         self._lost_servers: set[int] = set()
         self._unscanned = range(0)
@@ -52,12 +53,16 @@ class EvidenceRepair:
 
     def _handle_tick(self) -> None:
         now_s, context = self._clock.get_time_s(), self._context
-        live_servers = set(context.replica.live_servers)
         if context.replica.is_live:
-            self._update_lost_servers(live_servers, now_s)
+            self._update_lost_servers(now_s)
             self._start_due_scan(now_s)
         else:
             self._start_outage_scan()
+        if self._unscanned:
+            self._scan_subtotals()
+
+    def _scan_subtotals(self) -> None:
+        context, live_servers = self._context, set(self._context.replica.live_servers)
         scan_count = SUBTOTALS_PER_TICK if self.is_restored else FIRST_SCAN_SUBTOTALS_PER_TICK
         for ordinal in self._unscanned[:scan_count]:
             if len(self._fetching_clusters) >= MAX_CONCURRENT_FETCH_COUNT:
@@ -98,12 +103,12 @@ class EvidenceRepair:
         ):
             self._repair_subtotal(index, set(context.replica.live_servers))
 
-    def _update_lost_servers(self, live_servers: set[int], now_s: float) -> None:
-        self._down_since_s = {
-            server: self._down_since_s.get(server, now_s)
-            for server in range(self._context.manifest.server_count)
-            if server not in live_servers
-        }
+    def _update_lost_servers(self, now_s: float) -> None:
+        live_servers = self._context.replica.live_servers
+        if live_servers != self._live_servers:
+            self._live_servers = live_servers
+            servers = set(range(self._context.manifest.server_count)).difference(live_servers)
+            self._down_since_s = {item: self._down_since_s.get(item, now_s) for item in servers}
         lost_servers = {
             server
             for server, since_s in self._down_since_s.items()

@@ -88,6 +88,8 @@ class MajorityTime:
 
     def is_majority_past(self, time_s: float) -> bool:
         """Return whether every recent reading of a majority of all clocks implies `time_s`."""
+        if self.get_time_s() < time_s:  # This spares all but the last ticks a scan of all clocks.
+            return False
         now_s = self._runtime.get_monotonic_s()
         server_count = sum(
             now_s + offset_s >= time_s
