@@ -7,6 +7,7 @@ Run from the repository root: python -m benchmarks.entry_cost
 """
 
 import asyncio
+import logging
 from collections import deque
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -149,6 +150,7 @@ def run_benchmark(
     ledger = open_ledger(TestElection(manifest, election.roll, election.identities, ()))
     payloads = generate_payloads(ledger, cluster_count, OPEN_ROUND_COUNT * round_size // 2)
     click.echo(f"{sum(map(len, payloads)) / cluster_count:.0f} bytes a cluster")
+    logging.disable(logging.WARNING)  # No peer answers a request for evidence.
     reduce_collection_pauses()
     for _ in range(repeat_count):
         live_s, replay_s = uvloop.run(measure_costs(ledger, payloads, round_size, interval_s))

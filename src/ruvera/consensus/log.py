@@ -31,7 +31,7 @@ NO_VERDICT = b""
 # A catch-up commits at stored checkpoints, which bounds its uncommitted entries.
 CHECKPOINT_INTERVAL_ENTRIES = 1024
 REPLAY_SLICE_ENTRIES = 256
-# Applying this many entries takes about a second, and a snapshot stalls its server for 0.1 s.
+# Applying this many entries takes about a second, and a snapshot stalls its server for 0.2 s.
 SNAPSHOT_INTERVAL_ENTRIES = 32_768
 CACHE_ENTRIES = 2048
 MAX_UNSYNCED_ENTRIES = 4096

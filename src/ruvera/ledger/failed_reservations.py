@@ -5,7 +5,6 @@ could keep a chosen voter reserved until the close. See journal/replayed-joins.m
 """
 
 from collections.abc import Iterable
-from typing import NamedTuple
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.entries import ClusterOpened
@@ -13,15 +12,10 @@ from ruvera.election.entries import ClusterOpened
 # A single failure is common, and must not delay the voter's next cluster.
 MAX_FAILURE_COUNT = 2
 
-
-class _History(NamedTuple):
-    """`digest` covers every failure. `coordinators` opened the latest ones, oldest first."""
-
-    digest: bytes
-    coordinators: tuple[int, ...]
-
-
-_NO_FAILURES = _History(b"", ())
+# A digest of every failure, and the coordinators of the latest ones, oldest first. A snapshot
+# holds one for each dropout, and pickles a NamedTuple several times more slowly.
+_History = tuple[bytes, tuple[int, ...]]
+_NO_FAILURES: _History = (b"", ())
 
 
 class FailedReservations:
@@ -36,7 +30,7 @@ class FailedReservations:
         max_length = MAX_FAILURE_COUNT * self._fault_limit
         for voter in voters if max_length else ():
             digest, coordinators = self._histories.get(voter, _NO_FAILURES)
-            self._histories[voter] = _History(
+            self._histories[voter] = (
                 hash_fields("failed-reservation", digest, opening.cluster_id, end_index),
                 (*coordinators, opening.coordinator)[-max_length:],
             )
@@ -51,7 +45,7 @@ class FailedReservations:
         return [
             voter
             for voter in self._histories.keys() & voters
-            if self._histories[voter].coordinators.count(coordinator) >= MAX_FAILURE_COUNT
+            if self._get_coordinators(voter).count(coordinator) >= MAX_FAILURE_COUNT
         ]
 
     def find_barred_coordinators(self, voters: Iterable[int]) -> set[int]:
@@ -59,9 +53,13 @@ class FailedReservations:
         return {
             coordinator
             for voter in self._histories.keys() & voters
-            for coordinator in self._histories[voter].coordinators
+            for coordinator in self._get_coordinators(voter)
             if self.list_barred_voters(coordinator, [voter])
         }
+
+    def _get_coordinators(self, voter: int) -> tuple[int, ...]:
+        _digest, coordinators = self._histories[voter]
+        return coordinators
 
     def __copy__(self) -> "FailedReservations":
         result = FailedReservations(self._fault_limit)
