@@ -65,3 +65,18 @@ completes the decryption.
 
 Anyone can empty a subtotal's evidence in a copy of the record, so a pass with a note would let a forged subtotal
 through a script that checks the exit status. `verify` exits with 3, and `verify_record` raises by default.
+
+## Three later corrections
+
+**"Abstain" could win a plurality vote.** With over two options, the file must now have `abstention_options`, which may be
+empty. Two options need no statement, since both must be able to win.
+
+**An ID such as `1,001`** hurt: the helpdesk did not find `1001`. Groups with commas or apostrophes are now removed.
+`1.001` and `1 001` stay, because a register may mean building and flat. The helpdesk finds an ID in any format. We
+first let amendments do so too, but `amend remove 1.001` could then remove another member, 1001. They now refuse, and
+name the similar ID. Of 48 further spreadsheet variants, none crashed or was misread.
+
+**The scan for a rare word** took 0.30 to 0.45 s. The index now holds the text of 128 rows in one value, which one
+substring test skips: 0.15 to 0.20 s. The worst case is two common words that share no row, at 0.55 s. It was 1.1 to
+1.4 s while the values were bytes, whose `in` is several times slower than a string's. Imports and the rare word
+together took 0.66 to 0.81 s in four runs and 1.17 s in the first, at a load average of 20 and without the servers' answers.

@@ -17,3 +17,28 @@ showed no single cause: each entry was applied to two states and passed to twelv
 
 A whole server replayed 40,015 entries on a busy machine, alternately before and after both changes:
 44.8, 39.3 and 51.0 us an entry became 32.5, 35.3 and 27.1. We did not time the two changes separately.
+
+## The snapshot
+
+The fleet then needed 17 s. [Cheaper entries](entry-cost.md) took a replay from 75 to 49 us a cluster, which would
+still have missed 10 s. **Wrong guess:** we expected them to suffice.
+
+A restart now has two passes. The first reads and hashes every entry and checks the checkpoints, as before, so a
+corrupt log is still found at once. The second restores the state, and applies the entries after it. The Merkle
+tree is not stored, because computing it is that check.
+
+With 95,000 clusters and about 10,000 entries after the snapshot, `python -m benchmarks.entry_cost` replays in 1.67, 1.74
+and 1.57 s: 17 us a cluster. The snapshot can be 32,768 entries old, which we estimate to add 0.6 s. Without a snapshot
+each entry is read twice. None of this was measured on the fleet.
+
+- **Format.** A hand-written encoding would need an edit for each new field of the state, and a forgotten one would
+  give wrong verdicts. So the state is pickled. Unpickling runs code, and operators copy data directories, so a MAC
+  under the server's own key comes first. It also covers the root and the source code, which rules out stale files.
+- **Location.** A table of the same database keeps it consistent with the log in every backup.
+- **Cost.** It has 17 MB at the end. Writing it stalls the event loop for 0.09 to 0.18 s, about six times in an
+  election. The 4 s timer that triggers it differs between servers. One dictionary of named tuples first made that 0.6 s.
+- **Listeners** must still learn of open clusters, aborts, downtime and the close, so they get those entries again.
+  The first version also passed every reassignment. One listener looks its cluster up, and would have raised for one
+  that had ended.
+
+24 seeds of the simulation passed with a snapshot every 3 entries, and restored 110 of them.
