@@ -293,16 +293,16 @@ By reading, unless a result is given.
 
 This reviewer, also a model, wrote none of the code. It read `crypto/` except the version 1 proofs, the cluster protocol, key
 generation and decryption, the page's device with its arithmetic and storage, and the lobby, coordinator and gateway. It found no
-wrong count, second total, leaked ballot or wrong outcome. It reproduced six faults that block or lose votes, and fixed three.
+wrong count, second total, leaked ballot or wrong outcome. It reproduced six faults that block or lose votes.
 
 | | Fault | Claim | Test that failed before |
 | --- | --- | --- | --- |
 | 1 | A leader counts no ballot, and is never deposed | Delays are bounded | `tests/simulation/test_leader_monitor.py` |
 | 2 | A gateway's ticket spoils every roster that has it | Delays are bounded | `tests/simulation/test_invalid_tickets.py` |
-| 3 | A former root keeps its voters from every roster | Only a gateway can stall a cast | Open, and in the threat model |
+| 3 | A former root keeps its voters from every roster | Only a gateway can stall a cast | Fixed in 15213bc, except on a reloaded page |
 | 4 | One frame without a code aborts a server | P4 | `tests/simulation/test_unknown_voters.py` |
 | 5 | One voter has the reserve seated before the close | Who stays uncounted | Open, and in the threat model |
-| 6 | A gateway turns its voters into invalid dealers | Delays are bounded | Open, and in the threat model |
+| 6 | A gateway turns its voters into invalid dealers | Delays are bounded | Fixed in 719f50a |
 
 The figures are single simulated runs with one malicious server of eight, unless stated otherwise. 400 voters cast within 400 s, and
 are counted after 500 s. Without an attack all 400 were saved, with a median of 22 s and at most 56 s.
@@ -344,7 +344,8 @@ server that saw the join ID as the root can repeat the frame at every gateway.
 | Drops the tickets | 400 | 0 | 66 s |
 | Also sends invalid rosters for them | 382 | 6 | 271 s |
 
-A device that has not dealt could answer an invalid roster with a new join. That is not built.
+A device that has not dealt now answers an invalid frame with a new join. All 400 are then saved, the slowest after 72 s. A reloaded page
+has lost its choice, and so keeps its join.
 
 ### 4. Unknown voters
 
@@ -367,8 +368,8 @@ can corrupt either. The cluster then dissolves and reports the honest voter, who
 | The shares | 283 | 108 s | 827 |
 | The proofs | 266 | 75 s | 911 |
 
-Honest leaders were deposed, and a suspension does not stop a gateway. If signatures covered both, those voters would only be absent.
-That changes the formats and both devices, and is not built.
+Honest leaders were deposed, and a suspension does not stop a gateway. [Signatures now cover both](signed-shares-and-proofs.md), so those
+voters are only absent. A repeated run saved 375 and 369, with 121 and 4 aborts. The device still stays on a gateway that loses its deals.
 
 ### Tried without success
 
@@ -380,7 +381,7 @@ That changes the formats and both devices, and is not built.
 | A dealing that cancels the other dealers' higher coefficients | Accepted, but all seven receivers have a complaint. By reading, the dealers can then cause at most `majority - 1` confirmations. |
 | A dealing whose ephemeral key is the identity | Accepted. It reveals only that dealer's polynomial, and complaints still verify. |
 | A complaint about an honest dealer; a shifted, swapped or identity decryption share | Refused. |
-| 30 malicious voters with zero blindings and polynomials, copied keys, extreme fields and mutated replies | 200 elections with 2, 3 or 8 options had the exact count and valid evidence, also where the total's ephemeral point was the identity. One more found fault 4. |
+| 30 malicious voters with zero blindings and polynomials, copied keys, extreme fields and mutated replies | 360 elections with 2, 3 or 8 options had the exact count and valid evidence, also where the total's ephemeral point was the identity. One more found fault 4. |
 | 14,280 mutated server frames, given to both devices | 14,227 equal reactions. The page refused 52 more as malformed. It accepted one `Welcome` that Python refused, without an outcome; we did not trace it. |
 | Share errors that cancel across slots | By reading: the challenge hashes the encrypted shares, whose keys the roster fixes. |
 | Releases that change the subtotal | By reading: each proves one opening for both halves, and their sum must match the ballots' commitments. |
@@ -397,5 +398,6 @@ That changes the formats and both devices, and is not built.
 
 ### Not covered
 
-Consensus, recovery, the audit, the officer's commands, the HTTP API, TLS and the page's interface. The page's code ran in Node.js,
+Later changes, among them presence proofs, ticket claims and snapshots, were at most skimmed and fuzzed as a voter.
+Not read: consensus, recovery, the audit, the officer's commands, the HTTP API, TLS and the page's interface. The page's code ran in Node.js,
 not in a browser. No timing side channel was measured, and no attack ran with more than eight servers.
