@@ -149,7 +149,12 @@ for 12 s. Alternating on a dedicated 32-core machine:
 | --- | --- | --- | --- |
 | Before | 2.28, 2.09, 2.11 | 29.4, 26.8, 29.0 | 12.2, 13.9, 13.4 |
 | After | 0.73, 0.71 | 1.08, 0.96 | 10.4, 11.6 |
+| After, second series | 0.72, 0.72, 0.74 | 0.98, 0.99, 1.04 | 10.7, 10.9, 10.4 |
+| The same, but voters without the ALPN list | 1.50, 1.39, 1.95 | 20.9, 15.8, 14.0 | 10.9, 11.2, 9.3 |
 
-A third run of the new build timed out with almost no CPU time. We had cut the benchmark's first phase to 300 ballots, and
+**Such a flood still delays Firefox's new connections**, for which the last row stands. Only a separate name or port would
+tell them from readers.
+
+A third run of the first series' new build timed out with almost no CPU time. We had cut the benchmark's first phase to 300 ballots, and
 that phase alone then hangs in about one run of ten, in both builds. It abandons each process's last 50 voters, which probably
 leaves others without a cluster.

@@ -31,6 +31,11 @@ With 200 servers, a roll of 2,000,000 and a cluster of 20, the protocol takes 9.
 servers takes 12.6 ms. By `perf` its cryptography is 34%, TLS 12% and the interpreter 32%, and no function of ours has over 2%
 by itself. The protocol after the click is under 1% of the wait, so moving more of it before the click would not show.
 
+**The target of 22 ms is still missed.** With P-256, seven device hosts of a run with 200 servers took 17.8 to 32.5 ms, with a mean
+of 25.8. Seven hosts of an earlier run with another trace took 24.0 to 36.9, with a mean of 28.0. Hosts differ by more than the
+change gains. By `perf` on the fastest one, Ed25519 verification is 39%, the other cryptography and TLS 19%, and the interpreter
+24%. So the libraries alone take about 15 ms of the mean.
+
 We found no cheaper check of the receipt, and built none of these:
 
 | Idea | Objection |
