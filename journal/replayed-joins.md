@@ -37,18 +37,37 @@ A device signs once for each `Hello`, 57 µs in Python. The frame grows by 66 by
 voter has another cast there or an absence, because a replay without either can cost the voter no more than the roster that
 records the first absence. We did not measure the peak again.
 
+## Bounding the failures
+
+Those changes left three attacks without a bound. A replay could win any number of draws. A malicious lobby could add an old
+join to its rosters, and a malicious coordinator could reserve a voter without any join. With three voters a second, each
+of the last two kept the chosen voter uncounted for a whole cast. That voter is now counted within 60 s.
+
+| Option | Assessment |
+| --- | --- |
+| Charge absences to the coordinator's failure score | Not built. At the peak a suspension ends after 30 s, and voters could have honest servers suspended. |
+| Reservations that are not exclusive | Not built. One voter who is counted elsewhere would then expose a whole cluster. |
+| The joins in `cluster_opened` | Not built. It adds 20 signatures to each cluster, and an old join would still pass. |
+| Never again the same coordinator | Not built. A voter with a bad connection would run out of servers. |
+| **The ledger bars a coordinator that has two of the voter's last `2f` failures** | Built. It bars at most `f`, and after `2f` malicious reservations in a row it bars them all. |
+| **After two failures, the device signs a hash of them and its gateway** | Built. It is the fresh signature that we rejected above, but only these voters pay for it. |
+
+The hash includes each failure's ledger index and cluster ID. With the last cluster's ID alone, a malicious gateway could collect
+signatures for its own future clusters. A gateway no longer verifies a `Hello` because of an absence, and that test is gone.
+
+A ballot without failures costs a dictionary look-up in the gateway, the lobby and the coordinator, and an intersection for each
+opening. Against the ticket that is replayed as present, eight seeds took 33 to 79 s. They took 29 to 52 s in the table above,
+on an earlier lobby, so this shows no gain: the bound matters only after two lost draws.
+
 ## What remains
 
 By reading:
 
-- A replay wins a draw with a probability of up to `f / (f + 1)`. Each win adds an absence, whose penalty reaches 120 s.
-- The draw needs the gateway's refresh, within 3 s. In heavy traffic only the backoff after three absences gives it that time.
-  The grace has no backoff, a root applies none once the penalty has expired, and a coordinator's absences have a budget.
-- `cluster_opened` holds no joins. A malicious coordinator can therefore reserve any voter in a cluster that succeeds, and a
-  malicious lobby can add an old join to its rosters. No signature in a `Hello` prevents that.
+- Each failure with an honest coordinator can lift one bar.
+- A malicious leader can reassign only the chosen voter's clusters to an accomplice. Most clusters then succeed, so it stays the leader.
 
 ## Tests
 
-`tests/simulation/test_replayed_joins.py` has 14 cases, of which 12 failed before. The withdrawn replay passed within its 60 s, and
+For the first change, `tests/simulation/test_replayed_joins.py` had 14 cases, of which 12 failed before. The withdrawn replay passed within its 60 s, and
 one case admits a valid signature. We first gave the present replay 60 s too, which the lost draws exceeded. Its limit is now the
 cast's own 285 s.

@@ -47,3 +47,14 @@ is balanced anyway.
 
 Devices do not verify reservations, so a malicious coordinator needs no fork to treat a second device
 as unexposed. The figures in `exposure-bound.md` therefore hold for voters who keep to one device.
+
+## The ledger's counts without a rule
+
+Version 3 entries dropped the ledger's exposure rule and `RosterRecorded`, since a malicious coordinator bypasses both. But the
+counts went with them, and honest servers then put 12 second devices and 8 new voters into one sum.
+
+The counts are back, within the budget, and only lobbies and coordinators read them. No entry, verdict or message changed. We did not restore
+`RosterRecorded`: at 2,000,000 members a coordinator's budget is 20,000 voters. At 1,024 members and `f = 1` it is 40.
+
+As in 0.3.0, a reserved voter who never dealt counts as exposed too. Exempting the voters whom an abort names as absent
+would be wrong, because a vanished member is the one who returns on another device.

@@ -46,7 +46,41 @@ simpler: a wait that met an outage is never `too_few_voters`. The ledger's outag
 changes gateways and a restarted gateway remembers nothing. The ticket stays until 280 s, because a device
 that gives up in the middle of a round can stall its cluster.
 
-## Not covered
+## A false `too_few_voters`
 
-One lying gateway can still say `too_few_voters` before the deal. The device then erases its join, so "not
-saved" is true, but the stated cause is not.
+One gateway could say it before the deal. "Not saved" was true, but the cause was not, and the page advises waiting for a
+busier time. Near the close that costs the vote, so we count it as a wrong outcome.
+
+Always requiring `f + 1` gateways fails with honest servers: each further gateway waits 5 s, and a cast has only 15 s left.
+One gateway therefore suffices once no other could help: after 265 s on the device's clock, or with the proven end of the grace.
+
+## Receipts that a recovery dropped
+
+Such a receipt verifies forever, so one server could keep its member from voting again. The Python client did so by itself,
+since its stored receipt answered every later cast.
+
+| Option | Assessment |
+| --- | --- |
+| The receipt names its recoveries | Useless: the device does not know the current number. |
+| A recent checkpoint | Checkpoints have no time, and a signed nonce would cost a quorum's signatures for each look-up. |
+| `f + 1` gateways for every receipt | Four more connections on every cast. |
+| **`f + 1`, except for the client's own deal of the last 285 s** | Chosen. That receipt cannot be older than the deal. |
+
+The servers must agree on the entry, or a dropped receipt could pass beside the member's new one. A new cast over a stored
+receipt states one more exposure, since a malicious gateway can hide the receipt and seat the device.
+
+**Wrong guess.** We took repeated casts to be outside the latency. They are 1% of a trace, and so set its p99. With `f = 4` they took
+2.3 s at a round trip of 91 ms, in virtual time, partly because each agreeing gateway counted as a failure. The backoff
+is now reset, and a client that has just fetched its receipt answers a cast at once. A cold repeated cast still takes
+`f + 1` connections in series, 15 round trips.
+
+What remains: `--resume`, a reloaded receipt screen and a receipt file repeat what was fetched earlier. A lost server that
+runs again counts toward `f`, because a server without a quorum still serves receipts.
+
+The export's checkpoint now needs agreement too. The largest of `f + 1` would not do, since a dropped branch can be the longest.
+
+## Invalid rosters
+
+Any server can send a roster for a join that it has seen, through every gateway. With invalid ones, 382 of 400 casts were saved, the
+slowest after 271 s. Verifying rosters at the gateway would cost every ballot, so the device replaces its join instead: 400 were saved, the
+slowest after 72 s, against 66 s for a lobby that only drops tickets. A reloaded page has no choice, and keeps its join.
