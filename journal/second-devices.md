@@ -58,3 +58,6 @@ The counts are back, within the budget, and only lobbies and coordinators read t
 
 As in 0.3.0, a reserved voter who never dealt counts as exposed too. Exempting the voters whom an abort names as absent
 would be wrong, because a vanished member is the one who returns on another device.
+
+The cost is also that of 0.3.0: an invented cluster marks its voters, within the budget. In one of 120 random elections, a voter without
+an exposed join waited for over 900 s among bursts of 22 voters a minute. The monitors count the ledger's marks as exposure again.

@@ -70,9 +70,9 @@ The servers must agree on the entry, or a dropped receipt could pass beside the 
 receipt states one more exposure, since a malicious gateway can hide the receipt and seat the device.
 
 **Wrong guess.** We took repeated casts to be outside the latency. They are 1% of a trace, and so set its p99. With `f = 4` they took
-2.3 s at a round trip of 91 ms, in virtual time, partly because each agreeing gateway counted as a failure. The backoff
-is now reset, and a client that has just fetched its receipt answers a cast at once. A cold repeated cast still takes
-`f + 1` connections in series, 15 round trips.
+2.3 s at a round trip of 91 ms, in virtual time: five connections in series, with a backoff between them. Without the backoff
+that is still 15 round trips. The client now asks `1.5 f` other servers at once, which makes it 6, also with one of four regions
+silent. A client that has just fetched its receipt answers a cast at once.
 
 What remains: `--resume`, a reloaded receipt screen and a receipt file repeat what was fetched earlier. A lost server that
 runs again counts toward `f`, because a server without a quorum still serves receipts.

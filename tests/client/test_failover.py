@@ -22,6 +22,7 @@ from tests.support.clusters import (
     ScriptedCluster,
     create_open_ledger,
     create_receipt,
+    create_welcome,
     start_voters,
 )
 
@@ -165,12 +166,27 @@ def test_progress_names_no_server_that_refused_the_device(network):
     assert [report.server for report in reports] == [None]
 
 
-def test_agreement_on_an_earlier_receipt_has_no_backoff():
+@pytest.mark.parametrize("silent_region", [None, 1, 2, 3])
+def test_agreement_on_an_earlier_receipt_takes_one_more_connection_time(silent_region):
     ledger = create_open_ledger(server_count=17)
     ledger.count_ballots(range(10))
     network = MockNetwork(ledger)
-    assert network.cast_ballot(lambda _: MockConnection([network.counted])).receipt
-    assert network.compute_intervals_s() == pytest.approx(4 * [3 * 0.07])
+    welcome = create_welcome(ledger, receipt=network.counted.receipt)
+    result = network.cast_ballot(
+        lambda server: MockConnection([] if server.region == silent_region else [welcome])
+    )
+    assert result.receipt and network.clock.now_s == pytest.approx(2 * 3 * 0.07)
+
+
+def test_other_servers_confirm_no_receipt_for_another_code():
+    ledger = create_open_ledger(server_count=5)
+    ledger.count_ballots(range(10))
+    network = MockNetwork(ledger)
+    welcome = create_welcome(ledger, receipt=network.counted.receipt, voter_key=None)
+    result = network.cast_ballot(
+        lambda server: MockConnection([network.counted if server.name == "server-0" else welcome])
+    )
+    assert result.receipt is None and len(network.connections) > 2
 
 
 def test_healthy_server_needs_one_connection(network):

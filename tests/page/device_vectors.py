@@ -296,6 +296,8 @@ def record_complete_round(recorder: Recorder) -> None:
     recorder.add_invalid("exclusion of a counted voter", cluster.build_exclusion(certificate))
     counted = frames.Counted(create_receipt(recorder.ledger, 0))
     recorder.add_valid("receipt", counted)
+    welcome = create_welcome(recorder.ledger, receipt=counted.receipt)
+    recorder.add_valid("welcome with a receipt", welcome)
     recorder.add_valid("receipt of an earlier cast", counted, choice=1)
     recorder.add_invalid(
         "another voter's receipt", frames.Counted(create_receipt(recorder.ledger, 1))

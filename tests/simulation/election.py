@@ -159,9 +159,10 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         return max(leaders)[1] if leaders else None
 
     def list_exposed_voters(self) -> list[int]:
-        """Return the voters whom any of their own joins marks as exposed."""
-        headers = (header for header in self.privacy.joins if header.exposure_count)
-        return sorted({header.voter_index for header in headers})
+        """Return the voters whom the ledger or any of their own joins marks as exposed."""
+        state = self.get_state()
+        joins = {(header.voter_index, header.exposure_count) for header in self.privacy.joins}
+        return sorted({voter for voter, count in joins if state.get_exposure_count(voter, count)})
 
     def fetch_election_key(self) -> Point | None:
         """Return the verified election key, once any ready server has published it."""

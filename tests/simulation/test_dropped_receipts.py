@@ -15,11 +15,11 @@ MALICIOUS_SERVER = 0
 
 
 def recover_from_backups(election, backups):
-    election.ledger.start_recovery()
     for host, backup in zip(election.world.hosts, backups, strict=True):
         election.crash_server(host.index)
         host.restore_disk(backup)
         record_recovery_consent(host.disk, election.manifest)
+    election.ledger.start_recovery()
     for host in election.world.hosts:
         host.start()
     election.wait_until_open(timeout_s=60)

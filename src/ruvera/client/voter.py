@@ -6,13 +6,16 @@ import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
+from itertools import islice
+from math import ceil
 from random import Random, SystemRandom
 from typing import Self
 
-from ruvera.client.failover import cancel_tasks, iterate_servers
+from ruvera.client.failover import HEDGE_DELAY_S, cancel_tasks, iterate_servers
+from ruvera.client.fan_out import iterate_replies
 from ruvera.client.gateway_link import Gateway, GatewayLink
 from ruvera.client.state_store import StateStore
-from ruvera.client.transport import Connector, open_websocket
+from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connector, open_websocket
 from ruvera.crypto.group import Point
 from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
@@ -27,6 +30,8 @@ logger = logging.getLogger(__name__)
 DEAL_COMPUTE_TIME_S = 0.02
 # An abandoned ballot releases its connection after this time. A later cast opens a new one.
 IDLE_TIMEOUT_S = 1800.0
+# An earlier receipt needs f further servers. The surplus covers a failed region.
+LOOK_UP_FACTOR = 1.5
 
 DeviceFactory = Callable[[Manifest, Point | None, Credential, bytes | None, Random], Device]
 
@@ -181,14 +186,14 @@ class VoterClient:
                 await link.send(device.build_hello(response_time_ms))
             elif (frame := await link.receive()) is not None:
                 has_answered = True
-                if await self._handle_frame(link, gateway.server, frame):
+                if await self._handle_frame(link, gateway, frame):
                     return True
         return False
 
-    async def _handle_frame(self, link: GatewayLink, server: ServerInfo, frame: bytes) -> bool:
+    async def _handle_frame(self, link: GatewayLink, gateway: Gateway, frame: bytes) -> bool:
         """Perform the device's reaction to `frame`. Return whether it has a result."""
         previous_stage, was_casting = self.device.stage, self.device.is_casting
-        agreement_count = self.device.agreement_count
+        server = gateway.server
         try:
             step = self._apply_step(self.device.handle_frame(frame))
         except VerificationError as error:
@@ -196,13 +201,13 @@ class VoterClient:
             self._apply_step(self.device.replace_join())
             await link.disconnect("a frame failed verification")
             return False
+        if step.needs_agreement:
+            step = await self._look_up_receipt(gateway) or step
         self._status_event.set()
         if step.result is not None:
             self._result = step.result if was_casting else None
             return True
         if step.retry_after_s is not None:
-            if self.device.agreement_count > agreement_count:
-                link.backoff.reset()
             link.prefer_server(step.next_server)
             await link.disconnect("it cannot serve the device", step.retry_after_s)
             return False
@@ -216,6 +221,25 @@ class VoterClient:
         for reply in step.frames:
             await link.send(reply)
         return False
+
+    async def _look_up_receipt(self, gateway: Gateway) -> Step | None:
+        """Ask other servers at once. Return the device's result if enough agree with `gateway`."""
+        servers = iterate_servers(self._manifest, None, self._rng)
+        others = (server for server in servers if server != gateway.server)
+        server_count = ceil(LOOK_UP_FACTOR * self._manifest.fault_limit)
+        replies = iterate_replies(
+            dict.fromkeys(islice(others, server_count)),
+            self._connector,
+            self.device.build_open(),
+            HEDGE_DELAY_S + (CONNECT_ROUND_TRIP_COUNT + 1) * gateway.round_trip_s,
+        )
+        async with aclosing(replies):
+            async for server, reply in replies:
+                self.device.gateway_name = server.name
+                with suppress(VerificationError):
+                    if (step := self._apply_step(self.device.handle_look_up(reply))).result:
+                        return step
+        return None
 
     def _finish_cast(self) -> CastResult:
         self._apply_step(self.device.give_up())

@@ -71,7 +71,8 @@ class Step(Struct, frozen=True):
     """The driver's next actions, in order: persist `state`, send `frames`, report `result`.
 
     With `retry_after_s` the driver disconnects and tries another server after that delay. It also
-    fails over if no frame arrives within `next_frame_s` plus the round trip.
+    fails over if no frame arrives within `next_frame_s` plus the round trip. With
+    `needs_agreement` it first passes other servers' answers to an Open to `handle_look_up`.
     """
 
     state: bytes | None = None
@@ -81,6 +82,7 @@ class Step(Struct, frozen=True):
     next_server: ServerInfo | None = None
     next_frame_s: float = DEFAULT_NEXT_FRAME_S
     wait_reason: WaitReason | None = None
+    needs_agreement: bool = False
 
 
 class Device:
@@ -147,11 +149,6 @@ class Device:
         """Whether a cast has a join to send. Until then, a connection begins with `build_open`."""
         has_join = self._state.attempt is not None and self._election_key is not None
         return self.is_casting and has_join
-
-    @property
-    def agreement_count(self) -> int:
-        """How many refusals and receipts wait for, or have, the agreement of further servers."""
-        return sum(map(len, self._agreeing_servers.values()))
 
     def get_cast_duration_s(self) -> float:
         """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S."""
@@ -257,6 +254,13 @@ class Device:
         else:
             step = self._handle_request(frame)
         return structs.replace(step, next_frame_s=self._default_next_frame_s)
+
+    def handle_look_up(self, data: bytes) -> Step:
+        """Process only the receipt, if any, in a server's answer to Open."""
+        frame, voter_key = frames.decode_server_frame(data), self._voter_key.public_key
+        if isinstance(frame, frames.Welcome) and frame.receipt and frame.voter_key == voter_key:
+            return self._handle_receipt(frame.receipt, frame.period)
+        return Step()
 
     def replace_join(self) -> Step:
         """Replace an undealt join after an invalid frame.
@@ -514,7 +518,7 @@ class Device:
             )
         details = verify_receipt(self._manifest, receipt)
         if not self._confirm_receipt(details):
-            return Step(retry_after_s=0.0)
+            return Step(retry_after_s=0.0, needs_agreement=True)
         digest, self._receipt_at_s = details.commitment_digest, self.wall_clock()
         is_from_this_cast = digest in state.cast_digests
         state.erase_cast()

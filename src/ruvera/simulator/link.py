@@ -11,7 +11,9 @@ from ruvera.election.manifest import ServerInfo
 
 # Hello, roster, deal, proposal, confirm, certificate, release and receipt.
 _PROTOCOL_FRAME_COUNT = 8
-_CONTROL_TAGS = frozenset({"waiting", "present", "retry_after", "open", "welcome"})
+_CONTROL_TAGS = frozenset(
+    {"waiting", "present", "retry_after", "open", "welcome", "presence_request", "presence_proof"}
+)
 # Longer than any server timeout, so no server learns of a dropout from a closed socket.
 _SILENT_SOCKET_LIFETIME_S = 330
 

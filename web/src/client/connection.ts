@@ -5,7 +5,7 @@ import type { Server } from "../election/manifest.ts";
 
 const MAX_QUEUED_FRAMES = 64;
 // TCP, TLS 1.3 and the WebSocket upgrade take one round trip each.
-const CONNECT_ROUND_TRIP_COUNT = 3;
+export const CONNECT_ROUND_TRIP_COUNT = 3;
 
 export class Connection {
   readonly frames: Uint8Array[] = [];

@@ -4,7 +4,7 @@ import { getItem } from "../arrays.ts";
 import type { Server } from "../election/manifest.ts";
 import { sleep } from "./timers.ts";
 
-const HEDGE_DELAY_MS = 1000;
+export const HEDGE_DELAY_MS = 1000;
 const HEDGE_DELAY_FACTOR = 2.5;
 const MAX_HEDGE_DELAY_MS = 5000;
 const MAX_HEDGED_REQUESTS = 8;
@@ -102,6 +102,14 @@ export class ServerRotation {
       signal.removeEventListener("abort", abortRequests);
       abortRequests();
     }
+  }
+
+  /** Returns up to `count` distinct servers, spread over the regions. */
+  listServers(count: number): Server[] {
+    const servers = Array.from({ length: count }, (_, offset) =>
+      this.#getServer(this.#index + offset),
+    );
+    return [...new Set(servers)];
   }
 
   #getServer(index: number): Server {

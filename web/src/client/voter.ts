@@ -13,7 +13,9 @@ import {
 } from "../protocol/device.ts";
 import { DEFAULT_NEXT_FRAME_MS, encodeDeviceFrame, type WaitReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
-import type { Connection } from "./connection.ts";
+import { CONNECT_ROUND_TRIP_COUNT, type Connection } from "./connection.ts";
+import { HEDGE_DELAY_MS, ServerRotation } from "./failover.ts";
+import { iterateReplies } from "./fan-out.ts";
 import { GatewayLink } from "./gateway-link.ts";
 import type { Lookup } from "./lookup.ts";
 import type { StateStore } from "./state-store.ts";
@@ -22,6 +24,8 @@ import { sleep } from "./timers.ts";
 const FINAL_LOOKUP_TIMEOUT_MS = 8000;
 // An abandoned ballot releases its connection after this time. A later cast opens a new one.
 const IDLE_TIMEOUT_MS = 1_800_000;
+// An earlier receipt needs f further servers. The surplus covers a failed region.
+const LOOK_UP_FACTOR = 1.5;
 const DEFAULT_DEAL_TIME_MS = 300;
 // A large deal takes about this many times as long as a join. See journal/browser-computation.md.
 const DEAL_TO_JOIN_TIME_RATIO = 4;
@@ -195,7 +199,7 @@ export class VoterClient {
         if (!frame || !connection) continue;
         answeringConnection = connection;
         device.gatewayName = connection.server.name;
-        const result = await this.#serialize(() => this.#handleFrame(link, frame));
+        const result = await this.#serialize(() => this.#handleFrame(link, connection, frame));
         if (result) return result;
       }
       return null;
@@ -213,9 +217,13 @@ export class VoterClient {
     return true;
   }
 
-  async #handleFrame(link: GatewayLink, frame: Uint8Array): Promise<CastResult | null> {
+  async #handleFrame(
+    link: GatewayLink,
+    connection: Connection,
+    frame: Uint8Array,
+  ): Promise<CastResult | null> {
     const { device } = this;
-    const { stage, status, agreementCount } = device;
+    const { stage, status } = device;
     let step: Step;
     try {
       step = await this.persistStep(await device.handleFrame(frame));
@@ -225,6 +233,7 @@ export class VoterClient {
       await this.persistStep(await device.replaceJoin());
       step = { retryAfterMs: 0 };
     }
+    if (step.needsAgreement) step = (await this.#lookUpReceipt(connection)) ?? step;
     if (device.status && device.status !== status) {
       if (!device.isActive && !step.result) this.#onStatus?.(device.status);
       void this.#prepareBallot(link);
@@ -232,7 +241,6 @@ export class VoterClient {
     if (step.result || step.isFinalStatus) {
       link.close();
     } else if (step.retryAfterMs !== undefined) {
-      if (device.agreementCount > agreementCount) link.backoff.reset();
       link.disconnect(step.retryAfterMs, step.nextServer);
     } else {
       if (device.stage !== stage) link.backoff.reset();
@@ -244,6 +252,27 @@ export class VoterClient {
       this.#reportProgress(true, step.waitReason);
     }
     return step.result ?? null;
+  }
+
+  /** Asks other servers at once. Returns the device's last step if enough agree with `gateway`. */
+  async #lookUpReceipt(gateway: Connection): Promise<Step | null> {
+    const { device } = this;
+    const { servers, faultLimit } = this.lookup.manifest;
+    const rotation = new ServerRotation(servers.filter(({ name }) => name !== gateway.server.name));
+    for await (const [server, reply] of iterateReplies(
+      rotation.listServers(Math.ceil(LOOK_UP_FACTOR * faultLimit)),
+      encodeDeviceFrame(device.buildOpen()),
+      HEDGE_DELAY_MS + CONNECT_ROUND_TRIP_COUNT * gateway.roundTripMs,
+    )) {
+      device.gatewayName = server.name;
+      try {
+        const step = await this.persistStep(await device.handleLookUp(reply));
+        if (step.result || step.isFinalStatus) return step;
+      } catch (error) {
+        if (!(error instanceof VerificationError)) throw error;
+      }
+    }
+    return null;
   }
 
   /** Precomputes in short slices, between which frames and a cast are processed. */

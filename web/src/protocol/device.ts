@@ -67,7 +67,8 @@ export type CastResult =
  *
  * With `retryAfterMs` the driver disconnects and tries another server after that delay. It also
  * fails over if no frame arrives within `nextFrameMs` plus the round trip. `isFinalStatus` ends a
- * connection without a cast.
+ * connection without a cast. With `needsAgreement` the driver first passes other servers' answers
+ * to an Open to `handleLookUp`.
  */
 export interface Step {
   state?: Uint8Array;
@@ -78,6 +79,7 @@ export interface Step {
   nextFrameMs?: number;
   waitReason?: WaitReason;
   isFinalStatus?: boolean;
+  needsAgreement?: boolean;
 }
 
 interface FinalStep extends Step {
@@ -146,11 +148,6 @@ export class Device {
   /** The digest of each ballot commitment of the current cast. */
   get castDigests(): readonly Uint8Array[] {
     return this.#state.cast_digests;
-  }
-
-  /** How many refusals and receipts wait for, or have, the agreement of further servers. */
-  get agreementCount(): number {
-    return [...this.#agreeingServers.values()].reduce((sum, names) => sum + names.size, 0);
   }
 
   get storedReceipt(): Receipt | null {
@@ -297,6 +294,14 @@ export class Device {
         ? this.#provePresence(attempt, frame.challenge)
         : this.#handleRequest(this.election, attempt, frame));
     return { ...step, nextFrameMs: this.#defaultNextFrameMs };
+  }
+
+  /** Processes only the receipt, if any, in a server's answer to Open. */
+  async handleLookUp(data: Uint8Array): Promise<Step> {
+    const frame = decodeServerFrame(data);
+    if (frame.tag !== "welcome" || !frame.receipt || !frame.voterKey) return {};
+    if (!equalBytes(frame.voterKey, this.credential.signingKey.publicKey)) return {};
+    return this.#acceptReceipt(frame.receipt, frame.period);
   }
 
   /** Verifies and stores `receipt`, and erases the choice and every secret of the attempt. */
@@ -505,7 +510,7 @@ export class Device {
 
   async #acceptReceipt(receipt: Receipt, period: Period | null): Promise<Step> {
     const details = await verifyVoterReceipt(this.manifest, receipt, this.credential.voterIndex);
-    if (!this.#confirmReceipt(details)) return { retryAfterMs: 0 };
+    if (!this.#confirmReceipt(details)) return { retryAfterMs: 0, needsAgreement: true };
     if (this.isActive) return this.#storeReceipt(receipt, details);
     this.#setStatus(period, { receipt });
     return { isFinalStatus: true };

@@ -4,7 +4,7 @@ import { decode, encode } from "@msgpack/msgpack";
 import { base64 } from "@scure/base";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { getItem } from "../../src/arrays.ts";
-import { Backoff, MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
+import { MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
 import { Lookup } from "../../src/client/lookup.ts";
 import { StorageError } from "../../src/client/state-store.ts";
 import { VoterClient } from "../../src/client/voter.ts";
@@ -187,19 +187,14 @@ test("fails over with a new join after an invalid frame", async () => {
   expect(joins[1]).not.toEqual(joins[0]);
 });
 
-test("asks five servers for a receipt without a backoff", async () => {
-  const servers = [0, 1, 2, 3, 4].map((index) => ({
-    ...getItem(manifest.servers, 0),
-    name: `server-${index}`,
-  }));
-  const lookup = new Lookup({ ...manifest, faultLimit: 4 }, new ServerRotation(servers));
-  client = new VoterClient(lookup, credential);
-  await client.load({ save: () => Promise.resolve() }, null);
-  getReply = () => getDeviceVector("receipt").frame;
-  const recordFailure = vi.spyOn(Backoff.prototype, "recordFailure");
-  expect((await waitForResult(client.open())).receipt).not.toBeNull();
-  expect(sockets).toHaveLength(5);
-  expect(Math.max(...recordFailure.mock.results.map((result) => result.value as number))).toBe(0);
+test("asks the other servers for a receipt at once, and needs not all to answer", async () => {
+  const { frame } = getDeviceVector("welcome with a receipt");
+  getReply = (_tag, socketIndex) => (socketIndex === 1 ? undefined : frame);
+  await loadClient(null, null, 1);
+  expect((await client.open()).receipt).not.toBeNull();
+  expect(sockets.map((socket) => [socket.startMs, socket.readyState])).toEqual(
+    Array(3).fill([0, 3]),
+  );
 });
 
 test("follows a redirect, and counts one server's refusals once", async () => {
@@ -277,7 +272,6 @@ test("shows the receipt of an earlier cast only once an honest server has sent i
   client.close();
   getReply = () => counted;
   expect((await waitForResult(client.open())).receipt).not.toBeNull();
-  expect(sockets).toHaveLength(4);
 });
 
 test.for([
