@@ -172,7 +172,7 @@ A server that is catching up after its start sends no report, since its leader m
 
 The export took its checkpoint from one server. An old one gave a record with the right `result.json` and a ledger without the
 close, and the command reported success. `ruvera verify` refused that record. The export now asks other servers until the ledger has a
-majority's decryption shares. With `--without-result`, one server can still shorten the record.
+majority's decryption shares. For `--without-result`, `f + 1` servers now bound the checkpoint.
 
 ### 4. Replayed tickets
 
@@ -217,7 +217,7 @@ checks of receipts and outcomes. It found no fork, wrong count, second total or 
 | 1 | The page refuses every receipt in the final files | A voter can fetch the receipt later | `web/tests/unit/final-lookup.test.ts` |
 | 2 | One server records a recovery that never happened | The record shows the recoveries | `test_consents_from_an_earlier_term_record_no_recovery`, `long_header_in_version_3` |
 | 3 | Relays cause outages, and have honest leaders deposed | Delays are bounded | `tests/consensus/test_malicious_relays.py` |
-| 4 | A dropped receipt answers a new cast | No wrong outcome | Open, and in the threat model |
+| 4 | A dropped receipt answers a new cast | No wrong outcome | `tests/simulation/test_dropped_receipts.py`; [the fix](voter-outcomes.md#receipts-that-a-recovery-dropped) |
 
 ### 1. Final files
 
