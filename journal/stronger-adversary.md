@@ -91,6 +91,13 @@ Seeds 0 to 10,015 then ran at 8ee6a2d. **11 failed.** None showed a wrong count,
 | 1815, 5099, 6929, 7602 | No recovery within 900 s | A malicious leader [dropped commits that a reachable server held](recovery-lock-transfer.md). Fixed. |
 | 2238, 2710, 8624 | Evidence is not on every holder within 120 s | Repair [waited for a live ledger](recovery-lock-transfer.md#evidence-during-an-outage). Fixed. |
 
+Two later seeds left a voter without a receipt for 900 s. We corrected the scenario for both.
+
+| Seed | Cause | Correction |
+| --- | --- | --- |
+| 1481 at b984ca4 | Two invented clusters stalled, so the ledger counted five voters who were never seated as exposed twice. Each needs 20 companions, and a burst had 22. The ledger cannot tell these voters from second devices. | A burst grows to at most 44 for such voters. Their receipts are still required, and come by 659 s. |
+| 21052 at 4895552 | The voter's other device kept dealing invalid shares, and the penalty applies to the code. | Such a voter is exempt once reported, as in the honest scenario. |
+
 ### Review of the monitor's corrections
 
 A model that had not written them found both causes right, and three exemptions wider than their cause. None could hide a

@@ -5,6 +5,7 @@ from random import Random
 
 from ruvera.consensus.messages import PreVoteRequest
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
+from ruvera.election.exposure import compute_required_unexposed
 from ruvera.serialization import Record
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.faults import FaultInjector, Revert
@@ -12,7 +13,11 @@ from tests.simulation.final_checks import finish_election
 from tests.simulation.ledger_monitor import PROMISED_HOLDER_COUNT
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.operators import Operators
-from tests.simulation.random_election import LATE_BURST_SIZE, add_mixed_devices
+from tests.simulation.random_election import (
+    LATE_BURST_SIZE,
+    add_mixed_devices,
+    list_reported_dealers,
+)
 from tests.simulation.world import Host
 from tests.support.malicious_server import ALL_ATTACKS, ServerAttack
 
@@ -185,12 +190,16 @@ def _wait_for_unexposed_voters(election: MaliciousElection) -> None:
             device.row.voter_index
             for device in devices
             if not device.has_receipt and (device.finish_s is None or device.result is not None)
-        }.difference(election.list_exposed_voters())
+        }.difference(election.list_exposed_voters(), list_reported_dealers(election))
         if not waiting_voters and election.get_state().ballot_count >= MIN_BALLOT_COUNT:
             return True
         if world.now_s >= next_burst_s:
             next_burst_s += BURST_INTERVAL_S
-            election.add_devices(LATE_BURST_SIZE, spread_s=0.5, vote_again_after_s=5)
+            # The ledger also counts as exposed the voters of an invented cluster that stalled.
+            counts = (election.get_state().get_exposure_count(voter, 0) for voter in waiting_voters)
+            burst_size = compute_required_unexposed(counts)
+            burst_size = min(max(burst_size, LATE_BURST_SIZE), 2 * LATE_BURST_SIZE)
+            election.add_devices(burst_size, spread_s=0.5, vote_again_after_s=5)
         return False
 
     election.wait_until(is_served, PROGRESS_TIMEOUT_S, "receipt for every unexposed voter")

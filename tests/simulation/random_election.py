@@ -103,17 +103,21 @@ def _serve_remaining_voters(election: SimulatedElection) -> None:
     election.add_devices(LATE_BURST_SIZE, spread_s=0.5)
     devices = [device for device in election.devices if device.row.behavior == "honest"]
     _add_bursts_until_answered(election, devices)
-    # A penalty applies to the voter, so also to an honest device with an invalid dealer's code.
-    dealers = {
+    dealers = list_reported_dealers(election)
+    devices = [device for device in devices if device.row.voter_index not in dealers]
+    election.cast_again([item for item in devices if _is_refusal_required(election, item, start_s)])
+    _add_bursts_until_answered(election, devices)
+    wait_for_receipts(election, devices)
+
+
+def list_reported_dealers(election: SimulatedElection) -> set[int]:
+    """Return the voters whose penalty for invalid shares also applies to their honest devices."""
+    return {
         device.row.voter_index
         for device in election.devices
         if device.row.behavior == "bad_shares"
         and election.get_state().get_report_count(device.row.voter_index)
     }
-    devices = [device for device in devices if device.row.voter_index not in dealers]
-    election.cast_again([item for item in devices if _is_refusal_required(election, item, start_s)])
-    _add_bursts_until_answered(election, devices)
-    wait_for_receipts(election, devices)
 
 
 def _is_refusal_required(
