@@ -1,4 +1,8 @@
-"""The rules of a recovery, and of the officer's confirmation that it lost no amendment."""
+"""The rules of a recovery, and of the officer's confirmation that it lost no amendment.
+
+The confirmation fits no other recovery, even from the same backups: each signer of a recovery
+checks that the Recovered entry covers the nonce of its own process.
+"""
 
 from ruvera.crypto.signing import verify_signature
 from ruvera.election import entries
