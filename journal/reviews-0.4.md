@@ -301,7 +301,7 @@ wrong count, second total, leaked ballot or wrong outcome. It reproduced six fau
 | 2 | A gateway's ticket spoils every roster that has it | Delays are bounded | `tests/simulation/test_invalid_tickets.py` |
 | 3 | A former root keeps its voters from every roster | Only a gateway can stall a cast | Fixed in 15213bc, except on a reloaded page |
 | 4 | One frame without a code aborts a server | P4 | `tests/simulation/test_unknown_voters.py` |
-| 5 | One voter has the reserve seated before the close | Who stays uncounted | Open, and in the threat model |
+| 5 | One voter has the reserve seated before the close | Who stays uncounted | Fixed |
 | 6 | A gateway turns its voters into invalid dealers | Delays are bounded | Fixed in 719f50a |
 
 The figures are single simulated runs with one malicious server of eight, unless stated otherwise. 400 voters cast within 400 s, and
@@ -355,8 +355,8 @@ beyond the roll raised `IndexError`, which aborts the process. No release had th
 ### 5. The reserve
 
 Line 5 of the lobby trusts a device's stated wait. With five honest servers, one voter claimed 262 s, 30 s before the close. The reserve was
-seated, and the last nine voters stayed uncounted; without the lie all nine were saved. Near the close, line 5 could use only
-the waits that servers measured. By reading, twelve accomplices could still form the reserve themselves, and vanish.
+seated, and the last nine voters stayed uncounted; without the lie all nine were saved. Near the close, line 5 now uses only
+the waits that servers measured, or that ten voters state. By reading, twelve accomplices could still form the reserve themselves, and vanish.
 
 ### 6. Unsigned shares and proofs
 

@@ -81,6 +81,13 @@ def test_exposed_voters_are_seated_first_and_with_two_spares():
     assert (len(roster), roster[:4]) == (22, exposed[:4])
 
 
+def test_roster_has_no_surplus_companions_while_exposed_voters_are_left_over():
+    exposed = create_voters(4, exposure_count=1)
+    assert list_sizes(exposed[:3] + create_voters(17)) == [20]
+    assert list_sizes(exposed + create_voters(17)) == []
+    assert list_sizes(exposed + create_voters(18)) == [22]
+
+
 def test_no_roster_uses_up_the_companions_of_a_voter_in_a_third_sum():
     voters = create_voters(1, exposure_count=2) + create_voters(22)
     assert list_rosters(voters[:-1]) == []

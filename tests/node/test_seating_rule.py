@@ -9,18 +9,21 @@ def create_rule(grace_s=300):
     return SeatingRule(closes_at_s=1000, grace_ends_at_s=1000 + grace_s)
 
 
-@pytest.mark.parametrize(("hold_until_s", "expected"), [(900, 12), (1020, 44)])
-def test_last_reserve_includes_the_companions(hold_until_s, expected):
+@pytest.mark.parametrize(
+    ("now_s", "hold_until_s", "expected"), [(890, 900, 12), (890, 1020, 44), (940, 900, 44)]
+)
+def test_last_reserve_includes_the_companions(now_s, hold_until_s, expected):
     rule = create_rule()
     rule.raise_hold(0, hold_until_s)
-    assert (rule.compute_reserve_count(10), rule.compute_reserve_count(44)) == (12, expected)
+    assert [rule.compute_reserve_count(now_s, count) for count in (10, 44)] == [12, expected]
 
 
 @pytest.mark.parametrize(
     ("arrived_s", "longest_wait_s", "expected_s"),
     [
         (100, 1, 105),
-        (100, 30, 160),
+        (100, 5, 110),
+        (100, 30, 220),
         (934, 0, 939),
         (935, 0, 1020),
         (700, 200, 1020),
@@ -52,7 +55,7 @@ def test_short_grace_caps_the_hold(arrived_s, expected_s):
 @pytest.mark.parametrize(("closes_at_s", "expected_s"), [(1000, 500), (110, 185)])
 def test_hold_ends_in_the_grace_after_a_clock_step(closes_at_s, expected_s):
     rule = create_rule()
-    rule.record_ticket(100, 200)
+    rule.record_ticket(100, 100)
     rule.set_close_times(100, closes_at_s, closes_at_s + 300)
     assert rule.hold_until_s == expected_s
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import pytest
 
 from ruvera.election.manifest import DEFAULT_GRACE_S
-from ruvera.node.lobby.rule import SeatingRule
+from ruvera.node.lobby.rule import HOLD_FACTOR, SLOW_HOLD_FACTOR, SeatingRule
 from ruvera.node.timing import QUIET_PERIOD_S
 from tests.simulation.election import SimulatedElection
 
@@ -28,6 +28,13 @@ def fault_hold_s(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
     """The lobby's hold after a fault. Without it, a test's timeout bounds the failover alone."""
     if not request.param:
         monkeypatch.setattr(SeatingRule, "record_fault", lambda *_: None)
+    return request.param
+
+
+@pytest.fixture(params=[HOLD_FACTOR, SLOW_HOLD_FACTOR], ids=["short_hold", "long_hold"])
+def hold_factor(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> int:
+    """The lobby's hold after a long wait, as a multiple of it. The smaller one is stricter."""
+    monkeypatch.setattr("ruvera.node.lobby.rule.SLOW_HOLD_FACTOR", request.param)
     return request.param
 
 

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened
+from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.node.lobby.traffic import TrafficMeter
@@ -67,7 +68,7 @@ def test_voters_of_an_outage_are_not_split_while_they_return(election, voter_cou
     wait_for_receipts(election, election.devices, timeout_s=25)
 
 
-def test_voters_of_an_outage_wait_for_the_two_who_return_last(election):
+def test_voters_of_an_outage_wait_for_the_two_who_return_last(election, hold_factor):
     start_outage(election, "power_loss")
     election.add_devices(20, rtt_ms=70)
     election.world.run_for(10)
@@ -75,7 +76,7 @@ def test_voters_of_an_outage_wait_for_the_two_who_return_last(election):
     election.wait_until_open()
     election.world.run_for(14)
     election.add_devices(2, rtt_ms=70)
-    wait_for_receipts(election, election.devices, timeout_s=30)
+    wait_for_receipts(election, election.devices, timeout_s=15 * hold_factor)
 
 
 def test_voters_who_vote_again_after_the_timeout_start_a_new_wait(election, monkeypatch):
@@ -97,6 +98,16 @@ def test_new_root_takes_over_the_hold(election):
     assert get_root(election) != first_root
     election.add_devices(3, rtt_ms=70)
     wait_for_receipts(election, election.devices)
+
+
+def test_lobby_that_is_not_yet_the_root_keeps_the_companions(election, monkeypatch):
+    monkeypatch.setattr(ClusterWatch, "count_stalled_voters", lambda *_: 20)
+    election.schedule_close(delay_s=20)
+    next_root = (get_root(election) + 1) % 5
+    monkeypatch.setattr("ruvera.node.lobby.placement.Placement.select_lobby", lambda _: next_root)
+    election.add_devices(70, rtt_ms=70)
+    election.world.run_for(5)
+    assert list_roster_sizes(election) == []
 
 
 def test_previous_root_hands_over_its_whole_reserve_in_heavy_traffic(election, monkeypatch):

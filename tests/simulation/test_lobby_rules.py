@@ -7,7 +7,7 @@ from ruvera.election.entries import ClusterAborted, ClusterOpened
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE, LobbyWaitReason
-from ruvera.node.timing import MAX_HOLD_AGE_S, QUIET_PERIOD_S
+from ruvera.node.timing import LOBBY_TIMEOUT_S, MAX_HOLD_AGE_S, QUIET_PERIOD_S
 from ruvera.protocol.frames import Present, Waiting
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
@@ -129,6 +129,29 @@ def test_overstated_waits_form_no_roster_of_fewer_than_ten(election):
     election.world.run_for(4)
     assert max(node.lobby.voter_count for node in election.world.list_programs()) == 9
     assert list_roster_sizes(election) == []
+
+
+@pytest.mark.parametrize(("old_cast_count", "expected"), [(1, []), (10, [12])])
+def test_one_stated_wait_does_not_use_up_the_last_reserve(election, old_cast_count, expected):
+    election.world.run_for(LOBBY_TIMEOUT_S + QUIET_PERIOD_S)  # The start counts as an outage.
+    election.schedule_close(delay_s=50)
+    election.add_devices(14, rtt_ms=70)
+    election.world.run_for(1)
+    for voter_index in range(100, 100 + old_cast_count):
+        send_hello(election, voter_index, earlier_wait_ms=262_000)
+    election.world.run_for(3)
+    assert list_roster_sizes(election) == expected
+
+
+def test_cast_from_an_outage_is_seated_from_the_last_reserve_before_its_timeout(election):
+    election.world.run_for(LOBBY_TIMEOUT_S + QUIET_PERIOD_S)
+    election.schedule_close(delay_s=290)
+    start_outage(election, "partition")
+    devices = election.add_devices(1, rtt_ms=70)
+    election.world.run_for(230)
+    end_outage(election)
+    election.add_devices(14, spread_s=10, rtt_ms=70)
+    wait_for_receipts(election, devices)
 
 
 def test_reload_does_not_restart_the_wait_of_a_single_voter(election):

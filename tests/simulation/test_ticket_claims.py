@@ -73,8 +73,8 @@ def test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again(ele
     failed_server, other_server = sorted(set(range(8)) - spared_servers)[:2]
     for server in (failed_server, other_server):
         with restrict_gateways(election, [server]):
-            election.add_devices(10, region=server % 4, rtt_ms=20, reading_s=20)
-            election.world.run_for(9)
+            election.add_devices(10, region=server % 4, rtt_ms=20, reading_s=5)
+            election.world.run_for(1)
     starts = record_messages(election, StartCluster)
     election.world.run_until(lambda: starts, 60, poll_interval_s=0.001)
     cancellations = record_messages(election, CancelRoster)

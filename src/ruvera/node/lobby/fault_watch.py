@@ -5,7 +5,7 @@ from math import inf
 
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.timing import QUIET_PERIOD_S
+from ruvera.node.timing import LOBBY_TIMEOUT_S, QUIET_PERIOD_S
 
 # A server that keeps leaving, as one with a slow disk does, has one fault, unless it leaves with
 # the root's tickets. Otherwise it would hold the reserve until line 5 applies.
@@ -27,8 +27,13 @@ class FaultWatch:
         # A new process cannot know how long the ledger was down before it started.
         self._outage_start_s: float | None = -inf
         # Until this time, devices may be returning from the last outage.
-        self.reconnection_end_s = -inf
+        self.reconnection_end_s = self._last_outage_start_s = -inf
         self.last_fault_s = self.last_departure_s = -inf
+
+    def get_recent_outage_s(self, now_s: float) -> float:
+        """Return how long a waiting voter may have been kept away by the last outage."""
+        is_recent = now_s - self.reconnection_end_s < LOBBY_TIMEOUT_S
+        return self.reconnection_end_s - self._last_outage_start_s if is_recent else 0.0
 
     def check_ledger(self, now_s: float) -> bool:
         """Return whether the ledger is live. Call it on every tick, and before any seating."""
@@ -39,6 +44,7 @@ class FaultWatch:
             return False
         if self._outage_start_s is not None:
             self.reconnection_end_s = now_s + min(now_s - self._outage_start_s, QUIET_PERIOD_S)
+            self._last_outage_start_s = self._outage_start_s
             self._outage_start_s, self.last_fault_s = None, now_s
             self._on_fault()
         if self._live_servers != replica.live_servers:

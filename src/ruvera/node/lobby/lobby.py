@@ -23,7 +23,7 @@ from ruvera.node.lobby.messages import (
     TicketsDiscarded,
 )
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.rule import HOLD_FACTOR, RESERVE_COUNT, LobbyWaitReason, SeatingRule
+from ruvera.node.lobby.rule import SLOW_HOLD_FACTOR, LobbyWaitReason, SeatingRule
 from ruvera.node.lobby.seating import (
     SeatingPolicy,
     WaitingVoter,
@@ -37,7 +37,7 @@ from ruvera.runtime import call_periodically
 # The root refreshes and hands over this many tickets within its timeouts.
 MAX_COMPANION_COUNT = 20 * MAX_CLUSTER_SIZE
 # No honest root's hold is longer.
-MAX_HOLD_S = HOLD_FACTOR * timing.LOBBY_TIMEOUT_S
+MAX_HOLD_S = SLOW_HOLD_FACTOR * timing.LOBBY_TIMEOUT_S
 # A report may be false, so the reserve is seated in the grace with the voters who have a single
 # report. The limit bounds the dissolves that real dealers of invalid shares can cause.
 MAX_GRACE_DISSOLVE_COUNT = 2
@@ -175,8 +175,11 @@ class Lobby:
         elif self._was_root:
             self._hand_over_voters(list(self._pool.voters.values()), now_s)
         else:
-            # Unless the traffic is heavy, the root has no reserve for this lobby's remainder.
-            reserve_count = 0 if self._placement.traffic.is_heavy() else RESERVE_COUNT
+            # Unless the traffic is heavy, the root has no reserve for this lobby's remainder. These
+            # voters may also be that reserve, from a root that began the next turn a moment sooner.
+            if not self._placement.traffic.is_heavy():
+                self._update_close_times(now_s)
+                reserve_count = self._compute_reserve_count(now_s)
             self._seat_oldest(now_s, size, reserve_count)
         self._trigger_count = size + reserve_count
         if self.voter_count >= 2 * self._trigger_count:
@@ -196,15 +199,13 @@ class Lobby:
             arrivals_s = (voter.first_arrived_s for voter in voters if not voter.exposure_count)
             rule.record_ticket(newest.first_arrived_s, newest.cast_s - min(arrivals_s, default=inf))
 
-        reserve_count = rule.compute_reserve_count(self._count_companions(voters, now_s))
+        reserve_count = self._compute_reserve_count(now_s)
         self._seat_oldest(now_s, size, reserve_count)
         if not has_all_tickets:
             return reserve_count
 
         voters = sorted(self._list_reliable_voters(), key=lambda voter: voter.cast_s)
-        # Casts grow old together in an outage, and must not be split while their devices return.
-        is_age_valid = voters and now_s >= self._faults.reconnection_end_s
-        oldest_cast_age_s = now_s - voters[0].cast_s if is_age_valid else 0.0
+        oldest_cast_age_s = self._compute_oldest_age_s(voters, now_s)
         reason = rule.find_wait_reason(now_s, len(voters), self._clusters.is_cluster_open(now_s))
         if reason is None and self._should_await_silent_devices(voters, now_s):
             reason = LobbyWaitReason.SILENT_DEVICES
@@ -216,14 +217,28 @@ class Lobby:
             self._seat_everyone(now_s, excluded=() if needs_companions else voters[overdue_count:])
         return reserve_count
 
+    def _compute_oldest_age_s(self, voters: list[WaitingVoter], now_s: float) -> float:
+        """Return the age for line 5. `voters` are in the order of the casts that they state."""
+        # Casts grow old together in an outage, and must not be split while their devices return.
+        if len(voters) < MIN_SET_SIZE or now_s < self._faults.reconnection_end_s:
+            return 0.0
+        age_s = now_s - voters[0].cast_s
+        if self._rule.hold_until_s < self._rule.closes_at_s:
+            return age_s
+        # One voter who overstates its wait would use up the reserve, and strand the last voters.
+        measured_s = now_s - min(voter.first_arrived_s for voter in voters)
+        measured_s += self._faults.get_recent_outage_s(now_s)
+        return max(min(age_s, measured_s), now_s - voters[MIN_SET_SIZE - 1].cast_s)
+
     def _list_reliable_voters(self) -> list[WaitingVoter]:
         return [voter for voter in self._pool.voters.values() if voter.is_reliable]
 
-    def _count_companions(self, voters: list[WaitingVoter], now_s: float) -> int:
-        """Return how many unexposed voters `voters` and the stalled clusters' members may need."""
-        exposure_counts = [voter.exposure_count for voter in voters]
+    def _compute_reserve_count(self, now_s: float) -> int:
+        """Include the companions of the waiting voters and of the stalled clusters' members."""
+        exposure_counts = [voter.exposure_count for voter in self._list_reliable_voters()]
         exposure_counts += [1] * self._clusters.count_stalled_voters(now_s)
-        return min(compute_required_unexposed(exposure_counts), MAX_COMPANION_COUNT)
+        companion_count = min(compute_required_unexposed(exposure_counts), MAX_COMPANION_COUNT)
+        return self._rule.compute_reserve_count(now_s, companion_count)
 
     def _should_await_silent_devices(self, voters: list[WaitingVoter], now_s: float) -> bool:
         """Return whether the last roster would depend on devices that may have vanished.

@@ -18,6 +18,8 @@ ROSTER_SIZE = 20
 SPARE_COUNT = 2
 RESERVE_COUNT = MIN_SET_SIZE + SPARE_COUNT
 HOLD_FACTOR = 2
+# A wait that outlasts a burst may span a few groups of voters, whose next pause can be far longer.
+SLOW_HOLD_FACTOR = 2 * HOLD_FACTOR
 # A hold leaves enough of the grace to repeat a cluster that dissolves.
 MAX_GRACE_SHARE = 1 / 4
 
@@ -47,16 +49,19 @@ class SeatingRule:
         self.closes_at_s, self.grace_ends_at_s = closes_at_s, grace_ends_at_s
         self.hold_until_s = min(self.hold_until_s, self._compute_hold_limit_s(now_s))
 
-    def compute_reserve_count(self, companion_count: int) -> int:
+    def compute_reserve_count(self, now_s: float, companion_count: int) -> int:
         """Line 1: return how many voters must stay when the oldest ROSTER_SIZE are seated."""
-        # Before the close, later arrivals are the companions.
-        return max(RESERVE_COUNT, companion_count if self.hold_until_s >= self.closes_at_s else 0)
+        # Before the close, later arrivals are the companions. A new root may not know the hold yet.
+        is_last = max(self.hold_until_s, now_s + CLOSING_PERIOD_S) >= self.closes_at_s
+        return max(RESERVE_COUNT, companion_count if is_last else 0)
 
     def record_ticket(self, arrived_s: float, longest_wait_s: float) -> None:
         """Line 2: a new ticket raises the hold, and by more if the voters arrive slowly."""
-        until_s = arrived_s + _compute_hold_s(longest_wait_s)
+        factor = SLOW_HOLD_FACTOR if longest_wait_s > ARRIVAL_SPREAD_S else HOLD_FACTOR
+        until_s = arrived_s + max(ARRIVAL_SPREAD_S, factor * longest_wait_s)
         if until_s >= self.closes_at_s - CLOSING_PERIOD_S:
-            until_s = arrived_s + _compute_hold_s(min(longest_wait_s, arrived_s - self.closes_at_s))
+            grace_wait_s = min(longest_wait_s, arrived_s - self.closes_at_s)
+            until_s = arrived_s + max(ARRIVAL_SPREAD_S, HOLD_FACTOR * grace_wait_s)
             until_s = max(until_s, self.closes_at_s + QUIET_PERIOD_S)
         self.raise_hold(arrived_s, until_s)
 
@@ -93,7 +98,3 @@ class SeatingRule:
     def _compute_hold_limit_s(self, now_s: float) -> float:
         start_s = max(now_s, self.closes_at_s)
         return (1 - MAX_GRACE_SHARE) * start_s + MAX_GRACE_SHARE * self.grace_ends_at_s
-
-
-def _compute_hold_s(longest_wait_s: float) -> float:
-    return max(ARRIVAL_SPREAD_S, HOLD_FACTOR * longest_wait_s)

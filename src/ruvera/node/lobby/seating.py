@@ -149,9 +149,10 @@ def _select_reliable_members(
     if policy.seats_everyone:
         count = min(available_count, MAX_CLUSTER_SIZE - len(members))
     else:
-        count = max(
-            _count_required_unexposed(members) + spare_count, policy.min_size - len(members)
-        )
+        required_count = _count_required_unexposed(members) + spare_count
+        count = max(required_count, policy.min_size - len(members))
+        if count > required_count and len(members) < len(exposed):
+            return []  # Filling the roster would waste companions that the others need.
     is_complete = count <= available_count and count + len(members) >= policy.min_size
     return members + unexposed[:count] if is_complete else []
 
