@@ -61,8 +61,13 @@ class TimedDevice(SimulatedDevice):
 
     deal_compute_ms: int = 0
     false_response_time_ms: int | None = None
-    is_exposed: bool = False
+    exposure_counts: set[int] = field(default_factory=set)
     frame_times_s: dict[type, float] = field(default_factory=dict)
+
+    @property
+    def is_exposed(self) -> bool:
+        """Whether an abort has raised the exposure count. A repeated cast may begin with one."""
+        return len(self.exposure_counts) > 1
 
     @property
     def cast_s(self) -> float:
@@ -268,9 +273,8 @@ class Replay(World[TallyNode]):
     async def _open_socket(self, device: TimedDevice, server: ServerInfo) -> TimedSocket:
         def record_frame(_socket: DeviceSocket, frame: Frame) -> None:
             device.frame_times_s.setdefault(type(frame), self.now_s)
-            device.is_exposed |= (
-                isinstance(frame, frames.Hello) and frame.join.header.exposure_count > 0
-            )
+            if isinstance(frame, frames.Hello):
+                device.exposure_counts.add(frame.join.header.exposure_count)
 
         host = self.hosts[self.election.manifest.servers.index(server)]
         while host.runtime is not None and not host.is_running:
