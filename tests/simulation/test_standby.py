@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest, StandbyRoster
+from ruvera.node.coordinator.round import RoundStage
 from ruvera.node.coordinator.standby import MAX_ROSTER_BYTES, MAX_ROSTER_COUNT
+from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol import frames
 from ruvera.serialization import encode
@@ -117,3 +119,26 @@ def test_resumed_cluster_does_not_wait_for_a_slow_member_that_is_absent(election
     proposals = record_frames(election, frames.Proposal)
     election.wait_until(lambda: list_entries(election, ClusterReassigned), 5, "successor")
     election.wait_until(lambda: proposals, 1.2, "proposal")
+
+
+@pytest.mark.parametrize(("is_overloaded", "expected_exposed_count"), [(True, 0), (False, 20)])
+def test_members_whom_an_overload_keeps_from_reconnecting_are_not_exposed(
+    election, monkeypatch, is_overloaded, expected_exposed_count
+):
+    monkeypatch.setattr(RoundStage, "has_companions", lambda _: True)
+    drop_until_reassignment(election, ForwardReply)
+    election.add_devices(20, rtt_ms=70)
+    _, coordinator = wait_for_cluster(election)
+    election.world.run_for(0.5)
+    election.unreachable_servers = set(range(8))
+    for socket in election.sockets:
+        socket.close_server_side()
+    election.crash_server(coordinator)
+    with monkeypatch.context() as patch:
+        patch.setattr(Gateway, "is_overloaded", is_overloaded)
+        election.world.run_for(30)
+    election.world.run_for(2)
+    election.unreachable_servers.clear()
+    election.world.run_for(15)
+    assert len(election.list_exposed_voters()) == expected_exposed_count
+    assert election.get_state().ballot_count == 20 - expected_exposed_count

@@ -64,7 +64,9 @@ class TallyNode:
         self.evidence_repair = EvidenceRepair(context, self.evidence)
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
         self.lobby = Lobby(context, placement, self.clock)
-        self.coordinator = Coordinator(context, placement, self.evidence, rosters)
+        self.coordinator = Coordinator(
+            context, placement, self.evidence, rosters, lambda: self.gateway.is_overloaded
+        )
         self.supervisor = Supervisor(context, self.clock)
 
     def start(self) -> None:

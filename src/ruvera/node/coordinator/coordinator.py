@@ -1,6 +1,7 @@
 """The rounds that this server coordinates, and the dispatch of their messages."""
 
 from collections import defaultdict, deque
+from collections.abc import Callable
 from functools import partial
 
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
@@ -44,12 +45,14 @@ class Coordinator:
         placement: Placement,
         fetcher: EvidenceFetcher,
         rosters: RosterCache,
+        is_overloaded: Callable[[], bool],
     ) -> None:
         self.rounds: dict[bytes, Round] = {}
         self._context = context
         self._placement = placement
         self._fetcher = fetcher
         self._rosters = rosters
+        self._is_overloaded = is_overloaded
         self._standby = Standby(context)
         self._clock = LiveClock(context)
         self._claims = TicketClaims(context)
@@ -142,8 +145,12 @@ class Coordinator:
 
     def _handle_tick(self) -> None:
         self._take_over_orphans()
+        is_overloaded = self._is_overloaded()
         for cluster_id, cluster_round in list(self.rounds.items()):
             stage = cluster_round.stage
+            if is_overloaded:
+                # Gateways then limit new connections, so an absent member may still be connecting.
+                stage.restart_stall_timer()
             if not self._is_responsible(cluster_id):
                 # Dropping the stage frees the encrypted shares without waiting for the collector.
                 self.rounds.pop(cluster_id).stage = RoundStage(cluster_round)

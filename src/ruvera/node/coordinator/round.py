@@ -40,16 +40,20 @@ class RoundStage:
 
     def __init__(self, cluster_round: "Round") -> None:
         self.round = cluster_round
-        self._started_s = cluster_round.clock.get_time_s()
+        self._started_s = self._stall_start_s = cluster_round.clock.get_time_s()
         self._initial_ballot_count = cluster_round.context.state.ballot_count
 
     def get_age_s(self) -> float:
         """Return the live time since this stage began."""
         return self.round.clock.get_time_s() - self._started_s
 
+    def restart_stall_timer(self) -> None:
+        """Count `stall_timeout_s` from now."""
+        self._stall_start_s = self.round.clock.get_time_s()
+
     def is_stalled(self) -> bool:
         """Return whether to abort the cluster before the round's deadline."""
-        if self.get_age_s() < self.stall_timeout_s:
+        if self.round.clock.get_time_s() - self._stall_start_s < self.stall_timeout_s:
             return False
         cluster = self.round.context.state.open_clusters.get(self.round.cluster_id)
         # Members without a reservation who missed the roster have joined other clusters.
