@@ -93,7 +93,7 @@ These remove a wait that one cluster in a few runs met. Each has a test, and no 
 - **The design's poll wait of 0.3 s is too short.** Successors dissolved clusters with 15 of the 16
   confirmations, a moment before the last one. A dissolve costs over 1.5 s more than finishing, so the wait is
   0.7 s again. The gain came from not waiting when the cluster cannot finish.
-- **A standby was not built.** Its gain was to poll early. A gateway can do that without knowing the
+- **A standby was not built** until [later](standby-and-return.md), for another purpose. Its gain was to poll early. A gateway can do that without knowing the
   successor, and sends nothing but the read-only `Poll`.
 - **Holding a roster on the gateway** while its region may be cut off would reach only some members, and
   expose them. The coordinator holds it instead, for all or none.
