@@ -1,6 +1,5 @@
 """The candidate's role in a view change: a pre-vote that changes no term, then a vote."""
 
-from collections import Counter
 from collections.abc import Callable
 from math import inf, log2
 
@@ -18,6 +17,7 @@ from ruvera.consensus.messages import (
 )
 from ruvera.consensus.quorum import can_win
 from ruvera.consensus.safety import is_valid_view
+from ruvera.consensus.succession import list_successors
 from ruvera.consensus.terms import ReportedTerms
 from ruvera.consensus.vote_policy import ELECTION_TIMEOUT_S, VotePolicy
 from ruvera.election.checkpoint import QuorumKind
@@ -57,6 +57,7 @@ class ViewChange:
         self._won_pre_vote_id: int | None = None
         self._next_campaign_s: float | None = None
         self._deferred_until_s = 0.0
+        self._yield_until_s = inf
         # For each candidate: its request whose term lacks echoes, and the time of its arrival.
         self._pending_requests: dict[int, tuple[VoteRequest, float]] = {}
         # For each peer: the earliest next election on its demand, and the interval after that.
@@ -216,6 +217,18 @@ class ViewChange:
         ]
         return any(now_s - time_s < HIGHER_LOCK_WAIT_S for time_s in first_times_s)
 
+    def _should_yield(self, pre_vote: Campaign) -> bool:
+        """Return whether to leave the first election to the first server in the order.
+
+        The order of their starts would otherwise decide, and the leader's region affects each wait.
+        """
+        context, first_server = self._context, list_successors(self._context)[0]
+        if context.term or first_server == context.server_index:
+            return False
+        now_s = context.clock.get_time_s()
+        self._yield_until_s = min(self._yield_until_s, now_s + MAX_DEFERRAL_S + REPLY_TIMEOUT_S)
+        return first_server in pre_vote.replies and now_s < self._yield_until_s
+
     def _expire_campaign(self, campaign: Campaign) -> None:
         self._campaign = None
         if campaign.kind is None:
@@ -234,6 +247,9 @@ class ViewChange:
             if can_win(manifest, kind, pre_vote.status, pre_vote.get_voters().values()) and (
                 kind is QuorumKind.MEMBERS or not self._should_wait_for_higher_lock(pre_vote)
             ):
+                if self._should_yield(pre_vote):
+                    self._campaign, self._deferred_until_s = None, self._compute_next_turn_s()
+                    return
                 self.last_voters |= pre_vote.get_voters()
                 self._won_pre_vote_id = pre_vote.request_id
                 self._start_vote(kind)
@@ -287,20 +303,5 @@ class ViewChange:
         return self._context.clock.get_time_s() + ELECTION_TIMEOUT_S + self._compute_rank_delay_s()
 
     def _compute_rank_delay_s(self) -> float:
-        """Return this server's delay in an order of succession that all servers compute alike.
-
-        Live servers come first. Regions alternate, with the last leader's at the end of each
-        cycle, since it may have failed as a whole.
-        """
-        context = self._context
-        live_servers = set(context.live_servers)
-        leader_region = context.get_region(context.term_owner)
-        counts: Counter[tuple[bool, int]] = Counter()
-        keys = []
-        for index, server in enumerate(context.manifest.servers):
-            is_suspect = index not in live_servers
-            counts[is_suspect, server.region] += 1
-            cycle = counts[is_suspect, server.region]
-            keys.append((is_suspect, cycle, server.region == leader_region, index))
-        rank = sorted(keys).index(keys[context.server_index])
+        rank = list_successors(self._context).index(self._context.server_index)
         return RANK_STEP_S * log2(1 + rank)
