@@ -94,6 +94,11 @@ We killed the busiest region of 20 servers at 40,000 a minute, with a model of t
 In the last run, 74 devices were still casting when it stopped. The wait itself is the queue: 150 servers cannot serve
 400,000 a minute.
 
+On machines at `3de0289`, before this change, the leader's region was killed at 400,000 a minute. Six sampled machines were 55 to
+90% busy before the kill. The successor was elected after 1.8 s, and then had no idle time for about 6 s, of which the hypervisor
+took 16 to 20%. Receipts stopped for 4 s, and came in bursts after that. Ordinary gateways were 70 to 100% busy too. We did not
+profile the new leader's first seconds. It is the first server of its region, and so had also been a lobby.
+
 ## Left
 
 - Repeated casts are 1% of a trace, in bursts of 20. Each needs `f + 1` gateways in series, one of them in the lost region. With
