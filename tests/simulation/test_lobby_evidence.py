@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened
+from ruvera.ledger.state import ElectionState
+from ruvera.node.evidence.messages import StoreEvidence
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.tickets import TicketPool
@@ -108,6 +110,32 @@ def test_lobby_that_is_not_yet_the_root_keeps_the_companions(election, monkeypat
     election.add_devices(70, rtt_ms=70)
     election.world.run_for(5)
     assert list_roster_sizes(election) == []
+
+
+@pytest.mark.parametrize(("has_fault", "expected"), [(True, [20]), (False, [20, 20, 20])])
+def test_companions_outlast_a_stalled_cluster_after_a_server_fault(election, has_fault, expected):
+    election.schedule_close(delay_s=40)
+    if has_fault:
+        election.crash_server(min(set(range(5)) - {get_root(election), election.find_leader()}))
+    election.world.run_for(3)
+    end_s = election.world.now_s + 8
+    record_messages(election, StoreEvidence, lambda _: election.world.now_s < end_s)
+    election.add_devices(32, rtt_ms=70)
+    election.world.run_for(7)
+    election.add_devices(45, rtt_ms=70)
+    election.wait_until(lambda: election.get_state().ballot_count, 20, "subtotal")
+    election.world.run_for(2)
+    assert list_roster_sizes(election) == expected
+
+
+def test_last_reserve_has_room_for_the_voters_who_missed_two_rosters(election, monkeypatch):
+    monkeypatch.setattr(ElectionState, "get_absence_count", lambda _, voter: 2 * (voter < 12))
+    election.schedule_close(delay_s=20)
+    election.add_devices(45, rtt_ms=70, reading_s=0)
+    election.add_devices(15, rtt_ms=70, reading_s=2)
+    election.world.run_for(5)
+    assert list_roster_sizes(election) == []
+    wait_for_receipts(election, election.devices, timeout_s=40)
 
 
 def test_previous_root_hands_over_its_whole_reserve_in_heavy_traffic(election, monkeypatch):

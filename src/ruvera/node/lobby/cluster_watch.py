@@ -17,6 +17,7 @@ from ruvera.node.timing import (
     PROBE_DELAY_S,
     QUIET_PERIOD_S,
     ROSTER_TIMEOUT_S,
+    ROUND_TIMEOUT_S,
 )
 
 
@@ -58,6 +59,7 @@ class ClusterWatch:
         self._adoption_times_s: dict[bytes, float] = {}
         self._aborted: list[_Cluster] = []
         self._last_open_s = -inf
+        self._peak_stalled_count = 0
         # The clusters that were aborted in the grace with a report.
         self.reported_abort_count = 0
         self.last_lost_roster_s = -inf
@@ -90,9 +92,14 @@ class ClusterWatch:
         return now_s - self._last_open_s < PEER_TIMEOUT_S
 
     def count_stalled_voters(self, now_s: float) -> int:
-        """Return how many voters may return exposed, from a slow or a just aborted cluster."""
+        """Return how many voters may return exposed, from a slow or a just aborted cluster.
+
+        After a server fault the count does not fall for ROUND_TIMEOUT_S. Otherwise the root would
+        seat its companions while the clusters that form in the aftermath can still fail.
+        """
         stalled = [item for item in self._open.values() if now_s >= item.time_s]
-        return sum(cluster.voter_count for cluster in (*stalled, *self._aborted))
+        voter_count = sum(cluster.voter_count for cluster in (*stalled, *self._aborted))
+        return max(voter_count, self._peak_stalled_count)
 
     def check_timers(self, now_s: float) -> None:
         """Probe the coordinator of a late roster, and give up a lost one. Call it on every tick."""
@@ -102,6 +109,8 @@ class ClusterWatch:
             elif adopted_s < self._faults.last_fault_s + QUIET_PERIOD_S:
                 # A roster that reached only some members before a fault may not even dissolve.
                 self._open[cluster_id] = _Cluster(adopted_s, ROSTER_SIZE)
+        is_after_fault = now_s - self._faults.last_departure_s < ROUND_TIMEOUT_S
+        self._peak_stalled_count = self.count_stalled_voters(now_s) if is_after_fault else 0
         if self._seats or self._open:
             self._last_open_s = now_s
         for cluster_id in self._open.keys() - self._context.state.open_clusters.keys():

@@ -194,9 +194,14 @@ class Lobby:
         has_all_tickets = now_s - self._last_non_root_s >= timing.HANDOVER_DELAY_S
         if voters and has_all_tickets:
             # A voter who returns does not show that traffic is slow, so the longest wait is taken
-            # at the newest voter's cast. An exposed voter's wait is for companions.
+            # at the newest voter's cast. Exposed and reported voters wait for other reasons.
             newest = max(voters, key=lambda voter: voter.first_arrived_s)
-            arrivals_s = (voter.first_arrived_s for voter in voters if not voter.exposure_count)
+            get_report_count = self._context.state.get_report_count
+            arrivals_s = (
+                voter.first_arrived_s
+                for voter in voters
+                if not voter.exposure_count and not get_report_count(voter.ticket.voter_index)
+            )
             rule.record_ticket(newest.first_arrived_s, newest.cast_s - min(arrivals_s, default=inf))
 
         reserve_count = self._compute_reserve_count(now_s)
@@ -235,7 +240,10 @@ class Lobby:
 
     def _compute_reserve_count(self, now_s: float) -> int:
         """Include the companions of the waiting voters and of the stalled clusters' members."""
-        exposure_counts = [voter.exposure_count for voter in self._list_reliable_voters()]
+        # A roster has room for about as many unreliable members as exposed ones.
+        exposure_counts = [
+            max(voter.exposure_count, not voter.is_reliable) for voter in self._pool.voters.values()
+        ]
         exposure_counts += [1] * self._clusters.count_stalled_voters(now_s)
         companion_count = min(compute_required_unexposed(exposure_counts), MAX_COMPANION_COUNT)
         return self._rule.compute_reserve_count(now_s, companion_count)
