@@ -95,3 +95,14 @@ def test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum():
         election.wait_for_devices(election.devices)
         finish_election(election, timeout_s=120)
         assert sum(election.get_state().counts) == sum(map(len, list_summed_sets(election))) == 22
+
+
+def test_second_device_shows_the_receipt_whenever_its_voter_casts_during_the_look_up():
+    with SimulatedElection(0, 9) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24))
+        devices = [
+            election.add_devices(1, voter_index=voter, rtt_ms=70, reading_s=0.05 * voter)[0]
+            for voter in range(24)
+        ]
+        wait_for_receipts(election, devices, timeout_s=10)

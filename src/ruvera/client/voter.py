@@ -192,8 +192,7 @@ class VoterClient:
 
     async def _handle_frame(self, link: GatewayLink, gateway: Gateway, frame: bytes) -> bool:
         """Perform the device's reaction to `frame`. Return whether it has a result."""
-        previous_stage, was_casting = self.device.stage, self.device.is_casting
-        server = gateway.server
+        previous_stage, server = self.device.stage, gateway.server
         try:
             step = self._apply_step(self.device.handle_frame(frame))
         except VerificationError as error:
@@ -205,7 +204,8 @@ class VoterClient:
             step = await self._look_up_receipt(gateway) or step
         self._status_event.set()
         if step.result is not None:
-            self._result = step.result if was_casting else None
+            # A cast may have started during the look-up.
+            self._result = step.result if self._cast_lock.locked() else None
             return True
         if step.retry_after_s is not None:
             link.prefer_server(step.next_server)
