@@ -12,9 +12,11 @@ from ruvera.node.lobby.messages import (
     ReleaseTickets,
     StartCluster,
     SubmitTickets,
+    Ticket,
 )
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import QUIET_PERIOD_S, ROSTER_TIMEOUT_S
+from ruvera.protocol.digests import compute_join_id
 from ruvera.serialization import encode
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import restrict_gateways
@@ -106,6 +108,31 @@ def test_gateways_that_never_answer_a_claim_cannot_keep_cancelling_rosters(elect
     cancellations = record_messages(election, CancelRoster)
     wait_for_receipts(election, election.add_devices(15, rtt_ms=70), timeout_s=25)
     assert len(cancellations) == MAX_REFUSED_CLAIM_COUNT
+
+
+@pytest.mark.usefixtures("always_claim")
+def test_unanswered_claims_of_one_lobby_do_not_block_those_of_another(election, monkeypatch):
+    monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
+    monkeypatch.setattr("ruvera.node.coordinator.claims.MAX_CLAIM_COUNT", 1)
+    world, attacker = election.world, min(set(range(5)) - {get_root(election)})
+    joins = [election.create_hello(voter_index).join for voter_index in range(1000, 1010)]
+    tickets = tuple(
+        Ticket(join, compute_join_id(election.manifest.digest, join.header), attacker, 70, 0)
+        for join in joins
+    )
+    record_messages(election, ClaimTickets, lambda claim: tickets[0].join_id in claim.join_ids)
+    coordinators = [node.coordinator for node in election.list_honest_nodes()]
+
+    def refill_claims(_sender, _receiver, message):
+        for coordinator in coordinators if isinstance(message, StartCluster) else ():
+            for _ in range(2):
+                start = StartCluster(election.rng.randbytes(32), tickets, False)
+                coordinator._handle_start(attacker, start)
+        return True
+
+    world.message_filters.append(refill_claims)
+    wait_for_receipts(election, election.add_devices(15, rtt_ms=70), timeout_s=25)
+    assert [len(coordinator._claims._claims) <= 1 for coordinator in coordinators] == [True] * 5
 
 
 def delay_messages(election, message_type, delay_s):

@@ -20,6 +20,7 @@ from ruvera.node.lobby.messages import (
 )
 from ruvera.node.timing import CLAIM_TIMEOUT_S, PROBE_DELAY_S
 
+# Applies to each lobby, so a malicious one exhausts only its own.
 MAX_CLAIM_COUNT = 500
 
 
@@ -55,7 +56,8 @@ class TicketClaims:
         if not message.may_cancel or delay_s < PROBE_DELAY_S:
             on_granted()
             return
-        if message.nonce in self._claims or len(self._claims) >= MAX_CLAIM_COUNT:
+        claim_count = sum(claim.lobby == lobby for claim in self._claims.values())
+        if message.nonce in self._claims or claim_count >= MAX_CLAIM_COUNT:
             return
         quorum = compute_confirmation_quorum(context.manifest, len(tickets))
         claim = _Claim(lobby, message.nonce, len(tickets) - quorum, on_granted)
