@@ -6,6 +6,8 @@ from msgspec.structs import replace
 from ruvera.consensus.messages import Submit
 from ruvera.election.entries import SubtotalCommitted, try_decode_entry
 from ruvera.node.evidence.messages import AttestationCopy, EvidenceStored, StoreEvidence
+from ruvera.node.evidence.repair import RESCAN_DELAY_S
+from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.lobby import placement
 from ruvera.node.probes import RegionReply
 from tests.node.test_evidence_store import (
@@ -16,6 +18,7 @@ from tests.node.test_evidence_store import (
 )
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.observers import record_messages
 
 REGION_COUNT = 4
@@ -168,3 +171,23 @@ def test_submitter_keeps_nothing_from_other_servers_or_of_an_oversized_entry(ele
     hosts[1].runtime.send(0, AttestationCopy(CLUSTER_ID, bytes(64), oversized))
     election.world.run_for(0.5)
     assert not any(node.submitter._submissions for node in election.list_honest_nodes())
+
+
+@pytest.mark.parametrize("false_holders", [(), (1, 2)], ids=["too_few", "false"])
+def test_coordinator_cannot_keep_the_evidence_on_its_attesters(monkeypatch, false_holders):
+    attesters, create_entry = [3, 7, 0], EvidenceReplication._create_entry
+
+    def create_false_entry(replication, subtotal, holders, signers):
+        return create_entry(replication, subtotal, {*holders, *false_holders}, signers)
+
+    monkeypatch.setattr(placement.Placement, "select_coordinator", lambda *_: attesters[0])
+    monkeypatch.setattr(placement.Placement, "select_first_holders", lambda *_: attesters[1:])
+    monkeypatch.setattr("ruvera.node.evidence.replication.compute_holder_count", lambda _: 3)
+    monkeypatch.setattr(EvidenceReplication, "_create_entry", create_false_entry)
+    with MaliciousElection(0, 8, attesters[:1], ()) as election:
+        election.wait_until_open()
+        election.world.run_for(2 * RESCAN_DELAY_S)
+        entry = commit_subtotal(election)
+        hosts = [host for host in election.world.hosts if has_valid_copy(host, entry)]
+    assert len(hosts) >= 5
+    assert len({host.region for host in hosts}) >= 3

@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
 from ruvera.election.entries import Entry, SubtotalCommitted, Verdict
+from ruvera.election.limits import compute_holder_count
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import has_committed_digests
@@ -57,6 +58,7 @@ class EvidenceFetcher:
         self._searches: dict[bytes, list[Search]] = {}
         self._search_count = 0
         self._regions = [server.region for server in context.manifest.servers]
+        self._holder_count = compute_holder_count(context.manifest)
         self._servers_outside: dict[frozenset[int], list[int]] = {}
         context.runtime.subscribe(EvidenceResponse, self._handle_response)
         context.machine.subscribe(self._handle_entry, SubtotalCommitted)
@@ -79,9 +81,14 @@ class EvidenceFetcher:
         )
 
     def list_holders(self, entry: SubtotalCommitted) -> tuple[int, ...]:
-        """Return the holders that `entry` names, and their backup."""
+        """Return the holders that `entry` names, their backup, and others if those are too few."""
         backup = self.find_backup(entry)
-        return entry.holders if backup is None else (*entry.holders, backup)
+        holders = entry.holders if backup is None else (*entry.holders, backup)
+        server = int.from_bytes(entry.subtotal.cluster_id)
+        while len(holders) < self._holder_count:
+            server = (server + 1) % len(self._regions)
+            holders += () if server in holders else (server,)
+        return holders
 
     def fetch(self, entry: SubtotalCommitted, callback: Callable[[bytes | None], None]) -> Search:
         """Call `callback` with the evidence of `entry`, or with None if no copy is reachable."""
@@ -130,13 +137,17 @@ class EvidenceFetcher:
         self._ask_next_candidate(search)
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        """Start the repair of a backup's copy. Its first scan covers the entries of a replay."""
+        """Have a holder check its copy, since only an attestation shows that it was sent one.
+
+        The repair's first scan covers the entries of a replay.
+        """
         runtime = self._context.runtime
         if (
             isinstance(entry, SubtotalCommitted)
             and verdict.is_accepted
             and self._context.replica.is_ready
-            and self.find_backup(entry) == runtime.server_index
+            and runtime.server_index in self.list_holders(entry)
+            and all(item.server_index != runtime.server_index for item in entry.attestations)
         ):
             runtime.send(runtime.server_index, EvidenceMissing(entry.subtotal.cluster_id))
 

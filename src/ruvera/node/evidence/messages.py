@@ -70,6 +70,6 @@ class EvidenceResponse(Record, frozen=True, tag="evidence_response"):
 
 
 class EvidenceMissing(Record, frozen=True, tag="evidence_missing"):
-    """A server's message to itself: it lacks evidence that it was asked for or must back up."""
+    """A server's message to itself: it may lack evidence that it was asked for or must hold."""
 
     cluster_id: Bytes32
