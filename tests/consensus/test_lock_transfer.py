@@ -9,15 +9,19 @@ from msgspec.structs import replace
 from ruvera.consensus.catch_up import MIN_PROVED_VERDICTS
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.lock_transfer import (
+    INITIAL_POLL_COUNT,
     MAX_REQUEST_COUNT,
     MAX_TRANSFERS_PER_PEER,
     POLL_INTERVAL_S,
+    _is_valid_offer,
 )
 from ruvera.consensus.messages import (
     Append,
     FetchReply,
     FetchRequest,
+    IncludedEntry,
     LockOffer,
+    LockRequest,
     LogRecord,
     PreVoteRequest,
     RelayRequest,
@@ -156,7 +160,7 @@ def test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_ti
 def test_fetched_lock_ends_a_campaign_and_never_replaces_a_commit(replaces_commit):
     cluster, source, term = lose_disks(), LOST[0], 100
     cluster.recover_servers([HOLDER])
-    cluster.world.run_for(0.1)
+    cluster.world.run_for(INITIAL_POLL_COUNT * POLL_INTERVAL_S + 0.1)
     replica, context = cluster.get_replica(HOLDER), cluster.get_context(HOLDER)
     tree, index = deepcopy(context.log.tree), context.log.committed_size - replaces_commit
     record, commits = LogRecord(term, b"other", b"accepted"), replica.read_entries(0, 100)
@@ -220,3 +224,87 @@ def test_dropped_commit_halts_a_consenting_server_on_the_proofs_of_f_plus_one(ha
     heal_link()
     cluster.world.run_for(20)
     assert host.is_running != has_consent
+
+
+def recover_from_backups(is_dropped_term_higher):
+    """Return a recovered cluster, in which only the stopped LOST[-1] has the dropped branch."""
+    cluster, survivors = start_cluster(8), list(range(LOST[-1]))
+    backups = {index: cluster.hosts[index].disk.create_snapshot() for index in survivors[:5]}
+    size = len(cluster.committed)
+    for _ in range(4 * is_dropped_term_higher):
+        leader = cluster.find_leader()
+        cluster.crash_servers([leader])
+        cluster.world.run_for(4)
+        cluster.start_servers([leader])
+        cluster.wait_until_converged(timeout_s=30)
+    cluster.commit_payloads(3)
+    cluster.wait_until_converged()
+    cluster.world.run_for(1)
+    dropped_term = cluster.get_replica(LOST[-1]).term
+    cluster.crash_servers(cluster.indexes)
+    del cluster.committed[size:]
+    cluster.dropped_branch_servers = {LOST[-1]}
+    for index, backup in backups.items():
+        cluster.hosts[index].restore_disk(backup)
+    for index in survivors[5:]:
+        cluster.hosts[index].wipe_disk()
+    cluster.recover_servers(survivors)
+    cluster.wait_until_converged(timeout_s=40)
+    cluster.commit_payloads(3)
+    cluster.wait_until_converged()
+    cluster.world.run_for(1)
+    assert (dropped_term > cluster.get_replica(HOLDER).term) == is_dropped_term_higher
+    return cluster
+
+
+def forge_recoveries(log, forgery, recoveries):
+    """Return proofs that would make the dropped `log` outrank the one with `recoveries`."""
+    if forgery == "copied":
+        return recoveries
+    proven_entries = [log.prove_entry(index) for index in range(2 if forgery else 0)]
+    return tuple(
+        IncludedEntry(item.index, item.payload, item.verdict, item.proof) for item in proven_entries
+    )
+
+
+@pytest.mark.parametrize(
+    ("is_dropped_term_higher", "forgery"),
+    [(False, None), (True, None), (True, "copied"), (True, "other_entries")],
+)
+def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(
+    is_dropped_term_higher, forgery
+):
+    cluster, attacker = recover_from_backups(is_dropped_term_higher), LOST[-1]
+    size, survivors = len(cluster.committed), list(range(attacker))
+    offers = cluster.record_messages(LockOffer)
+    cluster.deliver_message(EMPTY[0], HOLDER, LockRequest(0, 0, 0))
+    recoveries = offers[0][2].recoveries
+    assert len(recoveries) == 1
+    cluster.crash_servers(survivors)
+    for index in survivors[1:]:
+        cluster.hosts[index].wipe_disk()
+    cluster.world.message_filters.append(
+        lambda sender, _, message: sender != attacker or isinstance(message, FetchReply)
+    )
+    cluster.start_servers([attacker])
+    cluster.recover_servers([HOLDER])
+    cluster.world.run_for(1)
+    log = cluster.get_context(attacker).log
+    offer = LockOffer(log.checkpoint, True, forge_recoveries(log, forgery, recoveries))
+    cluster.recover_servers(survivors[1:])
+    for _ in range(100):
+        cluster.world.run_for(POLL_INTERVAL_S / 10)
+        for index in survivors:
+            cluster.deliver_message(attacker, index, offer)
+    cluster.crash_servers([attacker])
+    cluster.wait_until_converged(timeout_s=MAX_TRANSFER_DELAY_S)
+    assert list_recoveries(cluster)[-1][0] == size + 1
+
+
+def test_offer_cannot_list_a_recovery_twice():
+    cluster = recover_from_backups(is_dropped_term_higher=False)
+    offers = cluster.record_messages(LockOffer)
+    cluster.deliver_message(EMPTY[0], HOLDER, LockRequest(0, 0, 0))
+    [(_, _, offer)] = offers
+    assert _is_valid_offer(cluster.manifest, offer)
+    assert not _is_valid_offer(cluster.manifest, replace(offer, recoveries=offer.recoveries * 2))

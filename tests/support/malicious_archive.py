@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from ruvera.consensus.messages import CommitProof, Lock
+from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.rejoin import Incarnations
 from ruvera.consensus.tree import LogTree
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf
@@ -59,7 +60,7 @@ class Branch:
         """Return the latest nonce of each server."""
         incarnations = Incarnations(manifest)
         for index, (payload, _) in enumerate(self.pairs):
-            incarnations.record_entry(index, payload)
+            incarnations.record_entry(index, decode_consensus_entry(payload))
         return [incarnations.get_nonce(i, self.size) for i in range(manifest.server_count)]
 
 

@@ -3,6 +3,9 @@
 A candidate chooses the votes that it shows. In a recovery, a quorum of them can come from old or
 empty disks, so a malicious candidate could drop commits that a reachable server still holds. A vote
 that ranks as high as every reachable lock forces those commits into the base.
+
+A recovery from backups can reuse terms, so the branch that it dropped may have the higher lock.
+The log with the most recoveries is therefore fetched first, and its commits exclude that branch.
 """
 
 import logging
@@ -10,16 +13,31 @@ from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from ruvera.consensus.catch_up import is_full_slice, list_trusted_records, verify_slice
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import FetchReply, FetchRequest, Lock, LockOffer, LockRequest
-from ruvera.election.checkpoint import is_valid_checkpoint, verify_checkpoint
+from ruvera.consensus.messages import (
+    FetchReply,
+    FetchRequest,
+    IncludedEntry,
+    Lock,
+    LockOffer,
+    LockRequest,
+)
+from ruvera.consensus.payloads import decode_consensus_entry
+from ruvera.consensus.rejoin import is_signed_recovery
+from ruvera.crypto.merkle import verify_multiproof
+from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
+from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.runtime import ConditionalTimer
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 1.0
+# A fetched commit is final, so an early offer must wait for the replies to this many polls.
+INITIAL_POLL_COUNT = 2
 # A request is repeated at each poll, up to this many times.
 MAX_REQUEST_COUNT = 5
 # Bounds the delay by a malicious peer, which may withhold entries or offer one lock after another.
@@ -43,7 +61,7 @@ class LockTransfer:
         self._offers: dict[int, LockOffer] = {}
         self._transfer_counts: Counter[int] = Counter()
         self._transfer: _Transfer | None = None
-        self._request_count = 0
+        self._request_count = self._poll_count = 0
 
     @property
     def is_pending(self) -> bool:
@@ -63,7 +81,12 @@ class LockTransfer:
         """Ask for higher locks, and start or repeat a transfer unless there is a leader."""
         context = self._context
         context.runtime.broadcast(context.peers, self._build_lock_request())
-        if context.has_leader or context.log.is_backlogged:
+        self._poll_count += 1
+        if (
+            context.has_leader
+            or context.log.is_backlogged
+            or self._poll_count <= INITIAL_POLL_COUNT
+        ):
             return
         if self._transfer is not None and self._request_count >= MAX_REQUEST_COUNT:
             logger.warning("server %d did not send the entries of its lock", self._transfer.source)
@@ -82,7 +105,8 @@ class LockTransfer:
             offer = LockOffer(certificate, has_prepared)
             target = _select_target(offer, request)
             if target is not None and log.has_prefix(target.size, target.root):
-                context.runtime.send(sender, offer)
+                recoveries = self._prove_recoveries(certificate.size)
+                context.runtime.send(sender, replace(offer, recoveries=recoveries))
                 return
 
     def handle_lock_offer(self, sender: int, offer: LockOffer) -> None:
@@ -122,6 +146,15 @@ class LockTransfer:
         if end_index < target.size:
             self._request_slice(sender, target, end_index)
 
+    def _prove_recoveries(self, size: int) -> tuple[IncludedEntry, ...]:
+        log = self._context.log
+        return tuple(
+            IncludedEntry(index, item.payload, item.verdict, log.tree.prove_inclusion(index, size))
+            for index in log.recovery_indexes
+            if index < size
+            for item in log.read_records(index, index + 1)
+        )
+
     def _build_lock_request(self) -> LockRequest:
         return LockRequest(*self._context.base.rank, self._context.log.committed_size)
 
@@ -131,13 +164,14 @@ class LockTransfer:
         return {server: target for server, target in targets.items() if target is not None}
 
     def _start_transfer(self) -> None:
-        """Fetch the highest lock on offer, from a random one of the servers that have it."""
+        """Fetch the best offer, from a random one of the servers that have made it."""
         context, targets = self._context, self._list_targets()
         sources = context.runtime.rng.sample(sorted(targets), len(targets))
-        for source in sorted(sources, key=lambda server: targets[server].rank, reverse=True):
-            target, certificate = targets[source], self._offers.pop(source).certificate
+        sources.sort(key=lambda item: (len(self._offers[item].recoveries), targets[item].rank))
+        for source in reversed(sources):
+            target, offer = targets[source], self._offers.pop(source)
             self._transfer_counts[source] += 1
-            if is_valid_checkpoint(context.manifest, certificate):
+            if _is_valid_offer(context.manifest, offer):
                 logger.info("fetching %d entries from server %d", target.size, source)
                 context.enter_term(target.term)
                 self._request_slice(
@@ -150,6 +184,23 @@ class LockTransfer:
         request = FetchRequest(first_index, target.size, target.root, context.log.committed_size)
         self._transfer, self._request_count = _Transfer(source, target, request), 1
         context.runtime.send(source, request)
+
+
+def _is_valid_offer(manifest: Manifest, offer: LockOffer) -> bool:
+    certificate, recoveries = offer.certificate, offer.recoveries
+    if len({item.index for item in recoveries}) < len(recoveries):
+        return False
+    try:
+        verify_checkpoint(manifest, certificate)
+        for item in recoveries:
+            leaves = {item.index: hash_ledger_leaf(item.payload, item.verdict)}
+            verify_multiproof(leaves, certificate.size, item.proof, certificate.root)
+    except VerificationError:
+        return False
+    return all(
+        is_signed_recovery(manifest, decode_consensus_entry(item.payload), item.index)
+        for item in recoveries
+    )
 
 
 def _select_target(offer: LockOffer, own: LockRequest) -> Lock | None:

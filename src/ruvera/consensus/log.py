@@ -11,7 +11,7 @@ from typing import Protocol
 from ruvera.consensus.errors import CorruptLedgerError
 from ruvera.consensus.messages import Lock, LogRecord, View
 from ruvera.consensus.payloads import decode_consensus_entry, has_consensus_tag, read_started_term
-from ruvera.consensus.rejoin import Incarnations, compute_recovery_nonce
+from ruvera.consensus.rejoin import Incarnations, compute_recovery_nonce, is_signed_recovery
 from ruvera.consensus.safety import FIRST_LOCK
 from ruvera.consensus.store import LedgerStore, StoredLock
 from ruvera.consensus.tree import LogTree
@@ -20,11 +20,10 @@ from ruvera.election.checkpoint import (
     ProvenEntry,
     QuorumKind,
     hash_ledger_leaf,
-    verify_server_signatures,
 )
-from ruvera.election.entries import Recovered, compute_recovery_digest
+from ruvera.election.entries import Recovered, try_decode_entry
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InvariantError, VerificationError
+from ruvera.errors import InvariantError
 
 # The verdict of a record that the state machine has yet to judge.
 NO_VERDICT = b""
@@ -79,6 +78,7 @@ class Log:
         self.checkpoint: Checkpoint | None = None
         self.committed_size = 0
         self.incarnations = Incarnations(manifest)
+        self.recovery_indexes: list[int] = []
         self.tree = LogTree()
         self._manifest = manifest
         self._store = store
@@ -222,6 +222,7 @@ class Log:
         del self._terms[size:]
         self.tree.truncate(size)
         self.incarnations.truncate(size)
+        self.recovery_indexes = [index for index in self.recovery_indexes if index < size]
         self._machine.truncate(size)
         self._store.truncate_records(size)
 
@@ -273,7 +274,10 @@ class Log:
     def _index_records(self, records: Sequence[LogRecord]) -> None:
         for index, record in enumerate(records, self.size):
             if has_consensus_tag(record.payload):
-                self.incarnations.record_entry(index, record.payload)
+                entry = try_decode_entry(record.payload)
+                self.incarnations.record_entry(index, entry)
+                if is_signed_recovery(self._manifest, entry, index):
+                    self.recovery_indexes.append(index)
         self.tree.extend([hash_ledger_leaf(record.payload, record.verdict) for record in records])
         self._terms.extend([record.term for record in records])
 
@@ -335,12 +339,7 @@ class Log:
         )
         if (entry.nonce or needs_nonce) and entry.nonce != compute_recovery_nonce(view.votes):
             return False
-        digest = compute_recovery_digest(manifest.digest, term, index)
-        try:
-            verify_server_signatures(manifest, digest, entry.statements, manifest.quorum)
-        except VerificationError:
-            return False
-        return True
+        return is_signed_recovery(manifest, entry, index)
 
     def _write_lock(self, stored_lock: StoredLock) -> None:
         self._stored_lock = stored_lock

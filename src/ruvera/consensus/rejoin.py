@@ -4,11 +4,10 @@ from bisect import bisect_left
 from collections.abc import Iterable
 
 from ruvera.consensus.messages import Vote
-from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.safety import is_valid_rejoin
 from ruvera.crypto.hashing import hash_fields
-from ruvera.election.checkpoint import verify_server_signature
-from ruvera.election.entries import Rejoined
+from ruvera.election.checkpoint import verify_server_signature, verify_server_signatures
+from ruvera.election.entries import Entry, Recovered, Rejoined, compute_recovery_digest
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 
@@ -23,6 +22,18 @@ def compute_rejoin_digest(
 def compute_recovery_nonce(votes: Iterable[Vote]) -> bytes:
     """Return the nonce of a Recovered entry. A server signs only a view that has its own vote."""
     return hash_fields("recovery-nonce", *(vote.nonce for vote in votes))
+
+
+def is_signed_recovery(manifest: Manifest, entry: Entry | None, index: int) -> bool:
+    """Return whether `entry` is a Recovered that a quorum has signed for `index`."""
+    if not isinstance(entry, Recovered) or entry.index != index:
+        return False
+    digest = compute_recovery_digest(manifest.digest, entry.term, index)
+    try:
+        verify_server_signatures(manifest, digest, entry.statements, manifest.quorum)
+    except VerificationError:
+        return False
+    return True
 
 
 class Incarnations:
@@ -46,9 +57,8 @@ class Incarnations:
             return False
         return True
 
-    def record_entry(self, index: int, payload: bytes) -> None:
+    def record_entry(self, index: int, entry: Entry | None) -> None:
         """Track the entry at `index` if it is a valid Rejoined."""
-        entry = decode_consensus_entry(payload)
         if isinstance(entry, Rejoined) and self.is_valid_entry(entry):
             self._indexes.setdefault(entry.server, []).append(index)
             self._nonces.setdefault(entry.server, []).append(entry.nonce)
