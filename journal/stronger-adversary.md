@@ -98,9 +98,9 @@ Two later seeds left a voter without a receipt for 900 s. We corrected the scena
 | 1481 at b984ca4 | Two invented clusters stalled, so the ledger counted five voters who were never seated as exposed twice. Each needs 20 companions, and a burst had 22. The ledger cannot tell these voters from second devices. | A burst grows to at most 44 for such voters. Their receipts are still required, and come by 659 s. |
 | 21052 at 4895552 | The voter's other device kept dealing invalid shares, and the penalty applies to the code. | Such a voter is exempt once reported, as in the honest scenario. |
 
-**Seed 21488 at 4895552 still fails** with those corrections. Four malicious servers of 17 have many voters exposed twice as in
-seed 1481, and one of them still waits after 900 s. We did not enlarge the bursts again. The cause is in the product: an
-invented cluster exposes voters who never dealt, and each then needs up to 20 companions.
+Seed 21488 at 4895552 still failed with those corrections. The cause was in the product: an invented cluster exposes voters who
+never dealt, and after two of them each needs 20 companions. The ledger's count now adds at most one exposure, and the bursts have
+their former size again. A second device after two real exposures therefore gets 4 companions instead of 20.
 
 Seed 22188 at b21fc60 found a fault in the Python client. A voter cast while a second device was confirming an earlier
 receipt with other servers. The client judged by its state before that wait, discarded the result, and reconnected

@@ -96,6 +96,13 @@ def test_overlapping_set_is_refused(ledger):
     assert commit_subtotal(ledger, cluster_id, range(10, 30)).is_accepted
 
 
+def test_invented_aborts_count_as_at_most_one_exposure(ledger, monkeypatch):
+    monkeypatch.setitem(ledger.state.exposures.counts, 0, 3)
+    counts = [ledger.state.get_exposure_count(0, stated_count) for stated_count in (0, 1, 2)]
+    assert counts == [1, 1, 2]
+    assert ledger.state.get_exposure_count(1, 0) == 0
+
+
 def test_subtotal_after_an_abort_is_refused(ledger):
     cluster_id = ledger.open_cluster(range(10))
     abort_cluster(ledger, cluster_id)
