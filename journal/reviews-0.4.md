@@ -401,3 +401,83 @@ voters are only absent. A repeated run saved 375 and 369, with 121 and 4 aborts.
 Later changes, among them presence proofs, ticket claims and snapshots, were at most skimmed and fuzzed as a voter.
 Not read: consensus, recovery, the audit, the officer's commands, the HTTP API, TLS and the page's interface. The page's code ran in Node.js,
 not in a browser. No timing side channel was measured, and no attack ran with more than eight servers.
+
+## Fifth review
+
+This reviewer, also a model, wrote none of the code. It read what changed after b97b78c: the lock transfer, signature previews,
+snapshots, ticket claims, presence proofs, the successor, the placement of evidence, signed shares, and the clients' agreement. It found
+no fork, wrong count, second total, leaked ballot or wrong outcome. It reproduced three faults, each with one malicious server of eight.
+
+| | Fault | Claim | Test that failed before |
+| --- | --- | --- | --- |
+| 1 | One lobby's claims block every roster | Delays are bounded | `test_unanswered_claims_of_one_lobby_do_not_block_those_of_another` |
+| 2 | A coordinator names holders that have no copy | Five copies in three regions | `test_coordinator_cannot_keep_the_evidence_on_its_attesters` |
+| 3 | A second recovery resumes the branch that the first dropped | A recovery keeps what a reachable honest server holds | `test_second_recovery_does_not_resume_the_branch_that_the_first_dropped` |
+
+### 1. The table of claims
+
+A coordinator kept 500 claims for all lobbies together. A server filled each table with rosters of ten accomplices on its own gateway, and
+never answered. It also dropped one honest roster, so that the next needed a claim. That one was dropped too, and so on.
+
+The count stopped at 200 of 300 voters, against 280 without the claims. No abort, suspension or change of leader followed, because a
+claim leaves no trace in the ledger. The script lowered the limit to 10. It now applies to each lobby.
+
+### 2. False holders
+
+No attestation covers an entry's `holders`, and the backup trusted their regions. A holder checked its copy only after its own start, or after
+a server's loss. These are the copies 300 s after the commit:
+
+| The coordinator stores three copies, and names | Copies | Regions |
+| --- | --- | --- |
+| Only those | 4 | 3 |
+| Two more servers in other regions | 3 | 2 |
+
+Each holder that has not attested now checks its copy at the commit, and servers fill a short list by the cluster ID. This costs an honest
+entry at most two reads. A ledger rule for the number of holders would not have stopped the false names.
+
+### 3. A second recovery
+
+**The lock transfer assumed that the highest lock is the latest.** The first recovery, from backups, had term 8, and the malicious server kept
+the dropped branch of term 32. In the second, four disks were empty, and that server only served its lock. The four committed the dropped
+branch. The three servers with the real ledger then exited, and told their operators to start with an empty directory.
+
+A lower lock sufficed too, if it was offered before the first poll had any reply.
+
+| Option | Result |
+| --- | --- |
+| A recovery's term follows the wall clock, or jumps by 2^40 | Not built. It removes the cause, but a liar could move one consenting server beyond the echoes' reach. |
+| Fetch the lock of rank `f + 1` | Not built. With one honest holder, that can be the dropped branch. |
+| **An offer proves its `recovered` entries, the most win, and a server first polls twice** | Built. All seven honest servers resume the real ledger. |
+
+**Not fixed.** Terms are still reused, so the dropped branch wins if it has as many recoveries and a higher term. Our first script
+restored seven of eight servers, which is a cold start without a `recovered` entry, and that case remains. So does an empty server that
+consents before any holder of the real ledger runs.
+
+### Tried without success
+
+By reading, unless a result is given.
+
+| Attempt | Result |
+| --- | --- |
+| Mutated replays of about 30 kinds of peer messages, while coordinators crash and restart with a snapshot interval of 3 entries | 83 elections of 5, 8 or 12 servers, with over 3,000 replays each, passed the monitors and the final checks. No server crashed. |
+| 14 accomplices bar every honest coordinator, and the malicious one drops its rosters | 192 of 200 voters were saved within 500 s, and 176 without the bars. The script injected the failed reservations. |
+| A preview makes an endorser skip a false signature | It verifies each previewed signature, and keeps them under the certificate's digest. |
+| A snapshot of another size than its root | Only a timer takes one, never a commit's listener. |
+| Two coordinators certify different sets | A device confirms one set, so four accomplices are needed, as under one coordinator. Both sums are sealed, and one commits. |
+| A false standby roster | The successor verifies each ticket and the cluster ID. |
+| A submitter commits without durable evidence | Each attestation leaves after its fsync. |
+| One gateway counts twice toward an agreement | The look-up changes the gateway's name, but the client then disconnects. |
+
+### Suspected, by reading
+
+- A successor resumes the deals on unsigned answers. Any server can forge those, and so may turn a cluster that could finish into an exposed one.
+- With more accomplices than we tried, every roster could bar all honest coordinators.
+- A lobby keeps a ticket's first presence proof when its gateway refreshes it. That can cost the voter one cluster.
+- A source can take 5 s for each slice of a lock transfer, so the delay grows with the ledger.
+- A device keeps one honest server's agreement on a receipt until it opens the ballot again, even across a recovery.
+
+### Not covered
+
+The page's code was read in part and not run. No attack used real processes, more than 12 servers, or more than one malicious server. The
+fuzzer's elections had no recovery, and we did not check that they had previews. Not read: `crypto/`, the audit, the
+officer's commands, TLS and the HTTP API.
