@@ -237,7 +237,8 @@ def recover_from_backups(is_dropped_term_higher):
         cluster.world.run_for(4)
         cluster.start_servers([leader])
         cluster.wait_until_converged(timeout_s=30)
-    cluster.commit_payloads(3)
+    for _ in range(3):  # A stored checkpoint may omit the last round.
+        cluster.commit_payloads()
     cluster.wait_until_converged()
     cluster.world.run_for(1)
     dropped_term = cluster.get_replica(LOST[-1]).term
@@ -292,8 +293,8 @@ def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(
     log = cluster.get_context(attacker).log
     offer = LockOffer(log.checkpoint, True, forge_recoveries(log, forgery, recoveries))
     cluster.recover_servers(survivors[1:])
-    for _ in range(100):
-        cluster.world.run_for(POLL_INTERVAL_S / 10)
+    for _ in range(1000):
+        cluster.world.run_for(POLL_INTERVAL_S / 100)
         for index in survivors:
             cluster.deliver_message(attacker, index, offer)
     cluster.crash_servers([attacker])
