@@ -77,7 +77,7 @@ endorsers.
 | Ten or more unexposed voters were left | 0; it fails the seed | 1,339, in 68 seeds |
 
 The attack seeds have a grace of 30 s, with faults and attacks throughout, and their last voters do not vote again. They
-require no receipt at the close, so the last row's causes were not traced.
+require no receipt at the close, and the last row's causes are mostly [that short grace](last-voters.md#the-attack-seeds).
 
 ## 10,016 seeds
 

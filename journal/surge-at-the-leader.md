@@ -54,12 +54,13 @@ failed relay. The growing batch interval is deleted. Run B of `docs/performance.
 - We then blamed the eight copies of each batch for the endorsers. The leader sent only 2 MB a second; packets
   cost more than bytes.
 
-## Not traced
+## Uncounted voters
 
 When the busiest region was killed at 400,000 a minute, 1,081 and 896 timely voters stayed uncounted in the two runs.
-Nearly all heard `too_few_voters`. Traffic stopped 15 s after the kill, and the grace was 15 s. We suspect that they
+Nearly all heard `too_few_voters`. Traffic stopped 15 s after the kill, and the grace was 15 s. We suspected that they
 were exposed, since a gateway that coordinates its own cluster dies with it, and that the root lobby got too few
-unexposed companions for them. 0.3.0 lost nobody with the same trace.
+unexposed companions for them. 0.3.0 lost nobody with the same trace. The main cause was another:
+[tickets that were seated twice](ticket-claims.md).
 
 ## A leak that only the whole roll showed
 
