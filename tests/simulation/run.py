@@ -17,7 +17,9 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
+from unittest.mock import patch
 
+from ruvera.consensus import log
 from tests.simulation import random_attacks, random_election
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import list_voters_at_risk
@@ -30,6 +32,9 @@ ALL_BUGS = PLANTED_BUGS | PLANTED_TRUST_BUGS
 # The other seeds have malicious servers or duplicate processes.
 HONEST_SEED_INTERVAL = 12
 PROGRESS_INTERVAL = 100
+# No seed reaches the product's snapshot interval, so every second block of seeds uses this one.
+SHORT_SNAPSHOT_INTERVAL_ENTRIES = 4
+SNAPSHOT_BLOCK_SEED_COUNT = 100
 
 
 class SeedReport(NamedTuple):
@@ -45,7 +50,11 @@ def run_seed(seed: int, planted_bug: str | None = None, is_traced: bool = False)
     """Run the election of `seed`. Any exception, of the product or of a check, is a failure."""
     failure, start_s = None, time.process_time()
     scenario = random_attacks if seed % HONEST_SEED_INTERVAL else random_election
+    has_snapshots = seed // SNAPSHOT_BLOCK_SEED_COUNT % 2 == 1
     with (
+        patch.object(log, "SNAPSHOT_INTERVAL_ENTRIES", SHORT_SNAPSHOT_INTERVAL_ENTRIES)
+        if has_snapshots
+        else nullcontext(),
         ALL_BUGS[planted_bug]() if planted_bug else nullcontext(),
         scenario.create_election(seed) as election,
     ):
