@@ -45,7 +45,7 @@ class MockGateway(MockConnection):
 
 @pytest.fixture
 def network():
-    ledger = create_open_ledger(server_count=5, fault_limit=0)
+    ledger = create_open_ledger(server_count=5)
     ledger.count_ballots(range(10))
     return MockNetwork(ledger)
 

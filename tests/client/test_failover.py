@@ -14,7 +14,7 @@ from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.errors import RuveraError
 from ruvera.protocol import frames
-from ruvera.protocol.device import CAST_TIMEOUT_S
+from ruvera.protocol.device import CAST_TIMEOUT_S, Device
 from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
@@ -61,14 +61,19 @@ class MockConnection:
         self.is_open = False
 
 
+class RecentDealer(Device):
+    """Accepts one server's receipt, as a device does that has just dealt in its cluster."""
+
+    def _confirm_receipt(self, details):
+        return True
+
+
 class MockNetwork:
-    """Runs casts from region 0. The ledger already counts the voter, so `counted` ends a cast.
+    """Runs casts from region 0. The ledger already counts the voter, so `counted` ends a cast."""
 
-    It must come from f + 1 servers, so tests that count connections use a `fault_limit` of 0.
-    """
-
-    def __init__(self, ledger):
+    def __init__(self, ledger, device_class=RecentDealer):
         self.ledger = ledger
+        self.device_class = device_class
         self.counted = frames.Counted(create_receipt(ledger, 0))
         self.connections = []
         self.clock = VirtualTimeSelector()
@@ -98,6 +103,7 @@ class MockNetwork:
         election_key = ledger.state.election_key if has_key else None
         voter = (ledger.manifest, election_key, ledger.election.credentials[0])
         options["wall_clock"] = lambda: self.clock.now_s
+        options["device_class"] = self.device_class
         store = store or MemoryStateStore()
         return VoterClient(
             *voter, store, region=0, connector=open_connection, rng=Random(0), **options
@@ -112,7 +118,7 @@ class MockNetwork:
 
 @pytest.fixture(scope="module")
 def ledger():
-    open_ledger = create_open_ledger(server_count=9, fault_limit=0)
+    open_ledger = create_open_ledger(server_count=9)
     open_ledger.count_ballots(range(10))
     return open_ledger
 
@@ -170,7 +176,7 @@ def test_progress_names_no_server_that_refused_the_device(network):
 def test_agreement_on_an_earlier_receipt_takes_one_more_connection_time(silent_region):
     ledger = create_open_ledger(server_count=17)
     ledger.count_ballots(range(10))
-    network = MockNetwork(ledger)
+    network = MockNetwork(ledger, Device)
     welcome = create_welcome(ledger, receipt=network.counted.receipt)
     result = network.cast_ballot(
         lambda server: MockConnection([] if server.region == silent_region else [welcome])
@@ -181,7 +187,7 @@ def test_agreement_on_an_earlier_receipt_takes_one_more_connection_time(silent_r
 def test_other_servers_confirm_no_receipt_for_another_code():
     ledger = create_open_ledger(server_count=5)
     ledger.count_ballots(range(10))
-    network = MockNetwork(ledger)
+    network = MockNetwork(ledger, Device)
     welcome = create_welcome(ledger, receipt=network.counted.receipt, voter_key=None)
     result = network.cast_ballot(
         lambda server: MockConnection([network.counted if server.name == "server-0" else welcome])
@@ -326,7 +332,7 @@ def test_cast_after_a_failed_one_need_not_begin_in_the_preferred_region(network)
     first_regions = []
 
     def create_connection(server):
-        if len(network.connections) % 2 == 0:
+        if len(network.connections) % (network.ledger.manifest.fault_limit + 1) == 0:
             first_regions.append(server.region)
         return MockConnection([frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)])
 

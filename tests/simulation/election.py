@@ -158,6 +158,11 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         leaders = [(item.term, item.leader_index) for item in replicas if item.is_leader]
         return max(leaders)[1] if leaders else None
 
+    def list_voters_with_exposed_joins(self) -> list[int]:
+        """Return the voters whom any of their own joins marks as exposed."""
+        headers = (header for header in self.privacy.joins if header.exposure_count)
+        return sorted({header.voter_index for header in headers})
+
     def list_exposed_voters(self) -> list[int]:
         """Return the voters whom the ledger or any of their own joins marks as exposed."""
         state = self.get_state()

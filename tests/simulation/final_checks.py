@@ -1,10 +1,10 @@
 """The checks at the end of every simulated election."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted
+from ruvera.election.entries import ClusterAborted, ClusterOpened, GraceEnded, SubtotalCommitted
 from ruvera.node.evidence.store import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
 from ruvera.runtime import Table
@@ -79,6 +79,22 @@ def check_grace(election: SimulatedElection) -> float:
     return end_s
 
 
+def check_exposure_counts(election: SimulatedElection) -> None:
+    """Require an undissolved abort for each exposure in the ledger, since it excuses a loss."""
+    # A cluster that was reassigned before its opening committed reserves no voter.
+    reserved_voters: defaultdict[bytes, set[int]] = defaultdict(set)
+    abort_counts: Counter[int] = Counter()
+    for _, entry, verdict in election.ledger.entries:
+        if verdict.is_accepted and isinstance(entry, ClusterOpened):
+            reserved_voters[entry.cluster_id] = {*entry.voter_indexes} - {
+                *verdict.unreserved_voters
+            }
+        elif verdict.is_accepted and isinstance(entry, ClusterAborted) and not verdict.is_dissolved:
+            abort_counts.update(reserved_voters[entry.cluster_id])
+    if voters := sorted(election.get_state().exposures.counts - abort_counts):
+        raise ViolationError("exposure", f"voters {voters} have more exposures than aborts")
+
+
 def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEOUT_S) -> None:
     """Close the election, wait for the result on every server, and check the whole history."""
     world = election.world
@@ -98,6 +114,7 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
     if violations:
         raise ViolationError(violations[0].promise, violations[0].description)
     check_grace(election)
+    check_exposure_counts(election)
     election.timely_voter_counts = Counter(classify_timely_voters(election).values())
     for entry in election.ledger.subtotals:
         check_evidence(election, entry)

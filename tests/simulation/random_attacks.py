@@ -26,6 +26,9 @@ logger = logging.getLogger(__name__)
 # Each server count with its f and its weight. A seed's cost grows with the count.
 # Endorsers are used at 10 and at 14 servers.
 SIZES = ((5, 1, 60), (6, 1, 8), (8, 1, 5), (9, 2, 15), (10, 1, 8), (14, 2, 3), (17, 4, 1))
+# From 10 servers in a region, holders are chosen near the leader and every region has relays.
+LARGE_SIZE = (40, 4)
+LARGE_SEED_INTERVAL = 100
 # These have many variants, so more seeds use them.
 FREQUENT_ATTACKS = (ServerAttack.REUSE, ServerAttack.BRANCH, ServerAttack.LIE_TO_DEVICES)
 GRACE_S = 30
@@ -83,6 +86,8 @@ def create_election(seed: int) -> MaliciousElection:
     """Return the election of `seed`."""
     rng = Random(f"attacks/{seed}")
     [(server_count, fault_limit, _)] = rng.choices(SIZES, [size[2] for size in SIZES])
+    if (seed + 1) % LARGE_SEED_INTERVAL == 0:
+        server_count, fault_limit = LARGE_SIZE
     servers = rng.sample(range(server_count), server_count)
     if rng.random() < 0.5:
         servers.sort(key=lambda index: index != 1)  # Server 1 is usually the first leader.
@@ -190,7 +195,7 @@ def _wait_for_unexposed_voters(election: MaliciousElection) -> None:
             device.row.voter_index
             for device in devices
             if not device.has_receipt and (device.finish_s is None or device.result is not None)
-        }.difference(election.list_exposed_voters(), list_reported_dealers(election))
+        }.difference(election.list_voters_with_exposed_joins(), list_reported_dealers(election))
         if not waiting_voters and election.get_state().ballot_count >= MIN_BALLOT_COUNT:
             return True
         if world.now_s >= next_burst_s:

@@ -80,6 +80,7 @@ def test_survivors_of_a_stalled_cluster_join_the_last_one(election: SimulatedEle
     election.schedule_close(delay_s=4)
     companions = election.add_devices(UNEXPOSED_PER_SECOND_SUM * (len(survivors) + 1), reading_s=40)
     wait_for_receipts(election, survivors + companions)
+    assert election.list_voters_with_exposed_joins() == [item.row.voter_index for item in survivors]
     assert election.list_exposed_voters() == list(range(20))
     finish_election(election)
 

@@ -159,7 +159,8 @@ def test_successor_that_learns_of_its_cluster_last_polls_at_once(
     assert successor in {sender for sender, _, _ in requests}
 
 
-def test_roster_that_arrives_during_a_leader_election_is_not_lost(election, stage_times_s):
+@pytest.mark.parametrize("is_late", [False, True])
+def test_roster_that_arrives_during_a_leader_election_is_not_lost(election, stage_times_s, is_late):
     starts = record_messages(election, StartCluster, lambda _: len(starts) == 1)
     election.add_devices(20, rtt_ms=50)
     election.wait_until(lambda: starts, 15, "roster")
@@ -168,10 +169,11 @@ def test_roster_that_arrives_during_a_leader_election_is_not_lost(election, stag
     election.crash_server(leader)
     replica = coordinator.program.context.replica
     election.world.run_until(lambda: not replica.is_live, 2, poll_interval_s=0.001)
-    message = replace(message, sent_at_s=lobby.get_wall_time_s())
+    if not is_late:
+        message = replace(message, sent_at_s=lobby.get_wall_time_s())
     coordinator.program.coordinator._handle_start(lobby.index, message)
     coordinator.program.context.connectivity._record_contact()
-    election.world.run_for(0.001)
+    election.world.run_for(0.2 if is_late else 0.001)  # A late roster's claims take a round trip.
     assert "CollectingDeals" in stage_times_s
 
 

@@ -222,7 +222,8 @@ def test_leader_that_spoils_clusters_is_deposed():
         assert leaders[0] not in (None, FIRST_LEADER)
         # A seized cluster that has released is exposed, and this traffic may lack its companions.
         uncounted = [device for device in devices if not device.has_receipt]
-        assert {item.row.voter_index for item in uncounted} <= set(election.list_exposed_voters())
+        exposed_voters = election.list_voters_with_exposed_joins()
+        assert all(device.row.voter_index in exposed_voters for device in uncounted)
         election.cast_again(uncounted)
         election.add_devices(200, 20)
         wait_for_receipts(election, devices)

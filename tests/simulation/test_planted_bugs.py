@@ -11,6 +11,7 @@ from tests.simulation.violations import ViolationError
 EXPECTED_VIOLATIONS = {
     "acknowledge_before_fsync": "P1: entry .* is durable only on servers",
     "commit_with_minority": "P1: entry .* is durable only on servers",
+    "expose_counted_voters": "exposure: voters .* have more exposures than aborts",
     "issue_receipt_for_rejected_entry": "P1: voter .* got a receipt for a rejected entry",
     "vote_before_rejoin": "P8: server .* voted as a member without committed entry",
     "omit_overlap_check": "P3: stored sets overlap",

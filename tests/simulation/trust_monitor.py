@@ -54,21 +54,24 @@ class TrustMonitor(LedgerMonitor):
         append_payload, submit_payload = context.machine.append, context.replica.submit
         log_digests = [b""]
 
-        def check_append(
-            payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
-        ) -> bytes:
-            index = context.machine.size
-            for pair in context.replica.read_entries(
-                len(log_digests) - 1, index - len(log_digests) + 1
-            ):
-                log_digests.append(sha256(log_digests[-1] + b"".join(pair)).digest())  # a snapshot
-            verdict = append_payload(payload, known_verdict, is_vouched)
-            log_digests[index + 1 :] = [sha256(log_digests[index] + payload + verdict).digest()]
-            if known_verdict is None:
+        def extend_log(index: int, pair: tuple[bytes, bytes], is_computed: bool) -> None:
+            log_digests[index + 1 :] = [sha256(log_digests[index] + b"".join(pair)).digest()]
+            if is_computed:
                 self._judged_logs.add(log_digests[-1])
             elif log_digests[-1] not in self._judged_logs:
                 description = f"no honest server computed verdict {index} after the same entries"
                 raise ViolationError("verdicts", description)
+
+        def check_append(
+            payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+        ) -> bytes:
+            index = context.machine.size
+            # The entries under a restored snapshot were never appended.
+            for restored_index in range(len(log_digests) - 1, index):
+                [pair] = context.replica.read_entries(restored_index, 1)
+                extend_log(restored_index, pair, is_computed=False)
+            verdict = append_payload(payload, known_verdict, is_vouched)
+            extend_log(index, (payload, verdict), is_computed=known_verdict is None)
             return verdict
 
         def check_submission(payload: bytes) -> None:

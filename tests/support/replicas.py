@@ -96,7 +96,8 @@ class Server:
     def commit(self, size: int) -> None:
         checkpoint = self.replica.checkpoint
         assert checkpoint is not None and checkpoint.size >= size > self.committed_size
-        assert checkpoint.size == size or self.replica.is_replaying
+        # A replay commits in slices, each of which ends at the latest appended entry.
+        assert checkpoint.size == size or (self.replica.is_replaying and size == len(self.entries))
         entries = self.entries[self.committed_size : size]
         if self.index not in self.cluster.dropped_branch_servers:
             self.cluster.record_commit(checkpoint, self.committed_size, entries)
@@ -248,6 +249,8 @@ class ReplicaCluster:
     def check_ready_servers(self) -> None:
         """P8: a ready server holds everything that was committed before it started."""
         for server in self.world.list_programs():
+            if not server.replica.is_replaying:
+                assert server.committed_size == server.replica.committed_size
             if server.replica.is_ready:
                 assert server.committed_size > server.committed_size_at_start
 
