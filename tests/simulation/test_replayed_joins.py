@@ -160,7 +160,7 @@ def test_lobby_cannot_keep_adding_an_old_join_to_its_rosters(election, monkeypat
         return StartCluster(nonce, tickets if is_seated else (*tickets, replay), *arguments)
 
     replay = create_ticket(election)
-    monkeypatch.setattr("ruvera.node.lobby.lobby.StartCluster", add_replay)
+    monkeypatch.setattr("ruvera.node.lobby.roster_sender.StartCluster", add_replay)
     verify_voter_is_counted_in_traffic(election)
 
 

@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.node.gateway.ticket_lock import TicketLock
-from ruvera.node.lobby.lobby import MAX_REFUSED_CLAIM_COUNT, Lobby
 from ruvera.node.lobby.messages import (
     CancelRoster,
     ClaimReply,
@@ -15,6 +14,7 @@ from ruvera.node.lobby.messages import (
     Ticket,
 )
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.roster_sender import MAX_REFUSED_CLAIM_COUNT, RosterSender
 from ruvera.node.timing import QUIET_PERIOD_S, ROSTER_TIMEOUT_S
 from ruvera.protocol.digests import compute_join_id
 from ruvera.serialization import encode
@@ -65,7 +65,7 @@ def test_cancelled_roster_releases_its_tickets(election):
 
 @pytest.fixture
 def always_claim(monkeypatch):
-    monkeypatch.setattr(Lobby, "_needs_claim", lambda *_: True)
+    monkeypatch.setattr(RosterSender, "_needs_claim", lambda *_: True)
 
 
 @pytest.mark.usefixtures("always_claim")

@@ -1,6 +1,5 @@
 """The lobby: it applies the rule of docs/lobby-and-close.md to the tickets on this server."""
 
-from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 from math import inf
@@ -15,14 +14,9 @@ from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.fault_watch import FaultWatch
-from ruvera.node.lobby.messages import (
-    CancelRoster,
-    StartCluster,
-    SubmitTickets,
-    Ticket,
-    TicketsDiscarded,
-)
+from ruvera.node.lobby.messages import CancelRoster, SubmitTickets, Ticket, TicketsDiscarded
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.roster_sender import RosterSender
 from ruvera.node.lobby.rule import SLOW_HOLD_FACTOR, LobbyWaitReason, SeatingRule
 from ruvera.node.lobby.seating import (
     SeatingPolicy,
@@ -31,7 +25,7 @@ from ruvera.node.lobby.seating import (
     list_slow_voters,
     select_rosters,
 )
-from ruvera.node.lobby.tickets import MAX_TICKET_COUNT, TicketPool
+from ruvera.node.lobby.tickets import TicketPool
 from ruvera.runtime import call_periodically
 
 # The root refreshes and hands over this many tickets within its timeouts.
@@ -41,9 +35,6 @@ MAX_HOLD_S = SLOW_HOLD_FACTOR * timing.LOBBY_TIMEOUT_S
 # A report may be false, so the reserve is seated in the grace with the voters who have a single
 # report. The limit bounds the dissolves that real dealers of invalid shares can cause.
 MAX_GRACE_DISSOLVE_COUNT = 2
-# A cancelled roster leaves no trace in the ledger. A ticket whose claims keep failing is therefore
-# seated without one, and its cluster records the absence.
-MAX_REFUSED_CLAIM_COUNT = 2
 
 
 class Lobby:
@@ -58,6 +49,7 @@ class Lobby:
         self._pool = TicketPool(context, self._is_root)
         self._faults = FaultWatch(context, placement, self._record_fault)
         self._clusters = ClusterWatch(context, self._faults, self._record_fault)
+        self._sender = RosterSender(context, placement, self._faults, self._clusters)
         self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS
         # The number of tickets at which a roster may be possible before the next tick.
         self._trigger_count = 0
@@ -65,7 +57,6 @@ class Lobby:
         # From the first ticket that is discarded as stale, until the gateways are told.
         self._has_backlog = False
         self._last_non_root_s = -inf
-        self._refused_claim_counts: Counter[bytes] = Counter()  # by join ID
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.runtime.subscribe(CancelRoster, self._handle_cancellation)
 
@@ -118,14 +109,12 @@ class Lobby:
 
     def _handle_cancellation(self, sender: int, message: CancelRoster) -> None:
         now_s = self._runtime.get_monotonic_s()
-        if len(self._refused_claim_counts) >= MAX_TICKET_COUNT:
-            self._refused_claim_counts.clear()
         for seat in self._clusters.remove_roster(sender, message.nonce):
             # The refused voters may be failing over.
             self._rule.raise_hold(now_s, now_s + timing.ARRIVAL_SPREAD_S)
             ticket = seat.voter.ticket
             if ticket.voter_index in message.refused_voters:
-                self._refused_claim_counts[ticket.join_id] += 1
+                self._sender.record_refused_claim(ticket.join_id)
             else:
                 self._pool.voters.setdefault(ticket.voter_index, seat.voter)
             if seat.later_ticket is not None:
@@ -289,31 +278,9 @@ class Lobby:
 
     def _start_clusters(self, candidates: list[WaitingVoter], policy: SeatingPolicy) -> None:
         for roster in select_rosters(self._context.manifest, candidates, policy):
-            tickets = tuple(voter.ticket for voter in roster)
-            barred = self._context.state.failed_reservations.find_barred_coordinators(
-                ticket.voter_index for ticket in tickets
-            )
-            gateways = [ticket.gateway for ticket in tickets]
-            coordinator = self._placement.select_coordinator(gateways, barred)
-            for ticket in tickets:
-                self._pool.remove_seated_voter(ticket.voter_index)
-            nonce = self._runtime.rng.randbytes(32)
-            self._clusters.record_roster(roster, coordinator, nonce)
-            refused_count = max(self._refused_claim_counts[item.join_id] for item in tickets)
-            may_cancel = refused_count < MAX_REFUSED_CLAIM_COUNT
-            sent_at_s = 0.0 if self._needs_claim(roster) else self._runtime.get_wall_time_s()
-            message = StartCluster(nonce, tickets, policy.seats_everyone, sent_at_s, may_cancel)
-            self._runtime.send(coordinator, message)
-
-    def _needs_claim(self, roster: list[WaitingVoter]) -> bool:
-        """Return whether `roster` depends on joins that may have left or have another seat."""
-        now_s = self._runtime.get_monotonic_s()
-        last_loss_s = max(self._faults.last_departure_s, self._clusters.last_lost_roster_s)
-        quorum = compute_confirmation_quorum(self._context.manifest, len(roster))
-        return (
-            now_s - last_loss_s < timing.TICKET_LIFETIME_S
-            or sum(now_s >= voter.needs_claim_until_s for voter in roster) < quorum
-        )
+            for voter in roster:
+                self._pool.remove_seated_voter(voter.ticket.voter_index)
+            self._sender.send_roster(roster, is_last=policy.seats_everyone)
 
     def _list_due_voters(self, now_s: float) -> list[WaitingVoter]:
         """Return all voters if this lobby is too slow to seat them, and otherwise the slow ones."""
