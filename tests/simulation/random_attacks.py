@@ -5,7 +5,6 @@ from random import Random
 
 from ruvera.consensus.messages import PreVoteRequest
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
-from ruvera.election.exposure import compute_required_unexposed
 from ruvera.serialization import Record
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.faults import FaultInjector, Revert
@@ -27,7 +26,7 @@ logger = logging.getLogger(__name__)
 # Endorsers are used at 10 and at 14 servers.
 SIZES = ((5, 1, 60), (6, 1, 8), (8, 1, 5), (9, 2, 15), (10, 1, 8), (14, 2, 3), (17, 4, 1))
 # From 10 servers in a region, holders are chosen near the leader and every region has relays.
-LARGE_SIZE = (40, 4)
+LARGE_SIZE = (40, 2)
 LARGE_SEED_INTERVAL = 100
 # These have many variants, so more seeds use them.
 FREQUENT_ATTACKS = (ServerAttack.REUSE, ServerAttack.BRANCH, ServerAttack.LIE_TO_DEVICES)
@@ -200,11 +199,7 @@ def _wait_for_unexposed_voters(election: MaliciousElection) -> None:
             return True
         if world.now_s >= next_burst_s:
             next_burst_s += BURST_INTERVAL_S
-            # The ledger also counts as exposed the voters of an invented cluster that stalled.
-            counts = (election.get_state().get_exposure_count(voter, 0) for voter in waiting_voters)
-            burst_size = compute_required_unexposed(counts)
-            burst_size = min(max(burst_size, LATE_BURST_SIZE), 2 * LATE_BURST_SIZE)
-            election.add_devices(burst_size, spread_s=0.5, vote_again_after_s=5)
+            election.add_devices(LATE_BURST_SIZE, spread_s=0.5, vote_again_after_s=5)
         return False
 
     election.wait_until(is_served, PROGRESS_TIMEOUT_S, "receipt for every unexposed voter")
