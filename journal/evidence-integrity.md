@@ -54,3 +54,11 @@ That now comes after 0.4 s instead of 1 s. In virtual time with 12 servers and t
 casts in the 3 s after the loss fell from 2.28, 2.07 and 2.03 s to 1.71, 1.60 and 1.61 s; p99 went from
 2.76, 4.16 and 2.49 s to 2.27, 4.11 and 2.32 s. Those runs always used 0.4 s. The product keeps 1 s in a
 surge or while servers lag, because we did not measure the CPU cost of early retries under load.
+
+## Backups after a partition
+
+With 200 machines, three servers logged that no server sent a cluster's evidence. Each did so 10 s into a region's partition, which is
+five holders' timeouts. That loses nothing: a failed search schedules a scan 30 s later, and a test now covers it.
+
+Reading that code showed a real gap. A backup that returns from a partition applies many subtotals at once, and dropped each request
+beyond its 64 concurrent fetches. No scan followed until a restart or a server's loss. A skipped fetch now schedules one too.

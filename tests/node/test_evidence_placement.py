@@ -5,7 +5,13 @@ from msgspec.structs import replace
 
 from ruvera.consensus.messages import Submit
 from ruvera.election.entries import SubtotalCommitted, try_decode_entry
-from ruvera.node.evidence.messages import AttestationCopy, EvidenceStored, StoreEvidence
+from ruvera.node.evidence import repair
+from ruvera.node.evidence.messages import (
+    AttestationCopy,
+    EvidenceRequest,
+    EvidenceStored,
+    StoreEvidence,
+)
 from ruvera.node.evidence.repair import RESCAN_DELAY_S
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.lobby import placement
@@ -95,6 +101,40 @@ def test_evidence_survives_the_loss_of_both_of_its_holders_regions(election):
         if host.region in {hosts[holder].region for holder in entry.holders}:
             host.crash()
     assert fetch_evidence(election, (backup + REGION_COUNT) % len(hosts), entry) is not None
+
+
+def wait_for_backups(election):
+    hosts, entries = election.world.hosts, election.ledger.subtotals
+    find_backup = hosts[0].program.evidence.find_backup
+    election.wait_until(
+        lambda: all(has_valid_copy(hosts[find_backup(item)], item) for item in entries),
+        repair.RESCAN_DELAY_S + 5,
+        "backup of every subtotal",
+    )
+
+
+def test_backup_whose_search_fails_in_a_partition_is_made_later(election, caplog):
+    election.world.run_for(repair.RESCAN_DELAY_S + 5)  # The scans after the start are over.
+    filters = election.world.message_filters
+    filters.append(lambda _sender, _receiver, message: not isinstance(message, EvidenceRequest))
+    commit_subtotal(election)
+    election.wait_until(lambda: "no server sent" in caplog.text, 20, "failed search")
+    filters.pop()
+    wait_for_backups(election)
+
+
+def test_backup_that_catches_up_on_more_subtotals_than_it_fetches_at_once_copies_all(
+    election, monkeypatch
+):
+    monkeypatch.setattr(repair, "MAX_CONCURRENT_FETCH_COUNT", 1)
+    world, leader = election.world, election.find_leader()
+    world.run_for(repair.RESCAN_DELAY_S + 5)
+    world.isolate_servers(range((leader + 2) % REGION_COUNT, len(world.hosts), REGION_COUNT))
+    world.run_for(5)
+    region = (leader + 1) % REGION_COUNT
+    wait_for_receipts(election, election.add_devices(200, rtt_ms=70, region=region), timeout_s=30)
+    world.heal_partitions()
+    wait_for_backups(election)
 
 
 @pytest.mark.parametrize("attestation", [None, bytes(64)], ids=["lost", "forged"])

@@ -23,7 +23,7 @@ RESCAN_DELAY_S = ROUND_TIMEOUT_S / 2
 
 
 class EvidenceRepair:
-    """Scans the subtotals after each start, and again whenever a server is considered lost.
+    """Scans the subtotals after each start, a server's loss, and a failed or skipped fetch.
 
     `is_restored` becomes true once a scan has fetched each of this server's copies that a live
     server has. `missing_clusters` are those that none had; later scans try them again.
@@ -96,12 +96,15 @@ class EvidenceRepair:
         context = self._context
         index = context.state.get_cluster_end_index(message.cluster_id)
         if (
-            sender == context.runtime.server_index
-            and index is not None
-            and message.cluster_id not in self.missing_clusters
-            and len(self._fetching_clusters) < MAX_CONCURRENT_FETCH_COUNT
+            sender != context.runtime.server_index
+            or index is None
+            or message.cluster_id in self.missing_clusters
         ):
+            return
+        if len(self._fetching_clusters) < MAX_CONCURRENT_FETCH_COUNT:
             self._repair_subtotal(index, set(context.replica.live_servers))
+        else:
+            self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
 
     def _update_lost_servers(self, now_s: float) -> None:
         live_servers = self._context.replica.live_servers
