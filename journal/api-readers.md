@@ -152,8 +152,10 @@ for 12 s. Alternating on a dedicated 32-core machine:
 | After, second series | 0.72, 0.72, 0.74 | 0.98, 0.99, 1.04 | 10.7, 10.9, 10.4 |
 | The same, but voters without the ALPN list | 1.50, 1.39, 1.95 | 20.9, 15.8, 14.0 | 10.9, 11.2, 9.3 |
 
-**Such a flood still delays Firefox's new connections**, for which the last row stands. Only a separate name or port would
-tell them from readers.
+The last row stood for Firefox. Against stalled servers, the page's link in Firefox 153 tried further ones after 2, 7 and 12 s, which does not
+help if all have such readers. Firefox's WebSocket and `fetch` send the same extensions. So all its handshakes now go first,
+recognized by `record_size_limit`. This assumes that few readers use Firefox. We tested the order with a captured ClientHello, and did not
+repeat the benchmark.
 
 A third run of the first series' new build timed out with almost no CPU time. We had cut the benchmark's first phase to 300 ballots, and
 that phase alone then hangs in about one run of ten, in both builds. It abandons each process's last 50 voters, which probably

@@ -7,6 +7,7 @@ import time
 import weakref
 from contextlib import suppress
 from math import inf
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -310,6 +311,18 @@ async def test_websocket_overtakes_the_handshakes_of_readers_and_the_oldest_read
     assert handshake_ports == [client.getsockname()[1] for client in (device, *readers)]
     await wait_for_disconnect(*await asyncio.open_connection(sock=evicted))
     for client in (device, *readers):
+        client.close()
+
+
+async def test_firefox_overtakes_the_handshakes_of_other_readers(
+    deployment, sessions, handshake_ports
+):
+    readers = [send_client_hello(deployment, ["h2", "http/1.1"]) for _ in range(5)]
+    firefox = socket.create_connection((HOST, deployment.manifest.servers[0].port))
+    firefox.sendall(Path(__file__).with_name("firefox_153_client_hello.bin").read_bytes())
+    await wait_until(lambda: len(handshake_ports) == 6)
+    assert handshake_ports == [client.getsockname()[1] for client in (firefox, *readers)]
+    for client in (firefox, *readers):
         client.close()
 
 

@@ -35,6 +35,9 @@ MAX_READER_COUNT = 512
 _VOTE_REQUEST_PREFIXES = (b"GET /v1/vote ", b"GET /v1/vote?")
 # The ClientHello's extension 16 (ALPN), with the lengths of its data, its list and its one name.
 _WEBSOCKET_ALPN_EXTENSION = b"\x00\x10\x00\x0b\x00\x09\x08" + WEBSOCKET_ALPN_PROTOCOL.encode()
+# Firefox offers one ALPN list for all connections. Its readers are few, so they go first too.
+# This is its extension 28 (record_size_limit), which Chromium does not send.
+_FIREFOX_EXTENSION = b"\x00\x1c\x00\x02\x40\x01"
 # A browser's ClientHello has up to 2 KB.
 _PEEK_BYTES = 4 * 2**10
 
@@ -108,12 +111,12 @@ def _feed_buffered_protocol(protocol: asyncio.BufferedProtocol, data: bytes) -> 
 
 
 def _is_likely_device(tcp_socket: socket.socket) -> bool:
-    """Return whether the ClientHello on `tcp_socket` is a WebSocket's, without consuming it."""
+    """Return whether the ClientHello on `tcp_socket` may be a WebSocket's. Consume nothing."""
     try:
         client_hello = tcp_socket.recv(_PEEK_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
     except OSError:
         return False
-    return _WEBSOCKET_ALPN_EXTENSION in client_hello
+    return _WEBSOCKET_ALPN_EXTENSION in client_hello or _FIREFOX_EXTENSION in client_hello
 
 
 def _is_server_fault(record: logging.LogRecord) -> bool:
