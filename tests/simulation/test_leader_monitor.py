@@ -3,10 +3,12 @@
 import pytest
 
 from ruvera.election import entries
+from ruvera.node.coordinator.messages import AdoptionRequest
 from ruvera.node.coordinator.supervisor import CLUSTER_TIMEOUT_S
 from ruvera.node.lifecycle.leader_monitor import INTERVAL_S, MAX_FAILED_INTERVAL_COUNT
 from ruvera.node.submission import sign_entry
 from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.test_malicious_servers import FIRST_LEADER
 from tests.simulation.test_scripted_attacks import ScriptedElection
 
@@ -36,23 +38,29 @@ def wait_until_deposed(election, timeout_s):
     )
 
 
+def create_adoption(cluster_id):
+    return entries.ClusterReassigned(cluster_id, FIRST_LEADER, 1)
+
+
+def create_empty_opening(cluster_id):
+    return entries.ClusterOpened(cluster_id, FIRST_LEADER, (), ())
+
+
 @pytest.mark.parametrize(
-    "create_entry",
-    [
-        lambda cluster_id: entries.ClusterReassigned(cluster_id, FIRST_LEADER, 1),
-        lambda cluster_id: entries.ClusterOpened(cluster_id, FIRST_LEADER, (), ()),
-    ],
-    ids=["adoption", "opening_without_voters"],
+    "entry_factories",
+    [[create_adoption], [create_empty_opening], [create_adoption, create_empty_opening]],
+    ids=["adoption", "opening_without_voters", "both"],
 )
-def test_leader_that_takes_each_cluster_before_its_opening_is_deposed(election, create_entry):
+def test_leader_that_takes_each_cluster_before_its_opening_is_deposed(election, entry_factories):
     leader = election.context.replica._leader
     enqueue_payload = leader.enqueue_payload
 
     def take_cluster(sender, payload):
         entry = entries.try_decode_entry(payload)
         if isinstance(entry, entries.ClusterOpened):
-            own_payload = encode_signed_entry(election, create_entry(entry.cluster_id))
-            enqueue_payload(FIRST_LEADER, own_payload)
+            for create_entry in entry_factories:
+                own_payload = encode_signed_entry(election, create_entry(entry.cluster_id))
+                enqueue_payload(FIRST_LEADER, own_payload)
         enqueue_payload(sender, payload)
 
     leader.enqueue_payload = take_cluster
@@ -88,3 +96,22 @@ def test_replayed_openings_and_invented_clusters_depose_no_leader():
             replica.submit(opening)
             election.world.run_for(10)
             assert election.find_leader() == FIRST_LEADER
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_follower_that_has_its_own_openings_preempted_deposes_no_leader(is_forged):
+    follower = 3
+    with MaliciousElection(0, 5, [follower], ()) as election:
+        election.wait_until_open()
+        leader, context = election.find_leader(), election.attackers[follower].node.context
+        assert leader != follower
+        for voter in range(round(DEPOSITION_TIMEOUT_S / 2)):
+            cluster_id = election.rng.randbytes(32)
+            context.runtime.send(leader, AdoptionRequest(cluster_id, voter))
+            election.world.run_for(1)
+            opening = entries.ClusterOpened(
+                cluster_id, voter % 5 if is_forged else follower, (), ()
+            )
+            context.replica.submit(entries.encode_entry(sign_entry(context, opening)))
+            election.world.run_for(1)
+            assert election.find_leader() == leader

@@ -1,8 +1,8 @@
 """Deposes a leader that commits what it is sent, and yet keeps the election from progressing."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
-from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
+from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Rejection, Verdict
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -27,7 +27,10 @@ class LeaderMonitor:
         self._open_clusters: dict[bytes, int] = {}
         # For each recently adopted cluster without an opening, the interval of its adoption.
         self._adoptions: dict[bytes, int] = {}
-        self._subtotal_count = self._abort_count = self._preempted_count = 0
+        self._preempted_clusters: set[bytes] = set()
+        # For each leader, the coordinators that it has preempted since a successful interval.
+        self._preempted_coordinators = defaultdict[int | None, set[int]](set)
+        self._subtotal_count = self._abort_count = 0
         self._failed_interval_counts: Counter[int | None] = Counter()
         context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
 
@@ -40,9 +43,13 @@ class LeaderMonitor:
         if isinstance(entry, ClusterReassigned) and verdict.is_accepted:
             if self._context.state.open_clusters[entry.cluster_id].opening is None:
                 self._adoptions[entry.cluster_id] = self._interval_index
-        elif isinstance(entry, ClusterOpened) and entry.cluster_id in self._adoptions:
-            del self._adoptions[entry.cluster_id]
-            self._preempted_count += 1
+        elif (
+            isinstance(entry, ClusterOpened)
+            and entry.cluster_id in self._adoptions
+            and verdict.rejection is Rejection.DUPLICATE
+        ):
+            self._preempted_clusters.add(entry.cluster_id)
+            self._preempted_coordinators[self._context.state.leader].add(entry.coordinator)
 
     def _handle_tick(self) -> None:
         replica = self._context.replica
@@ -74,21 +81,24 @@ class LeaderMonitor:
             key in self._open_clusters and bool(item.reserved_voters or item.opening)
             for key, item in state.open_clusters.items()
         )
-        failure_count = stalled_count + self._preempted_count
-        failure_count += state.abort_count - self._abort_count
+        failure_count = stalled_count + state.abort_count - self._abort_count
+        # A malicious coordinator can request the adoption that preempts its own opening.
+        if len(self._preempted_coordinators[state.leader]) > state.manifest.fault_limit:
+            failure_count += len(self._preempted_clusters)
         success_count = len(state.subtotal_indexes) - self._subtotal_count
         self._open_clusters = {
             key: self._open_clusters.get(key, index) for key in state.open_clusters
         }
         # A leader that withholds an opening for a whole interval is deposed for ignoring it.
         self._adoptions = {key: item for key, item in self._adoptions.items() if item >= index - 1}
-        self._preempted_count = 0
+        self._preempted_clusters.clear()
         self._subtotal_count, self._abort_count = len(state.subtotal_indexes), state.abort_count
         # No success excuses a cluster that an honest leader would have aborted.
         oldest_age_s = INTERVAL_S * (index - min(self._open_clusters.values(), default=index))
         if failure_count <= success_count and oldest_age_s < CLUSTER_TIMEOUT_S:
             if success_count:
                 self._failed_interval_counts.clear()
+                self._preempted_coordinators.clear()
             return None
         leader = self._context.replica.leader_index
         self._failed_interval_counts[leader] += 1
