@@ -299,10 +299,10 @@ wrong count, second total, leaked ballot or wrong outcome. It reproduced six fau
 | --- | --- | --- | --- |
 | 1 | A leader counts no ballot, and is never deposed | Delays are bounded | `tests/simulation/test_leader_monitor.py` |
 | 2 | A gateway's ticket spoils every roster that has it | Delays are bounded | `tests/simulation/test_invalid_tickets.py` |
-| 3 | A former root keeps its voters from every roster | Only a gateway can stall a cast | Fixed in 15213bc, except on a reloaded page |
+| 3 | A former root keeps its voters from every roster | Only a gateway can stall a cast | Fixed in 15213bc, and later on a reloaded page |
 | 4 | One frame without a code aborts a server | P4 | `tests/simulation/test_unknown_voters.py` |
 | 5 | One voter has the reserve seated before the close | Who stays uncounted | Fixed |
-| 6 | A gateway turns its voters into invalid dealers | Delays are bounded | Fixed in 719f50a |
+| 6 | A gateway turns its voters into invalid dealers | Delays are bounded | Fixed in 719f50a; `tests/simulation/test_dropped_deals.py` |
 
 The figures are single simulated runs with one malicious server of eight, unless stated otherwise. 400 voters cast within 400 s, and
 are counted after 500 s. Without an attack all 400 were saved, with a median of 22 s and at most 56 s.
@@ -322,8 +322,10 @@ A leader could also reserve one chosen voter and never request the abort, since 
 Three more things now count against it: an opening that follows an adoption, a stalled opening without voters, and any cluster
 that is older than 150 s.
 
-Counting every adoption would let one voter depose an honest leader. A malicious server can still fake preempted openings, and so
-cause a change of leader every 100 s. Voters who make most clusters fail could do that before.
+Counting every adoption would let one voter depose an honest leader. **This fix had a like fault.** A follower requested adoptions,
+submitted openings for them, and so deposed an honest leader. Preemptions now count only once they have hit `f + 1` coordinators since the last
+successful interval. Ignoring the `f` most preempted coordinators was too weak: with one cluster an interval, the malicious leader
+stayed for over 140 s. By reading, one honest preemption still lets `f` followers depose one leader.
 
 ### 2. Invalid tickets
 
@@ -345,7 +347,7 @@ server that saw the join ID as the root can repeat the frame at every gateway.
 | Also sends invalid rosters for them | 382 | 6 | 271 s |
 
 A device that has not dealt now answers an invalid frame with a new join. All 400 are then saved, the slowest after 72 s. A reloaded page
-has lost its choice, and so keeps its join.
+has lost its choice. The page therefore keeps the ballot, whose proofs bind only the signing key, and signs a header with a new X25519 key.
 
 ### 4. Unknown voters
 
@@ -369,7 +371,23 @@ can corrupt either. The cluster then dissolves and reports the honest voter, who
 | The proofs | 266 | 75 s | 911 |
 
 Honest leaders were deposed, and a suspension does not stop a gateway. [Signatures now cover both](signed-shares-and-proofs.md), so those
-voters are only absent. A repeated run saved 375 and 369, with 121 and 4 aborts. The device still stays on a gateway that loses its deals.
+voters are only absent. A repeated run saved 375 and 369, with 121 and 4 aborts.
+
+The device still stayed on that gateway, because each exclusion counted as progress. It now moves if a subtotal omits it, or if an abort
+names it as absent or reported. The table has the values before and after that change.
+
+| One gateway of five | Saved after 700 s | Aborts | p90 | Slowest receipt |
+| --- | --- | --- | --- | --- |
+| Is honest | 400 | 0 | 36 s | 116 s |
+| Drops deals | 377, 398 | 88, 6 | 195 s, 45 s | 282 s, 123 s |
+| Corrupts shares | 392, 400 | 112, 8 | 96 s, 38 s | 263 s, 70 s |
+| Corrupts proofs | 391, 399 | 4, 3 | 61 s, 62 s | 206 s, 261 s |
+
+**Wrong guess.** We had blamed the gateway for every cast without a result after 500 s. Most were the last voters, who wait for others.
+With corrupt proofs, voters still lose 45 s in the gateway's lobby, or 120 s to a report in a cluster whose roster has those proofs.
+
+For corrupt shares, moving only at the second exclusion gave a p90 of 78 s. Moving at every exclusion gave 41 s, but adds a handshake for
+every member of a cluster that another member has dissolved.
 
 ### Tried without success
 
@@ -391,6 +409,7 @@ voters are only absent. A repeated run saved 375 and 369, with 121 and 4 aborts.
 ### Suspected, by reading
 
 - A leader can take and dissolve only the clusters of a chosen voter, while most others succeed. Rotating the leader would bound that.
+  Barring the last coordinator would not: the leader can appoint an honest one last, or keep replacing honest ones.
 - In a surge, a coordinator defers its opening, so a malicious gateway's adoption may overtake it. No score covers that.
 - 10,000 accomplices' silent tickets fill the root's pool.
 - The page stores its state under the voter's key, so a replaced code resets the exposure count. The Python client keeps it.

@@ -385,6 +385,18 @@ def record_aborts(recorder: Recorder) -> None:
     recorder.add_invalid("rejected abort", cluster.build_exclusion())
     recorder.ledger.append_joint_entry(replace(entry, cluster_id=recorder.ledger.open_cluster([])))
     recorder.add_invalid("abort of another cluster", cluster.build_exclusion())
+    for absent, reported in [((0,), ()), ((), (0,)), ((1,), (2,))]:
+        cluster = recorder.start_cluster()
+        cluster.collect_deals()
+        proof = cluster.collect_dissolves(range(2, 9))
+        recorder.ledger.open_cluster(range(MEMBER_COUNT), cluster.cluster_id)
+        entry = ClusterAborted(cluster.cluster_id, proof, absent, reported)
+        recorder.ledger.append_joint_entry(entry)
+        recorder.add_valid(
+            f"abort with absent {absent} and reported {reported}",
+            cluster.build_exclusion(),
+            choice=0,
+        )
 
 
 def generate_device_vectors(create_ledger: Callable[[], LedgerBuilder]) -> dict:

@@ -13,7 +13,7 @@ from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import sign_header
 from ruvera.protocol.shares import compute_share_size
 from ruvera.serialization import encode
-from tests.support.clusters import ScriptedCluster, create_receipt
+from tests.support.clusters import ScriptedCluster, create_open_ledger, create_receipt, start_voters
 
 SERVER_KEY = SigningKey(b"s" * 32)
 
@@ -64,6 +64,19 @@ def test_one_join_in_two_rosters_is_refused(cluster, voters):
     assert_refused(voters, ScriptedCluster(voters, seed=1).roster, "second roster")
     # A second deal under the same single-use keys would reuse an AES-GCM nonce.
     assert cluster.broadcast_frame(cluster.roster) == cluster.deals.deals
+
+
+def test_reloaded_page_deals_only_for_the_join_that_replaced_its_first(create_typescript_voter):
+    ledger = create_open_ledger()
+    voters = start_voters(ledger, range(12), create_typescript_voter)
+    first_roster = ScriptedCluster(voters).roster
+    for voter in voters:
+        voter.replace_join_after_reload()
+    assert_refused(voters, first_roster, "does not contain")
+    cluster = ScriptedCluster(voters)
+    cluster.collect_deals()
+    cluster.assemble_subtotal()
+    assert cluster.subtotal.voter_indexes == tuple(range(12))
 
 
 def test_retry_with_one_member_removed_is_refused(cluster, voters):

@@ -45,6 +45,9 @@ class TypeScriptVoter(LocalVoter):
     def cast_ballot(self, choice):
         self._call_device(choice=choice)
 
+    def replace_join_after_reload(self):
+        self._call_device(reloadedState=self.state)
+
     def deliver_frame(self, frame):
         self.traffic.append(frame)
         return self._call_device(frame=encode(frame))

@@ -149,6 +149,22 @@ def test_late_dealer_rejoins_unexposed(cluster):
         cluster.members[1].deliver_frame(exclusion)
 
 
+@pytest.mark.parametrize(
+    ("absent_voters", "reported_voters", "changes_gateway"),
+    [((0,), (), True), ((), (0,), True), ((1,), (2,), False)],
+)
+def test_only_a_voter_that_an_abort_names_changes_its_gateway(
+    cluster, ledger, absent_voters, reported_voters, changes_gateway
+):
+    ledger.open_cluster(range(12), cluster.cluster_id)
+    entry = ClusterAborted(cluster.cluster_id, None, absent_voters, reported_voters)
+    ledger.append_joint_entry(entry)
+    device = cluster.members[1].load_device()
+    step = device.handle_frame(encode(cluster.build_exclusion()))
+    assert (step.retry_after_s, len(step.frames)) == ((0, 0) if changes_gateway else (None, 1))
+    assert device.stage is Stage.JOINED
+
+
 def test_abort_of_another_cluster_is_no_exclusion(cluster, ledger):
     ledger.append_entry(ClusterAborted(ledger.open_cluster(range(12)), None, (), ()))
     with pytest.raises(VerificationError, match="does not exclude"):

@@ -82,7 +82,11 @@ class LocalVoter:
     def deliver_frame(self, frame: frames.ServerFrame) -> frames.DeviceFrame | None:
         """Return the reply to `frame`, or raise VerificationError if the device refuses it."""
         self.traffic.append(frame)
-        return self.apply_step(self.load_device().handle_frame(encode(frame)))
+        step = self.load_device().handle_frame(encode(frame))
+        if isinstance(frame, frames.Excluded) and step.retry_after_s is not None:
+            self.apply_step(step)
+            step = Step(frames=(self.load_device().build_hello(0),))  # For the next gateway.
+        return self.apply_step(step)
 
     def apply_step(self, step: Step) -> frames.DeviceFrame | None:
         self.state, self.result = step.state or self.state, step.result

@@ -36,7 +36,7 @@ from ruvera.protocol.digests import (
     compute_presence_digest,
     compute_shares_digest,
 )
-from ruvera.protocol.exclusion import is_exposed_by
+from ruvera.protocol.exclusion import is_exposed_by, may_be_gateway_fault
 from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, Period, RefusalReason, WaitReason
 from ruvera.protocol.join import PreparedJoin, prepare_join, seal_ballot, sign_header
 from ruvera.protocol.member import Member
@@ -457,6 +457,8 @@ class Device:
         if has_used_cast and state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT:
             return self._finish_cast("exposed")
         self._start_attempt()
+        if may_be_gateway_fault(state.voter_index, entry):
+            return Step(encode(state), retry_after_s=0.0)
         self.start_hello_timer(is_after_open=False)
         return Step(encode(state), (self.build_hello(self._response_time_ms),))
 

@@ -1,4 +1,4 @@
-"""Whether the ledger entry that ends a seat leaves its ballot in a possibly released sum."""
+"""What the ledger entry that ends a seat shows about its ballot and its gateway."""
 
 from ruvera.election.cluster import verify_dissolve_proof
 from ruvera.election.entries import ClusterAborted, Entry, SubtotalCommitted
@@ -35,3 +35,10 @@ def is_exposed_by(
             positions = seat.certified_positions or (certificate.positions if certificate else None)
             return positions is None or seat.position in positions
     raise VerificationError("the ledger entry does not exclude this voter")
+
+
+def may_be_gateway_fault(voter_index: int, entry: Entry) -> bool:
+    """Return whether `entry`, which ends the seat, omits the voter or names it as a cause."""
+    if isinstance(entry, ClusterAborted):
+        return voter_index in (*entry.absent_voters, *entry.reported_voters)
+    return True

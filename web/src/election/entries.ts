@@ -20,6 +20,8 @@ const Entry = z.union([
     tag: z.literal("cluster_aborted"),
     clusterId: Bytes32,
     dissolveProof: z.nullable(DissolveProof),
+    absentVoters: z.array(Index),
+    reportedVoters: z.array(Index),
   }),
   defineRecordPrefix({ tag: z.literal("grace_started"), closesAtMs: z.int() }),
   defineRecordPrefix({ tag: z.literal("grace_ended") }),

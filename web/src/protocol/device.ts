@@ -28,7 +28,7 @@ import {
   type Seat,
 } from "./device-state.ts";
 import { computeCommitmentDigest, computeGatewayDigest, computePresenceDigest } from "./digests.ts";
-import { isExposedBy } from "./exclusion.ts";
+import { isExposedBy, mayBeGatewayFault } from "./exclusion.ts";
 import {
   type ClusterRequest,
   decodeServerFrame,
@@ -43,7 +43,7 @@ import {
   type WaitReason,
   type Welcome,
 } from "./frames.ts";
-import { createAttempt, type PreparedJoin, prepareJoin } from "./join.ts";
+import { createAttempt, type PreparedJoin, prepareJoin, replaceExchangeKey } from "./join.ts";
 import { createSeat, Member } from "./member.ts";
 import { deriveCluster } from "./roster.ts";
 import { type BallotStatus, verifyPeriod, verifyWelcome } from "./welcome.ts";
@@ -311,15 +311,22 @@ export class Device {
   }
 
   /**
-   * Replaces an undealt join after an invalid frame, unless a reload has erased the choice.
+   * Replaces an undealt join after an invalid frame. It keeps the ballot, since a reload erases
+   * the choice.
    *
    * A server that knows the join could send the same frame through every gateway.
    */
   async replaceJoin(): Promise<Step> {
-    if (this.#choice === null || this.stage !== "joined") return {};
-    this.#state.attempt = null;
-    await this.#startAttempt();
-    return { state: encodeDeviceState(this.#state) };
+    const state = this.#state;
+    if (!this.isActive || !state.attempt || state.attempt.seat) return {};
+    state.attempt = await replaceExchangeKey(
+      this.manifest,
+      this.credential,
+      state.attempt,
+      state.attempt_count,
+    );
+    state.attempt_count += 1;
+    return { state: encodeDeviceState(state) };
   }
 
   /** Ends the cast at the client's own deadline. */
@@ -449,6 +456,9 @@ export class Device {
       return this.#finishCast("exposed");
     }
     await this.#startAttempt();
+    if (mayBeGatewayFault(state.voter_index, entry)) {
+      return { state: encodeDeviceState(state), retryAfterMs: 0 };
+    }
     this.startHelloTimer(false);
     return { state: encodeDeviceState(state), frame: await this.buildHello(this.#responseTimeMs) };
   }

@@ -1,4 +1,4 @@
-/** Whether the entry that ends a seat exposes its ballot: a port of `ruvera.protocol.exclusion`. */
+/** What the entry that ends a seat shows: a port of `ruvera.protocol.exclusion`. */
 
 import { equalBytes } from "../bytes.ts";
 import type { Entry } from "../election/entries.ts";
@@ -30,4 +30,10 @@ export async function isExposedBy(
     return (seat.certifiedPositions ?? certificate?.positions)?.includes(seat.position) ?? true;
   }
   throw new VerificationError("the ledger entry does not exclude this voter");
+}
+
+/** Returns whether `entry`, which ends the seat, omits the voter or names it as a cause. */
+export function mayBeGatewayFault(voterIndex: number, entry: Entry): boolean {
+  if (entry.tag !== "cluster_aborted") return true;
+  return [...entry.absentVoters, ...entry.reportedVoters].includes(voterIndex);
 }

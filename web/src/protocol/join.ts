@@ -8,8 +8,9 @@ import { importKeyPair } from "../crypto/key-pair.ts";
 import { proveBallot, sealWithProof } from "../crypto/proofs.ts";
 import { signMessage } from "../crypto/signing.ts";
 import type { Credential } from "../election/credentials.ts";
+import type { Manifest } from "../election/manifest.ts";
 import type { ElectionContext } from "./context.ts";
-import { type Attempt, type DeviceState, encryptSecrets } from "./device-state.ts";
+import { type Attempt, decryptSecrets, type DeviceState, encryptSecrets } from "./device-state.ts";
 import { computeBallotContext, computeBallotDigest, computeJoinId } from "./digests.ts";
 import type { SealedBallot } from "./frames.ts";
 
@@ -53,6 +54,26 @@ export async function createAttempt(
   const join = { header: { ...header, signature }, ballot };
   const encryptedSecrets = await encryptSecrets(credential, concatBytes(exchangeSeed, remainders));
   return { join, signingSeed, encryptedSecrets, seat: null };
+}
+
+/**
+ * Returns the undealt `attempt` as number `attemptIndex`, with a join ID that no server knows.
+ * The ballot's proofs bind only the signing key, so they stay valid.
+ */
+export async function replaceExchangeKey(
+  { digest }: Manifest,
+  credential: Credential,
+  attempt: Attempt,
+  attemptIndex: number,
+): Promise<Attempt> {
+  const exchangeSeed = randomBytes(32);
+  const exchangeKey = (await importKeyPair("X25519", exchangeSeed)).publicKey;
+  const header = { ...attempt.join.header, attempt: attemptIndex, exchangeKey };
+  header.signature = await signMessage(credential.signingKey, computeJoinId(digest, header));
+  const secrets = await decryptSecrets(credential, attempt.encryptedSecrets);
+  secrets.set(exchangeSeed);
+  const encryptedSecrets = await encryptSecrets(credential, secrets);
+  return { ...attempt, join: { ...attempt.join, header }, encryptedSecrets };
 }
 
 /** Returns the sealed ballot and the encoded remainders to share with the cluster. */

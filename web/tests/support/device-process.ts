@@ -11,7 +11,10 @@ import { Device, type Step } from "../../src/protocol/device.ts";
 import { encodeDeviceFrame } from "../../src/protocol/frames.ts";
 
 type Request = { id: string } & (
-  { manifest: unknown; electionKey: string; code: string } | { choice: number } | { frame: string }
+  | { manifest: unknown; electionKey: string; code: string }
+  | { choice: number }
+  | { frame: string }
+  | { reloadedState: string }
 );
 
 const devices = new Map<string, Device>();
@@ -30,7 +33,16 @@ async function handleRequest(request: Request): Promise<Step> {
   }
   const device = devices.get(request.id);
   if (!device) throw new Error(`device ${request.id} does not exist`);
-  if ("frame" in request) return device.handleFrame(base64.decode(request.frame));
+  if ("reloadedState" in request) {
+    await device.load(base64.decode(request.reloadedState));
+    device.resume();
+    return { ...(await device.replaceJoin()), frame: await device.buildHello(0) };
+  }
+  if ("frame" in request) {
+    const step = await device.handleFrame(base64.decode(request.frame));
+    const hasNewJoin = step.state !== undefined && step.retryAfterMs !== undefined;
+    return hasNewJoin ? { ...step, frame: await device.buildHello(0) } : step;
+  }
   return { ...(await device.cast(request.choice)), frame: await device.buildHello(0) };
 }
 

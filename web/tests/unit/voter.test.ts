@@ -187,6 +187,17 @@ test("fails over with a new join after an invalid frame", async () => {
   expect(joins[1]).not.toEqual(joins[0]);
 });
 
+test("a reloaded page also replaces its join after an invalid frame", async () => {
+  const { frame, state } = getDeviceVector("roster of nine");
+  const replies = [frame, REFUSAL];
+  getReply = () => replies.shift();
+  await loadClient(state, base64.decode(vectors.electionKey));
+  expect(await waitForResult(client.resume(options))).toEqual({ reason: "too_few_voters" });
+  expect(listSentTags()).toEqual([["hello"], ["hello"]]);
+  const joins = sockets.map((socket) => socket.sent[0]?.[3]);
+  expect(joins[1]).not.toEqual(joins[0]);
+});
+
 test("asks the other servers for a receipt at once, and needs not all to answer", async () => {
   const { frame } = getDeviceVector("welcome with a receipt");
   getReply = (_tag, socketIndex) => (socketIndex === 1 ? undefined : frame);
