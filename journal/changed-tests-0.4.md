@@ -61,3 +61,45 @@ malicious server leads, it also invents clusters, and every connected voter need
 The trust monitor still requires only a majority of voters for a leader. We raised that to the quorum, and took it
 back: the planted `commit_with_majority` was then caught at its election, and so no longer showed that the monitor
 detects a replaced commit. The monitor of the bare replicas requires the quorum.
+
+## The changes after b97b78c
+
+A model that had written none of them reviewed these in the same way.
+
+### Weaker without need, and restored
+
+| Test | Change | Finding | Now |
+| --- | --- | --- | --- |
+| The attack seeds | `list_exposed_voters` gained the ledger's marks. | That excused every voter of an invented cluster, including those for whom seed 1481 had enlarged the bursts. | Only a voter's own join excuses it, and bursts have 22 voters again. 400 seeds pass. |
+| The losses at the close | The same | The lobby obeys the marks, so they must excuse a loss. But no check bounded them, so a ledger that marked everyone would have excused everyone. | Each mark needs an undissolved abort that reserved the voter. The planted `expose_counted_voters` is caught. |
+| `test_survivors_of_a_stalled_cluster_join_the_last_one` | All 20 are exposed, not the 11 survivors. | It no longer checked the devices' own counts. | Both |
+| `test_failover.py`, `test_early_connection.py` | `f = 0` | Only the mock's receipt needed that, but it also lowered the refusals that end a cast. | The default `f`. Except in the tests of agreement, the device accepts one receipt, as after a recent deal. |
+| The trust monitor | It took the entries under a snapshot on trust. | No seed or test ever ran that code: a snapshot needs 32,768 entries. | An honest server must have computed their verdicts. Half of the seeds now use an interval of 4; of ten such seeds, eight restored one. |
+| The bare replicas | Any commit below the checkpoint during a replay | A replay could have ended short of it. | A slice ends at the latest appended entry, and a replay at the checkpoint. |
+| `test_roster_that_arrives_during_a_leader_election_is_not_lost` | The roster's send time is refreshed. | A late roster takes the path with claims, which was not tested here. | Both paths |
+
+### Accepted
+
+| Test | Change | Check |
+| --- | --- | --- |
+| `test_leader_that_spoils_clusters_is_deposed` | Exposed voters vote again. | The old form fails with 7 of 8 seeds, for 1 to 16 of its 40 voters. Each had an exposed join, so the test now excuses only those, and not the ledger's marks. The deadline for the deposition is unchanged. |
+| `test_voters_of_an_outage_wait_for_the_two_who_return_last` | 60 s instead of 30 s | **Weaker.** The hold's factor rose from 2 to 4, and the test takes 55 s instead of 28 s. The case with the old limit patches that factor. A reserve after slow arrivals waits twice as long, so that fewer last voters are stranded. |
+| The `Hello` of a voter with an absence | Deleted | Slightly weaker: a replay is refused after two failed reservations, not one. The tests of the presence proof cover that, and the test of a replayed `Hello`'s outcome is unchanged. |
+| A reported dealer's other device | Exempt in the attack seeds | It needs a device of that voter that really deals invalid shares, so a false report excuses nobody. |
+| The monitor's exemptions of 683eb04 | Narrowed | Each is a subset of the old one. |
+| `test_subtotals_raise_absence_counts_only_within_that_budget` | Other absent voters in each cluster | The old workload bars its coordinator after two clusters, before the budget matters. The budget is the same 40. |
+| Two tests of second devices | 300 and 160 companions | The ledger's counts are back, and these voters need them. |
+| `test_one_server_cannot_deny_a_receipt`, a stored receipt | A receipt needs `f + 1` servers. | A recovery may have dropped it. With three servers, a liar and a failed server now prevent a look-up. |
+| The scripted recoveries, `test_fetched_lock_ends_a_campaign_and_never_replaces_a_commit` | They wait before the attack. | Consenting servers first collect locks. The attacks' rounds must still commit, and a new test attacks without the wait. |
+| `test_recovery_waits_for_higher_locks_that_it_cannot_fetch`, `test_successor_without_the_roster_dissolves_at_once_if_no_set_was_confirmed` | They drop the new message. | The old assertions hold for that case. `test_lock_transfer.py` and `test_standby.py` require more for the other. |
+| The ID `1,003`, a refusal by the preferred region | Replaced | Stricter: the duplicate cannot be kept, and the first cast succeeds. |
+| `tests/crypto/test_tls.py` | Deleted with `prefer_x25519` | A new test reads the offered group. |
+
+### A size for placement
+
+Holders near the leader need 10 servers in a region, so every 100th seed now has 40 servers and `f = 2`. In eight such seeds,
+40 of 42 clusters used that placement. Four of them took 7% of the CPU time of seeds 1300 to 1699. A second level of relays needs 18 servers in a region, and stays with the
+seeds of the ledger alone.
+
+With `f = 4`, seed 499 passed but took 297 s. Its attackers claimed later terms, and so had the honest leader elected again every 3 to 10 s.
+The backoff for such claims is kept by each leader for each peer, so it grows slowly if there are many of both.
