@@ -220,6 +220,14 @@ def test_lobby_avoids_a_coordinator_that_cannot_reserve_a_member(election):
     wait_for_receipts(election, election.add_devices(12, region=0, rtt_ms=70), timeout_s=15)
 
 
+@pytest.mark.parametrize("barred", [{4}, {2, 3, 4}, {1, 2, 3, 4}])
+def test_accomplices_cannot_steer_each_roster_to_a_malicious_coordinator(election, barred):
+    """Servers 0 and 4 share a region. A dropped roster raises no failure score."""
+    placement = election.world.hosts[1].program.placement
+    coordinators = [placement.select_coordinator([4], barred) for _ in range(200)]
+    assert coordinators.count(MALICIOUS_SERVER) < 100
+
+
 def test_refreshed_tickets_of_two_gateways_are_selected_at_random(election):
     pool, own_ticket, replayed = (
         get_root_pool(election),

@@ -119,7 +119,8 @@ class Placement:
     def select_coordinator(self, gateways: list[int], barred: Collection[int] = ()) -> int:
         """Return the coordinator for members on `gateways`: a random one where most of them are.
 
-        It is one of `barred`, which cannot reserve all of them, only if no other server is usable.
+        It avoids `barred`, which cannot reserve all of them, only if over 2f candidates remain.
+        Malicious members could otherwise bar every honest one.
         """
         own_index = self._context.runtime.server_index
         if (
@@ -131,10 +132,11 @@ class Placement:
         unreachable = self._context.liveness.unreachable_servers
         region = mode(self._regions[gateway] for gateway in gateways)
         workers = [item for item in self._get_workers(region) if item not in unreachable]
-        if barred:
+        if any(item in barred for item in workers):
             others = [item for item in chain(*self._workers.values()) if item not in unreachable]
             groups = ([item for item in group if item not in barred] for group in (workers, others))
-            workers = next(filter(None, groups), workers)
+            size_limit = 2 * self._context.manifest.fault_limit
+            workers = next((group for group in groups if len(group) > size_limit), others)
         return self._context.runtime.rng.choice(workers or [own_index])
 
     def select_gateway(self) -> int:
