@@ -147,6 +147,20 @@ def test_abandoned_ballot_releases_its_connection(network, create_gateway):
     assert list_sent_types(network) == [[frames.Open], [frames.Hello]]
 
 
+def test_one_refusal_from_before_the_opening_does_not_end_a_cast_after_it():
+    ledger = create_open_ledger(server_count=5)
+    ledger.count_ballots(range(10))
+    network = MockNetwork(ledger)
+    network.clock.now_s = ledger.manifest.opens_at_s - 10
+    early_welcome = create_welcome(ledger, period=frames.Period.BEFORE_OPENING, opening_entry=None)
+    welcome = create_welcome(ledger, receipt=network.counted.receipt)
+
+    def create_connection(_server):
+        return MockGateway(welcome if network.connections else early_welcome, ())
+
+    assert cast_after_reading(network, create_connection, 600)[0].receipt
+
+
 @pytest.mark.parametrize("reading_s", [0, 5])
 def test_cast_during_key_generation_is_not_open(network, create_gateway, reading_s):
     changes = {"period": frames.Period.BEFORE_OPENING, "opening_entry": None}

@@ -220,6 +220,18 @@ def test_refusal_from_before_the_deal_does_not_confirm_a_later_one(ledger):
     assert (device.stage, device.handle_frame(encode(refusal)).result) == (Stage.DEALT, None)
 
 
+@pytest.mark.parametrize("reason", ["not_open", "wrong_code"])
+def test_refusal_from_before_the_cast_does_not_confirm_a_later_one(ledger, reason):
+    """Voting has opened, or the code was granted, since an honest server refused."""
+    device = LocalVoter(ledger, 0).load_device()
+    refusal = encode(frames.Refused(frames.RefusalReason(reason)))
+    device.gateway_name = "honest"
+    assert device.handle_frame(refusal).result is None
+    device.cast(0)
+    device.gateway_name = "malicious"
+    assert device.handle_frame(refusal).result is None
+
+
 def expose_voter(voter, first_index):
     """Abort a cluster of `voter` and nine new voters without a dissolve proof."""
     others = start_voters(voter.ledger, range(first_index, first_index + 9))

@@ -116,8 +116,11 @@ class VoterClient:
             if not self._is_running():
                 self.device.open()
             try:
-                self._result = self._apply_step(self.device.cast(choice)).result
-                if self._link is not None:
+                step = self._apply_step(self.device.cast(choice))
+                self._result = step.result
+                if step.retry_after_s is not None:
+                    await self.close()
+                elif self._link is not None:
                     self._link.interrupt()
                 with suppress(TimeoutError):
                     async with asyncio.timeout(CAST_TIMEOUT_S - self.device.get_cast_duration_s()):

@@ -185,13 +185,14 @@ class Device:
         if state.cast_at_s is None or self.get_cast_duration_s() == CAST_TIMEOUT_S:
             state.cast_at_s = self.wall_clock()
         self.is_casting = True
+        self._agreeing_servers.clear()  # An earlier refusal may no longer hold.
         # Only a Welcome can show whether a voter who began after the closing time is too late.
         is_welcome = self.status is not None and self.status.refusal is None
         if self._get_begin_time_s() < self._closes_at_s or is_welcome:
             self._start_attempt()
-        if self._election_key is None and self.status is not None and self.status.refusal:
-            return self._finish_cast(self.status.refusal.value)
-        return Step(encode(state))
+        # A gateway that has refused without sending the election key may never update its Welcome.
+        is_refused = self._election_key is None and self.status is not None
+        return Step(encode(state), retry_after_s=0.0 if is_refused else None)
 
     def build_open(self) -> bytes:
         """Return the first frame of a connection without a Hello. It has nothing of the choice."""

@@ -205,6 +205,7 @@ export class Device {
     if (!this.election && this.status?.refusal) return this.#finishCast(this.status.refusal);
     this.#choice = choice;
     this.isActive = true;
+    this.#agreeingServers.clear(); // An earlier refusal may no longer hold.
     state.cast_at_s = Date.now() / 1000;
     // Only a Welcome can show whether a voter who began after the closing time is too late.
     if (this.#getBeginTimeS() < this.#closesAtS || this.status?.refusal === null) {

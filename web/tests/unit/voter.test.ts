@@ -217,6 +217,17 @@ test("follows a redirect, and counts one server's refusals once", async () => {
   for (const index of [1, 3]) expect(sockets[index]?.url).toContain("server-2");
 });
 
+test("a refusal from before the cast does not confirm a later one", async () => {
+  await loadClient();
+  const { device } = client;
+  const refusal = getDeviceVector("refusal wrong_code").frame;
+  device.gatewayName = "honest";
+  await device.handleFrame(refusal);
+  await device.cast(0);
+  device.gatewayName = "malicious";
+  expect(await device.handleFrame(refusal)).toEqual({ retryAfterMs: 0 });
+});
+
 test("votes again through another gateway", async () => {
   await loadClient();
   for (let index = 0; index < 2; index++) await waitForResult(client.cast(0, options));
