@@ -70,7 +70,7 @@ A model that had written none of them reviewed these in the same way.
 
 | Test | Change | Finding | Now |
 | --- | --- | --- | --- |
-| The attack seeds | `list_exposed_voters` gained the ledger's marks. | That excused every voter of an invented cluster, including those for whom seed 1481 had enlarged the bursts. | Only a voter's own join excuses it, and bursts have 22 voters again. 400 seeds pass. |
+| The attack seeds | `list_exposed_voters` gained the ledger's marks. | That excused every voter of an invented cluster, including those for whom seed 1481 had enlarged the bursts. | Only a voter's own join excuses it, and bursts have 22 voters again. 600 seeds pass. |
 | The losses at the close | The same | The lobby obeys the marks, so they must excuse a loss. But no check bounded them, so a ledger that marked everyone would have excused everyone. | Each mark needs an undissolved abort that reserved the voter. The planted `expose_counted_voters` is caught. |
 | `test_survivors_of_a_stalled_cluster_join_the_last_one` | All 20 are exposed, not the 11 survivors. | It no longer checked the devices' own counts. | Both |
 | `test_failover.py`, `test_early_connection.py` | `f = 0` | Only the mock's receipt needed that, but it also lowered the refusals that end a cast. | The default `f`. Except in the tests of agreement, the device accepts one receipt, as after a recent deal. |
@@ -98,8 +98,8 @@ A model that had written none of them reviewed these in the same way.
 ### A size for placement
 
 Holders near the leader need 10 servers in a region, so every 100th seed now has 40 servers and `f = 2`. In eight such seeds,
-40 of 42 clusters used that placement. Four of them took 7% of the CPU time of seeds 1300 to 1699. A second level of relays needs 18 servers in a region, and stays with the
-seeds of the ledger alone.
+40 of 42 clusters used that placement. Four of them took 7% of the CPU time of seeds 1300 to 1699. A second level of relays needs 18 servers in a region, so only the
+scripted tests in `tests/consensus` have one.
 
 With `f = 4`, seed 499 passed but took 297 s. Its attackers claimed later terms, and so had the honest leader elected again every 3 to 10 s.
 The backoff for such claims is kept by each leader for each peer, so it grows slowly if there are many of both.
