@@ -500,3 +500,90 @@ By reading, unless a result is given.
 The page's code was read in part and not run. No attack used real processes, more than 12 servers, or more than one malicious server. The
 fuzzer's elections had no recovery, and we did not check that they had previews. Not read: `crypto/`, the audit, the
 officer's commands, TLS and the HTTP API.
+
+## Sixth review
+
+This reviewer, also a model, wrote none of the code. It read the offline audit, the successor and its stages, the evidence holders, the ledger rules,
+the lock transfer, the close, the lobby and the Python client, and parts of the page. It found no fork, wrong count, second total, leaked ballot or crash.
+It reproduced five faults. **The third is not fixed**, and the last two were errors of the threat model.
+
+| | Fault | Claim | Test that failed before |
+| --- | --- | --- | --- |
+| 1 | A refusal from before a cast ends it | No refusal ends a cast that could succeed | `test_one_refusal_from_before_the_opening_does_not_end_a_cast_after_it`, `test_refusal_from_before_the_cast_does_not_confirm_a_later_one` and its twin |
+| 2 | Accomplices bar every honest coordinator | Delays are bounded | `test_accomplices_cannot_steer_each_roster_to_a_malicious_coordinator` |
+| 3 | Accomplices choose the coordinator's region | Delays are bounded | None; the threat model now admits it |
+| 4 | A new cast reports a dropped ballot as counted | No such report after a recovery | None; the claim was corrected |
+| 5 | A recovery that drops the close leaves no result | The result is obtainable | None; the claim was corrected |
+
+The figures are single simulated runs, with one malicious server of five or two of nine.
+
+### 1. Outdated refusals
+
+Before the opening, the device's clock confirms one gateway's `not_open`. A Python client without the election key kept that status, and
+it ended a cast ten minutes after the opening. Both devices also kept an honest server's earlier refusal, which then confirmed `f` lies.
+
+A cast now forgets all earlier agreement, and leaves a gateway that has refused. That also ends the fifth review's suspicion about receipts, for casts.
+Our first fix only ignored the status. An honest refusal then took 45 s on a device with a fast clock.
+
+### 2. Barred coordinators
+
+A lobby avoided every coordinator that any member bars. Accomplices with two absences ride along in each roster, about four at a time, and
+each bars `f` servers. So the malicious coordinator got every roster and dropped it, which raises no score. The script injected their failed
+reservations, and used 60 new accomplices every 50 s, since a penalty expires. 200 voters cast within 400 s:
+
+| Ballots after 200 s | 5 servers | 9 servers |
+| --- | --- | --- |
+| The same accomplices without bars | 60 | Not run |
+| With bars | 0 | 0 |
+| With bars, after the fix | 80 | 80 |
+
+Voting resumed within the next 100 s. A lobby now avoids barred servers only if more than `2f` candidates remain.
+
+### 3. The coordinator's region
+
+**The design assumed that a failing coordinator is suspended.** But the coordinator comes from the region with the most members, and a roster that
+never opens raises no score and records no absence. A gateway submitted 40 tickets a second, from the same 200 accomplices, and its region's
+coordinators dropped the rosters. 100 voters cast within 200 s:
+
+| After 500 s | Saved, with 5 and 9 servers | Exposed | Suspended |
+| --- | --- | --- | --- |
+| Today | 53, 59 | 0 | None |
+| A random coordinator from any region | 74, 78 | 18 | Two honest servers |
+
+The script removed the budget of absences, as a large roll does. With eight servers, the region's honest server was suspended, and the attack then continued.
+By reading, a region with more than about `3f` servers keeps an honest one, whose clusters record the absences.
+
+| Option | Assessment |
+| --- | --- |
+| A random coordinator | It uses up the accomplices, but exposes voters, and adds a distant hop to ordinary casts. |
+| The same, only after a lost roster | Not built. By reading, a rejected `cluster_opened` makes the lobby forget the roster, and so evades it. |
+| A score for a roster that never opens | Not built. It would remove the cause, but only the lobby witnesses it. |
+
+### 4 and 5. Recoveries
+
+- A running client that had dealt or saved its ballot 200 s earlier answered a new cast with `already_voted`, on one gateway's word or none. After
+  290 s it did not. [That is by design](voter-outcomes.md#receipts-that-a-recovery-dropped), but the claim had no exception.
+- All five servers signed the closing root, and were then recovered from backups. After 400 s there was no result. The key directories must forbid a second total.
+- A malicious server submitted a dropped opening and subtotal again. The 12 ballots counted, and no server had their evidence. This breaks no claim.
+
+The threat model now lists these, and the case that the fifth review left.
+
+### Tried without breaking a claim
+
+| Attempt | Result |
+| --- | --- |
+| Two servers forge poll answers to a successor, after an honest coordinator's crash at the deals, confirmations or releases | Of 27 clusters, 11 finished, 7 dissolved and 9 exposed their members; without forgeries all 9 finished. Every member had a receipt once more voters came, and each count was exact. The threat model admitted stalls, and now names this one. |
+| `f` of 9 to 17 servers replay mutated peer messages, while coordinators crash and restart from snapshots | 39 elections with over 6,000 replays each passed the monitors and the final checks, 15 of them with signature previews. One counted 159 of its 160 voters; we did not trace it. |
+| 3,046 single edits of a record's result, checkpoint, manifest, ledger and evidence, some with recomputed hashes | 3,044 were refused. Two lowered the result's `version`, and gave the same certificate. |
+| A successor's attestation raises an exception in a timer | By reading: only message handlers attest. |
+| The page's stored receipt answers a look-up after a recovery | By reading: the page deletes it once it is shown. |
+
+### Suspected, by reading
+
+- A candidate can collect signed `recovered` entries for several indexes. An offer counts those that the ledger rejected, so a later recovery may prefer that log.
+- A gateway can keep an open page on "not open" after the opening, until the voter tries again.
+
+### Not covered
+
+No attack used real processes, a browser or more than 17 servers, and none ran two recoveries. The fuzzer's servers mutate messages, but pursue no
+joint plan, and none was a malicious leader by design. Not read: `crypto/`, the view change, the officer's commands, TLS and the HTTP server.
