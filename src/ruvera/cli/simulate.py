@@ -60,8 +60,9 @@ def run_simulation(
 ) -> None:
     """Replay a trace of voters, inject faults and check the promises.
 
-    The exit status is 1 if a promise was broken, or if a connected honest voter who cast in time
-    is uncounted for any cause but too few voters, exposure or a lost majority.
+    The exit status is 1 if a promise was broken, a server exited by itself, or a connected honest
+    voter who cast in time is uncounted for any cause but too few voters, exposure, a lost majority
+    or a late driver.
     """
     if election_directory is not None:
         if server_count or faults_path or close_s or grace_s or roll_size:
