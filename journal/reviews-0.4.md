@@ -505,13 +505,13 @@ officer's commands, TLS and the HTTP API.
 
 This reviewer, also a model, wrote none of the code. It read the offline audit, the successor and its stages, the evidence holders, the ledger rules,
 the lock transfer, the close, the lobby and the Python client, and parts of the page. It found no fork, wrong count, second total, leaked ballot or crash.
-It reproduced five faults. **The third is not fixed**, and the last two were errors of the threat model.
+It reproduced five faults. The third was fixed afterwards, and the last two were errors of the threat model.
 
 | | Fault | Claim | Test that failed before |
 | --- | --- | --- | --- |
 | 1 | A refusal from before a cast ends it | No refusal ends a cast that could succeed | `test_one_refusal_from_before_the_opening_does_not_end_a_cast_after_it`, `test_refusal_from_before_the_cast_does_not_confirm_a_later_one` and its twin |
 | 2 | Accomplices bar every honest coordinator | Delays are bounded | `test_accomplices_cannot_steer_each_roster_to_a_malicious_coordinator` |
-| 3 | Accomplices choose the coordinator's region | Delays are bounded | None; the threat model now admits it |
+| 3 | Accomplices choose the coordinator's region | Delays are bounded | `test_lobby_avoids_the_coordinator_that_drops_its_rosters` |
 | 4 | A new cast reports a dropped ballot as counted | No such report after a recovery | None; the claim was corrected |
 | 5 | A recovery that drops the close leaves no result | The result is obtainable | None; the claim was corrected |
 
@@ -558,6 +558,11 @@ By reading, a region with more than about `3f` servers keeps an honest one, whos
 | A random coordinator | It uses up the accomplices, but exposes voters, and adds a distant hop to ordinary casts. |
 | The same, only after a lost roster | Not built. By reading, a rejected `cluster_opened` makes the lobby forget the roster, and so evades it. |
 | A score for a roster that never opens | Not built. It would remove the cause, but only the lobby witnesses it. |
+
+**Fixed afterwards.** For one turn of the root, a lobby avoids the last `f` coordinators that lost, cancelled or failed to open one of its
+rosters. The same script then saved 66, 84 and 90 of 100 casts with 5, 8 and 9 servers. The accomplices now reach honest coordinators, which
+record their absences. They stall those clusters first, and so exposed 37, 10 and 10 voters, and had up to four honest servers suspended.
+Most of the exposed ones found too few companions in that traffic of 30 casts a minute.
 
 ### 4 and 5. Recoveries
 

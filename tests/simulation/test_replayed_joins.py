@@ -228,6 +228,26 @@ def test_accomplices_cannot_steer_each_roster_to_a_malicious_coordinator(electio
     assert coordinators.count(MALICIOUS_SERVER) < 100
 
 
+@pytest.mark.parametrize("is_opening_rejected", [False, True])
+def test_lobby_avoids_the_coordinator_that_drops_its_rosters(is_opening_rejected):
+    """Server 3 is alone in its region, so its voters' rosters would all be its own."""
+    with MaliciousElection(0, 5, [3], ()) as election:
+        election.wait_until_open()
+        world, context = election.world, election.world.hosts[3].program.context
+
+        def drop_roster(sender, receiver, message):
+            if receiver != 3 or not isinstance(message, StartCluster):
+                return True
+            if is_opening_rejected:
+                voters = tuple(ticket.voter_index for ticket in message.tickets)
+                entry = ClusterOpened(message.nonce, 3, voters, (3, 3, 3), sender)
+                context.replica.submit(encode_entry(sign_entry(context, entry)))
+            return False
+
+        world.message_filters.append(drop_roster)
+        wait_for_receipts(election, election.add_devices(40, region=3, rtt_ms=70), timeout_s=40)
+
+
 def test_refreshed_tickets_of_two_gateways_are_selected_at_random(election):
     pool, own_ticket, replayed = (
         get_root_pool(election),

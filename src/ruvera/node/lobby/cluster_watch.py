@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from heapq import nlargest
 from math import inf
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from ruvera.node.timing import (
     PEER_TIMEOUT_S,
     PROBE_DELAY_S,
     QUIET_PERIOD_S,
+    ROOT_TURN_S,
     ROSTER_TIMEOUT_S,
     ROUND_TIMEOUT_S,
 )
@@ -63,6 +65,7 @@ class ClusterWatch:
         # The clusters that were aborted in the grace with a report.
         self.reported_abort_count = 0
         self.last_lost_roster_s = -inf
+        self._loss_times_s: dict[int, float] = {}  # by coordinator
         context.machine.subscribe(self._handle_entry)
 
     def find_seat(self, voter_index: int) -> Seat | None:
@@ -84,8 +87,23 @@ class ClusterWatch:
             if (seat.coordinator, seat.nonce) == (coordinator, nonce)
         ]
         if seats:
-            self.last_lost_roster_s = self._context.runtime.get_monotonic_s()
+            self._record_lost_roster(coordinator, self._context.runtime.get_monotonic_s())
         return seats
+
+    def list_failing_coordinators(self) -> list[int]:
+        """Return the last f other servers that have recently not opened a roster of this lobby.
+
+        The ledger has no trace of such a roster, so it would suspend none of them.
+        """
+        oldest_s = self._context.runtime.get_monotonic_s() - ROOT_TURN_S
+        times_s = self._loss_times_s
+        times_s.pop(self._context.runtime.server_index, None)
+        servers = nlargest(self._context.manifest.fault_limit, times_s, key=times_s.__getitem__)
+        return [server for server in servers if times_s[server] > oldest_s]
+
+    def _record_lost_roster(self, coordinator: int, now_s: float) -> None:
+        self.last_lost_roster_s = now_s
+        self._loss_times_s[coordinator] = now_s
 
     def is_cluster_open(self, now_s: float) -> bool:
         """Return whether a cluster is open, or has ended too recently for a member to return."""
@@ -119,7 +137,7 @@ class ClusterWatch:
         for voter_index, seat in list(self._seats.items()):
             if now_s - seat.seated_s >= ROSTER_TIMEOUT_S or not self.find_seat(voter_index):
                 del self._seats[voter_index]
-                self.last_lost_roster_s = now_s
+                self._record_lost_roster(seat.coordinator, now_s)
                 self._on_failure()
             elif now_s - seat.seated_s >= PROBE_DELAY_S:
                 self._context.liveness.probe_server(seat.coordinator)
@@ -127,7 +145,9 @@ class ClusterWatch:
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterOpened):
             for voter_index in entry.voter_indexes if self._seats else ():
-                self._seats.pop(voter_index, None)
+                seat = self._seats.pop(voter_index, None)
+                if seat and seat.coordinator == entry.coordinator and not verdict.is_accepted:
+                    self._loss_times_s[seat.coordinator] = self._context.runtime.get_monotonic_s()
             voter_count = len(entry.voter_indexes) - len(verdict.unreserved_voters)
             if verdict.is_accepted and voter_count:
                 now_s = self._context.runtime.get_monotonic_s()

@@ -36,6 +36,7 @@ class RosterSender:
         barred = self._context.state.failed_reservations.find_barred_coordinators(
             ticket.voter_index for ticket in tickets
         )
+        barred.update(self._clusters.list_failing_coordinators())
         gateways = [ticket.gateway for ticket in tickets]
         coordinator = self._placement.select_coordinator(gateways, barred)
         nonce = self._runtime.rng.randbytes(32)
