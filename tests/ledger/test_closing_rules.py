@@ -92,7 +92,8 @@ def test_only_the_downtime_of_a_majority_pauses_the_grace(ledger):
     ledger.report_downtime(2, 1050, 1150.5)
     assert ledger.state.outages == [(1100, 1150.5)]
     assert get_rejection(ledger, GRACE_ENDED) == Rejection.WRONG_TIME
-    assert get_rejection(ledger, GraceEnded(1_350_500)) is None
+    assert get_rejection(ledger, GraceEnded(1_350_500)) == Rejection.WRONG_TIME
+    assert get_rejection(ledger, GraceEnded(1_351_000)) is None
     assert ledger.report_downtime(3, 1000, 2000).rejection == Rejection.WRONG_PHASE
 
 

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from copy import copy
 from enum import Enum
+from math import ceil
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -198,7 +199,12 @@ class ElectionState:
     def compute_grace_end_s(self, unreported_outages: Iterable[Outage] = ()) -> float:
         """Return the Unix time at which the grace ends, unless it is paused or extended again."""
         outages = [*self.outages, *unreported_outages]
-        return compute_grace_end_s(self.closes_at_s, self.manifest.grace_s, outages)
+        end_s = compute_grace_end_s(self.closes_at_s, self.manifest.grace_s, outages)
+        if self.manifest.version < ENTRY_VERSION:
+            return end_s
+        # Each change voids the statements on the end, so it must be worth more than a new attempt.
+        unpaused_end_s = self.closes_at_s + self.manifest.grace_s
+        return unpaused_end_s + ceil(round(end_s - unpaused_end_s, 3))
 
     def compute_closing_root(self) -> bytes:
         """Return a digest of every value that the result depends on."""

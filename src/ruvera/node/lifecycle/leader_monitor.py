@@ -13,6 +13,10 @@ from ruvera.runtime import call_periodically
 INTERVAL_S = timing.ROUND_TIMEOUT_S / 3
 # One stalled cluster with an honest coordinator spans fewer intervals.
 MAX_FAILED_INTERVAL_COUNT = round(timing.ROUND_TIMEOUT_S / INTERVAL_S) + 2
+# Shorter pauses in every interval lengthen the grace by at most half.
+MIN_PAUSE_S = INTERVAL_S / 3
+# A leader's first pause is usually the outage that preceded its election.
+MAX_PAUSE_COUNT = 2
 
 
 class LeaderMonitor:
@@ -32,6 +36,8 @@ class LeaderMonitor:
         self._preempted_coordinators = defaultdict[int | None, set[int]](set)
         self._subtotal_count = self._abort_count = 0
         self._failed_interval_counts: Counter[int | None] = Counter()
+        self._grace_duration_s: float = context.manifest.grace_s
+        self._pause_counts: Counter[int | None] = Counter()  # by leader
         context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
 
     def start(self) -> None:
@@ -56,7 +62,7 @@ class LeaderMonitor:
         interval_index = int(self._clock.get_time_s() // INTERVAL_S)
         if interval_index != self._interval_index:
             self._interval_index = interval_index
-            for reason in (self._check_closing(), self._check_clusters()):
+            for reason in (self._check_closing(), self._check_pauses(), self._check_clusters()):
                 if reason is not None and replica.is_ready:
                     replica.suspect_leader(reason)
 
@@ -73,6 +79,17 @@ class LeaderMonitor:
         step = (self._context.replica.term, state.grace_started_index, state.grace_ended_index)
         was_due, self._due_step = step == self._due_step, step if is_due else None
         return f"closing made no progress for {INTERVAL_S:g} s" if is_due and was_due else None
+
+    def _check_pauses(self) -> str | None:
+        """Detect a leader that pauses the grace with fewer outage reports than would depose it."""
+        state, leader = self._context.state, self._context.replica.leader_index
+        previous_duration_s = self._grace_duration_s
+        self._grace_duration_s = state.compute_grace_end_s() - state.closes_at_s
+        if self._grace_duration_s - previous_duration_s < MIN_PAUSE_S:
+            return None
+        self._pause_counts[leader] += 1
+        count = self._pause_counts[leader]
+        return f"outages paused the grace {count} times" if count >= MAX_PAUSE_COUNT else None
 
     def _check_clusters(self) -> str | None:
         """Detect a leader that invents clusters, seizes them, or replaces no coordinator."""

@@ -1,0 +1,66 @@
+"""A malicious server cannot keep the grace open with downtime reports."""
+
+from ruvera.election import entries
+from ruvera.node.lifecycle.leader_monitor import INTERVAL_S, MAX_PAUSE_COUNT
+from ruvera.node.submission import sign_entry
+from ruvera.runtime import call_periodically
+from tests.simulation.test_malicious_servers import FIRST_LEADER, GRACE_S
+from tests.simulation.test_outage_monitor import falsify_rounds
+from tests.simulation.test_scripted_attacks import ScriptedElection
+
+SERVER_COUNT = 8
+# With the leader they are a majority, but their outage reports are too few to depose it.
+OMITTED_SERVERS = range(4, 8)
+
+
+def start_grace(election, is_omitting):
+    """Omit OMITTED_SERVERS from their own live lists while `is_omitting(elapsed_s)` is true."""
+    election.wait_until_open()
+    election.schedule_close(1)
+    world = election.world
+    world.run_for(5)
+    start_s = world.now_s
+
+    def list_live_servers(receiver):
+        is_omitted = receiver in OMITTED_SERVERS and is_omitting(world.now_s - start_s)
+        return [index for index in range(SERVER_COUNT) if index != receiver or not is_omitted]
+
+    falsify_rounds(election, list_live_servers)
+
+
+def report_downtime(election, started_at_s, compute_duration_ms):
+    """Submit the malicious server's next report, whose duration depends on its sequence."""
+    context, started_at_ms = election.context, entries.convert_to_ms(started_at_s)
+    sequence = context.state.outage_log.get_report_count(FIRST_LEADER)
+    ended_at_ms = started_at_ms + compute_duration_ms(sequence)
+    report = entries.DowntimeReported(FIRST_LEADER, sequence, started_at_ms, ended_at_ms)
+    context.replica.submit(entries.encode_entry(sign_entry(context, report)))
+
+
+def wait_until_grace_ends(election, timeout_s):
+    election.wait_until(lambda: election.get_state().grace_ended_index, timeout_s, "grace end")
+
+
+def test_follower_cannot_delay_the_end_with_reports_of_one_more_millisecond():
+    with ScriptedElection(SERVER_COUNT) as election:
+        start_grace(election, lambda elapsed_s: elapsed_s < 10)
+        host, replica = election.world.hosts[FIRST_LEADER], election.context.replica
+        start_s = host.get_wall_time_s() + 2
+        election.world.run_for(12)
+        replica._view_change.handle_tick = lambda: None
+        replica._step_down()
+        call_periodically(
+            host.runtime, 0.02, lambda: report_downtime(election, start_s, lambda item: item + 1)
+        )
+        wait_until_grace_ends(election, GRACE_S)
+        state = election.get_state()
+        assert state.outages and host.get_wall_time_s() - state.grace_ended_at_s < 2
+
+
+def test_leader_that_keeps_pausing_the_grace_is_deposed():
+    with ScriptedElection(SERVER_COUNT) as election:
+        start_grace(election, lambda elapsed_s: elapsed_s % 12 < 11)
+        start_s = election.world.hosts[FIRST_LEADER].get_wall_time_s()
+        report_downtime(election, start_s, lambda _: 3_600_000)
+        wait_until_grace_ends(election, GRACE_S + (MAX_PAUSE_COUNT + 2) * INTERVAL_S)
+        assert election.get_state().outages and election.find_leader() != FIRST_LEADER
