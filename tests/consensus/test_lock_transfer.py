@@ -108,6 +108,28 @@ def test_server_grants_no_vote_until_it_has_fetched_the_offered_lock():
     assert cluster.get_context(voter).base.rank == cluster.get_context(HOLDER).base.rank
 
 
+@use_small_limits()
+def test_leader_that_replaces_fetched_entries_uses_up_no_transfer_of_their_source():
+    cluster, voter, truncated_sizes = lose_disks(payload_count=100), EMPTY[0], []
+    drop_messages(cluster, PreVoteRequest)
+
+    def truncate_log(_sender, receiver, message):
+        """Have the effect of a round that conflicts with the uncommitted slices."""
+        log = cluster.get_context(voter).log
+        is_slice = receiver == voter and isinstance(message, FetchReply)
+        is_due = len(truncated_sizes) < MAX_TRANSFERS_PER_PEER and log.size > log.committed_size
+        if is_slice and is_due:
+            truncated_sizes.append(log.size)
+            log.truncate(log.committed_size)
+        return True
+
+    cluster.recover_servers([voter])
+    cluster.world.message_filters.append(truncate_log)
+    cluster.world.run_for(MAX_TRANSFER_DELAY_S)
+    assert len(truncated_sizes) == MAX_TRANSFERS_PER_PEER
+    assert cluster.get_context(voter).base.rank == cluster.get_context(HOLDER).base.rank
+
+
 def shorten_slice(log, reply):
     first_index, end_index = reply.request.first_index, reply.request.end_index
     proof = log.tree.prove_slice(first_index, first_index + 1, end_index)

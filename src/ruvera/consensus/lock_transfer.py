@@ -45,11 +45,15 @@ MAX_TRANSFERS_PER_PEER = 4
 
 
 class _Transfer(NamedTuple):
-    """The outstanding request for the entries under `target`, whose certificate is verified."""
+    """The outstanding request for the entries under `target`, whose certificate is verified.
+
+    `prefix_root` is that of this server's entries before the requested ones.
+    """
 
     source: int
     target: Lock
     request: FetchRequest
+    prefix_root: bytes
 
 
 class LockTransfer:
@@ -120,8 +124,13 @@ class LockTransfer:
         if transfer is None or (sender, reply.request) != (transfer.source, transfer.request):
             return
         if context.has_leader or log.is_backlogged or not context.safety.has_recovery_consent:
+            # A malicious leader can cause this, so it must not count against the source.
+            self._request_count = 0
             return
         self._transfer, target, first_index = None, transfer.target, reply.request.first_index
+        if not log.has_prefix(first_index, transfer.prefix_root):  # A leader has replaced it.
+            self._request_slice(sender, target, min(log.committed_size, target.size - 1))
+            return
         end_index = first_index + len(reply.records)
         if end_index != target.size and not is_full_slice(reply.records):
             raise VerificationError(f"its slice ends at {end_index}, expected {target.size}")
@@ -182,7 +191,8 @@ class LockTransfer:
     def _request_slice(self, source: int, target: Lock, first_index: int) -> None:
         context = self._context
         request = FetchRequest(first_index, target.size, target.root, context.log.committed_size)
-        self._transfer, self._request_count = _Transfer(source, target, request), 1
+        self._transfer = _Transfer(source, target, request, context.log.get_root(first_index))
+        self._request_count = 1
         context.runtime.send(source, request)
 
 

@@ -21,7 +21,7 @@ from ruvera.election.checkpoint import (
     QuorumKind,
     hash_ledger_leaf,
 )
-from ruvera.election.entries import Recovered, try_decode_entry
+from ruvera.election.entries import Recovered, get_entry_version, try_decode_entry
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InvariantError
 
@@ -146,6 +146,9 @@ class Log:
         """
         index, is_recovery = view.base.size, view.kind is QuorumKind.RECOVERY
         if size < index + 1 + is_recovery or self.get_last_term(index + 1) != view.term:
+            return False
+        # The state machine rejects an older version, and would not learn the term.
+        if get_entry_version(self.read_records(index, index + 1)[0].payload) == 1:
             return False
         return not is_recovery or self._is_recovered(view)
 

@@ -1,0 +1,95 @@
+"""A malicious leader can neither drop held receipts in a recovery, nor record a second one."""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from ruvera.consensus import messages
+from ruvera.consensus.authentication import sign_append
+from ruvera.consensus.quorum import COLD_START_DELAY_S
+from ruvera.election import entries
+from ruvera.election.checkpoint import QuorumKind
+from ruvera.serialization import encode
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.operators import Operators
+from tests.simulation.test_malicious_servers import FIRST_LEADER
+from tests.simulation.test_scripted_attacks import ScriptedElection
+from tests.support.malicious_archive import CertifiedBranch
+
+
+def test_former_leader_cannot_use_up_the_lock_transfers_of_an_honest_server():
+    with ScriptedElection() as election:
+        operators, world = Operators(election), election.world
+        election.wait_until_open()
+        world.run_for(1)
+        snapshots = {host: host.disk.create_snapshot() for host in election.list_honest_hosts()[1:]}
+        holder = election.list_honest_hosts()[0].index
+        election.leader.archive_lock()
+        base, devices = election.branches[-1], election.add_devices(24, region=3)
+        wait_for_receipts(election, devices)
+        view, runtime = election.leader.take_over().view, world.hosts[FIRST_LEADER].runtime
+        heartbeat = messages.Append(view.term, 0, 0, view.base.root, (), 0, 0, (), (), view)
+        status = replace(election.context.replica._view_change._policy.build_status(), lock_term=0)
+
+        def deliver_heartbeat(receiver):
+            append = replace(heartbeat, sent_at_s=world.now_s)
+            append = sign_append(election.manifest, election.context.identity.signing_key, append)
+            handle_message = world.hosts[receiver].runtime.handle_message
+            handle_message(FIRST_LEADER, append.__struct_config__.tag, encode(append))
+
+        def interrupt_transfer(sender, receiver, message):
+            """Lead from just after each poll, which is periodic, until its replies have arrived."""
+            if isinstance(message, messages.LockRequest) and receiver == FIRST_LEADER:
+                world.schedule(0, deliver_heartbeat, sender)
+                world.schedule(0.05, runtime.send, sender, messages.PreVoteRequest(0, status))
+            return True
+
+        world.message_filters.append(interrupt_transfer)
+        for host, snapshot in snapshots.items():
+            host.restore_disk(snapshot)
+        operators.recover_ledger()
+        world.run_for(COLD_START_DELAY_S)
+        transfers = [host.program.context.replica._view_change.lock_transfer for host in snapshots]
+        with suppress(TimeoutError):
+            world.run_until(lambda: not any(item.is_pending for item in transfers), 60, 0.01)
+        # The other three are no quorum while `holder` follows the former leader.
+        world.message_filters[-1] = lambda sender, *rest: (
+            sender != holder or interrupt_transfer(sender, *rest)
+        )
+        world.run_for(COLD_START_DELAY_S + 0.5)
+        world.message_filters.pop()
+        proposer = election.run_steps(election.leader.start_term(base, QuorumKind.RECOVERY))
+        if election.run_round(proposer):
+            election.run_round(proposer)
+        election.crash_server(FIRST_LEADER)
+        election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
+        assert election.get_state().ballot_count == len(devices)
+
+
+def test_leader_cannot_record_a_second_recovery_behind_a_rejected_term_started():
+    with ScriptedElection() as election:
+        operators, leader = Operators(election), election.leader
+        election.wait_until_open()
+        election.world.run_for(1)
+        leader.take_over()
+        base = election.branches[-1]
+        election.consent_to_recovery(operators)
+        # The voters sign a Recovered entry for whichever index the candidate states.
+        padded = base.branch.copy_prefix(base.lock.size)
+        padded.append_payloads(election.manifest, [b"padding"] * 20)
+        certificate = replace(base.certificate, next_size=padded.size)
+        unused = election.run_steps(
+            leader.start_term(CertifiedBranch(certificate, padded), QuorumKind.RECOVERY)
+        )
+        proposer = election.run_steps(leader.start_term(base, QuorumKind.RECOVERY))
+        _, *payloads = [payload for payload, _ in proposer.branch.pairs[base.lock.size :]]
+        started = entries.encode_entry(entries.TermStarted(proposer.view.term, FIRST_LEADER), 1)
+        payloads = [started, *payloads, *[b"padding"] * (20 - len(payloads))]
+        proposer.branch = base.branch.copy_prefix(base.lock.size)
+        election.run_round(proposer, [*payloads, unused.branch.pairs[padded.size + 1][0]])
+        election.run_round(proposer)
+        election.run_steps(leader.send_round(proposer, election.peers))
+        election.world.run_for(1)
+        election.crash_server(FIRST_LEADER)
+        election.wait_until_open(60)
+        assert len(election.get_state().recoveries) <= 1
