@@ -22,11 +22,13 @@ def test_former_leader_cannot_use_up_the_lock_transfers_of_an_honest_server():
         operators, world = Operators(election), election.world
         election.wait_until_open()
         world.run_for(1)
-        snapshots = {host: host.disk.create_snapshot() for host in election.list_honest_hosts()[1:]}
-        holder = election.list_honest_hosts()[0].index
+        holder = 2  # The only honest server of its region.
+        hosts = [host for host in election.list_honest_hosts() if host.index != holder]
+        snapshots = {host: host.disk.create_snapshot() for host in hosts}
         election.leader.archive_lock()
         base, devices = election.branches[-1], election.add_devices(24, region=3)
         wait_for_receipts(election, devices)
+        world.run_for(5)
         view, runtime = election.leader.take_over().view, world.hosts[FIRST_LEADER].runtime
         heartbeat = messages.Append(view.term, 0, 0, view.base.root, (), 0, 0, (), (), view)
         status = replace(election.context.replica._view_change._policy.build_status(), lock_term=0)
@@ -40,8 +42,8 @@ def test_former_leader_cannot_use_up_the_lock_transfers_of_an_honest_server():
         def interrupt_transfer(sender, receiver, message):
             """Lead from just after each poll, which is periodic, until its replies have arrived."""
             if isinstance(message, messages.LockRequest) and receiver == FIRST_LEADER:
-                world.schedule(0, deliver_heartbeat, sender)
-                world.schedule(0.05, runtime.send, sender, messages.PreVoteRequest(0, status))
+                world.schedule(0.01, deliver_heartbeat, sender)
+                world.schedule(0.1, runtime.send, sender, messages.PreVoteRequest(0, status))
             return True
 
         world.message_filters.append(interrupt_transfer)
@@ -59,8 +61,11 @@ def test_former_leader_cannot_use_up_the_lock_transfers_of_an_honest_server():
         world.run_for(COLD_START_DELAY_S + 0.5)
         world.message_filters.pop()
         proposer = election.run_steps(election.leader.start_term(base, QuorumKind.RECOVERY))
-        if election.run_round(proposer):
-            election.run_round(proposer)
+        if election.run_round(proposer) and election.run_round(proposer):
+            election.run_steps(election.leader.send_round(proposer, election.peers))
+            world.run_for(1)
+        states = [node.context.state for node in election.list_honest_nodes()]
+        assert all(state.ballot_count == len(devices) for state in states if state.recoveries)
         election.crash_server(FIRST_LEADER)
         election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
         assert election.get_state().ballot_count == len(devices)
