@@ -98,3 +98,35 @@ def test_leader_cannot_record_a_second_recovery_behind_a_rejected_term_started()
         election.crash_server(FIRST_LEADER)
         election.wait_until_open(60)
         assert len(election.get_state().recoveries) <= 1
+
+
+def test_former_leader_cannot_hide_a_lock_by_replacing_its_entries():
+    with ScriptedElection() as election:
+        operators, world, leader = Operators(election), election.world, election.leader
+        election.wait_until_open()
+        world.run_for(1)
+        holder, *hosts = election.list_honest_hosts()
+        snapshots = {host: host.disk.create_snapshot() for host in hosts}
+        devices = election.add_devices(24, region=3)
+        wait_for_receipts(election, devices)
+        view = leader.take_over().view
+        for host, snapshot in snapshots.items():
+            host.restore_disk(snapshot)
+        operators.recover_ledger()
+        world.run_for(0.3)
+        # The restart has lost the last commit, so the subtotal is only locked.
+        log = holder.program.context.replica._context.log
+        size, root = log.committed_size, log.get_root(log.committed_size)
+        append = messages.Append(view.term, 0, size, root, (b"other",), 0, 0, (), (), view)
+        leader._send_append(append, [holder.index])
+        world.run_for(0.1)
+        assert not log.has_prefix(log.lock.size, log.lock.root)
+        world.message_filters.append(lambda _, __, item: type(item) is not messages.PreVoteRequest)
+        world.run_for(COLD_START_DELAY_S + 1)
+        base = next(item for item in reversed(election.branches) if item.lock.size <= size)
+        proposer = election.run_steps(leader.start_term(base, QuorumKind.RECOVERY))
+        assert not election.run_round(proposer)
+        world.message_filters.pop()
+        election.crash_server(FIRST_LEADER)
+        election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
+        assert election.get_state().ballot_count == len(devices)

@@ -76,15 +76,19 @@ class CatchUp:
     def handle_fetch_request(self, sender: int, request: FetchRequest) -> None:
         """Reply with the requested entries if this log has the requested root."""
         context, log, first_index = self._context, self._context.log, request.first_index
-        if first_index > request.end_index or not log.has_prefix(
+        if first_index > request.end_index or not log.is_stored(
             request.end_index, request.end_root
         ):
             context.runtime.send(sender, FetchReply(request))
             return
         max_end_index = min(request.end_index, first_index + MAX_FETCH_ENTRIES)
-        records = tuple(_limit_bytes(log.read_records(first_index, max_end_index)))
+        if log.has_prefix(request.end_index, request.end_root):
+            all_records, tree = log.read_records(first_index, max_end_index), log.tree
+        else:  # A malicious leader could otherwise hide a lock from a recovery.
+            all_records, tree = log.read_locked_slice(first_index, max_end_index)
+        records = tuple(_limit_bytes(all_records))
         end_index = first_index + len(records)
-        proof = log.tree.prove_slice(first_index, end_index, request.end_index)
+        proof = tree.prove_slice(first_index, end_index, request.end_index)
         verdict_proof, verified = None, log.checkpoint
         if len(records) >= MIN_PROVED_VERDICTS and verified and verified.size >= end_index:
             verdict_proof = VerdictProof(

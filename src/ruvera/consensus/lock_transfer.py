@@ -105,10 +105,10 @@ class LockTransfer:
         """Offer this server's lock, or else its checkpoint, if `sender` lacks it."""
         context, log = self._context, self._context.log
         for certificate in filter(None, [log.lock.certificate, log.checkpoint]):
-            has_prepared = log.has_prefix(certificate.next_size, certificate.next_root)
+            has_prepared = log.is_stored(certificate.next_size, certificate.next_root)
             offer = LockOffer(certificate, has_prepared)
             target = _select_target(offer, request)
-            if target is not None and log.has_prefix(target.size, target.root):
+            if target is not None and log.is_stored(target.size, target.root):
                 recoveries = self._prove_recoveries(certificate.size)
                 context.runtime.send(sender, replace(offer, recoveries=recoveries))
                 return

@@ -4,6 +4,7 @@ from array import array
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable, Sequence
+from copy import deepcopy
 from functools import partial
 from itertools import islice
 from typing import Protocol
@@ -122,6 +123,22 @@ class Log:
             known_count = self.count_known_records(lock.size - len(records), records)
             self.truncate(lock.size - len(records) + known_count)
             self.append_records(records[known_count:])
+
+    def is_stored(self, size: int, root: bytes) -> bool:
+        """Return whether this log has that prefix, or keeps it as its replaced `lock`."""
+        return self.has_prefix(size, root) or (size, root) == (self.lock.size, self.lock.root)
+
+    def read_locked_slice(
+        self, first_index: int, end_index: int
+    ) -> tuple[list[LogRecord], LogTree]:
+        """Return those records of `lock`, and its tree, although this log has replaced some."""
+        replaced = self._stored_lock.replaced_records
+        shared_size, tree = self.lock.size - len(replaced), deepcopy(self.tree)
+        tree.truncate(shared_size)
+        tree.extend([hash_ledger_leaf(record.payload, record.verdict) for record in replaced])
+        records = self.read_records(first_index, min(end_index, shared_size))
+        records += replaced[max(first_index - shared_size, 0) : max(end_index - shared_size, 0)]
+        return records, tree
 
     def contradicts_lock(self, lock: Lock, size: int, root: bytes) -> bool:
         """Return whether this log has that prefix, and the stored `lock` differs within it."""
