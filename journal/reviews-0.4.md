@@ -592,3 +592,83 @@ The threat model now lists these, and the case that the fifth review left.
 
 No attack used real processes, a browser or more than 17 servers, and none ran two recoveries. The fuzzer's servers mutate messages, but pursue no
 joint plan, and none was a malicious leader by design. Not read: `crypto/`, the view change, the officer's commands, TLS and the HTTP server.
+
+## Seventh review
+
+This reviewer, also a model, wrote none of the code. It read consensus with the view change and the lock transfer, the ledger rules, the close and the
+Python device. It found no fork, wrong count, second total, leaked ballot or crash. It reproduced five faults, each with one malicious server.
+
+| | Fault | Claim | Test that failed before |
+| --- | --- | --- | --- |
+| 1 | A follower keeps the grace open | The deadline | `test_follower_cannot_delay_the_end_with_reports_of_one_more_millisecond` |
+| 2 | A leader pauses the grace while voting continues | It delays the end only until it is deposed | `test_leader_that_keeps_pausing_the_grace_is_deposed` |
+| 3 | A former leader uses up an honest server's lock transfers | A recovery keeps what a running honest server holds | `test_former_leader_cannot_use_up_the_lock_transfers_of_an_honest_server`, `test_leader_that_replaces_fetched_entries_uses_up_no_transfer_of_their_source` |
+| 4 | A former leader hides an honest server's lock | The same | `test_former_leader_cannot_hide_a_lock_by_replacing_its_entries` |
+| 5 | A leader records a recovery that never happened | The record shows the recoveries | `test_leader_cannot_record_a_second_recovery_behind_a_rejected_term_started` |
+
+### 1 and 2. Downtime reports
+
+**The design assumed that a majority's reports show a ledger that was down.** But a leader of eight servers can omit four honest ones from their
+own live lists. Their outage reports are one too few to depose it, and with its own report they are a majority. These are single runs with a
+grace of 30 s. We stopped 244 s after the closing time, and 24 voters with slow clocks began after 120 s:
+
+| The malicious server | The ledger's end of the grace | `grace_ended` | Late ballots counted |
+| --- | --- | --- | --- |
+| Omits them for 10 s, and reports nothing | 30 s | After 31 s | None cast |
+| Omits them throughout, and reports nothing | 30 s | After 64 s, under a new leader | None cast |
+| Omits them for 10 s, and as a follower reports 1 ms more in each entry | 30.8 s | None | 15 |
+| Omits them for 11 s in every 12 s, and reports all of that time | 253 s | None | 24 |
+
+Each millisecond changed the end, and so voided the statements on it. Honest leaders were deposed for that. By reading, any real downtime of
+`majority - f` servers serves as well. A version 3 manifest now rounds the pause up to whole seconds, which is longer than a new attempt takes.
+
+The second attack lasts for the hour that pauses may take. Servers now depose a leader under which the pause has twice grown by 5 s within one interval of
+the leader monitor. A higher threshold for an outage was not built: with 200 servers it would exceed `Q`, so a bare quorum could record none.
+
+**Not fixed.** Each malicious leader still gets two pauses, and smaller ones can lengthen the grace by half. A follower that spreads a long real
+downtime over several intervals can have honest leaders deposed. Both are by reading.
+
+### 3 and 4. The lock transfer
+
+**The transfer assumed that no leader acts before the recovery.** But the last leader's view stays valid, also for restored servers.
+In both attacks three of five servers had backups, one honest server had 24 receipted ballots, and the malicious recovery dropped them.
+
+- A server ignores fetched slices while it has a leader. The former leader sent a heartbeat just after each poll, and stepped down before the next. After four
+  timeouts each server gave up the honest source. An ignored reply now restarts the timeout, and a transfer whose entries a leader has replaced starts again.
+- A restart can lose the last commit, so that a receipted subtotal is only locked. One conflicting round replaced it in the log, and the server offered no lock.
+  It now serves the lock from the copy that it keeps of replaced entries.
+
+Refusing that conflicting round would not suffice: a follower cannot tell whether a later view's base contains its lock.
+
+### 5. False recovery
+
+The third review rejected `recovered` once a later term has started. But the leader began the real recovery with a version 1 `term_started`, which the state
+machine rejects. The consents from its earlier candidacy then stayed valid. A server now signs no view that begins with such an entry.
+
+### Each claim
+
+In the *joint runs*, 1 to 3 of 5 to 13 servers shared their keys, led, withheld and spliced branches, reused records, lied to devices and withheld their statements.
+Disks were lost twice in a row. All 46 runs passed the monitors and the final checks; 18 recorded a recovery, 11 of those several, and in the others cold starts sufficed.
+
+| Claim | Tried | Result |
+| --- | --- | --- |
+| P1; a receipt is final | Joint runs. By reading: two views in one term, a base from the view's own term, and a lock that is truncated repeatedly. | Held, short of a recovery |
+| P2; who can read a ballot | The privacy monitor in the joint runs, and no attack of our own | Held |
+| P3, P6, P7; the count is exact | Joint runs. By reading: a verdict that depends on endorsements, and entries of older versions. | Held |
+| P4; no wrong outcome | Joint runs with lying gateways. By reading: the Python device's agreement, and the read barrier. | Held |
+| P5; one total, after the close | Joint runs with forged transitions. By reading: statements reused across an extension or a recovery. | Held |
+| P8 | Joint runs. By reading: a replayed `rejoined`, and a candidate whose base is below its commit. | Held |
+| The result is obtainable | Joint runs. By reading: an abort too large to submit, and abort requests that displace the closing statements. | Held |
+| Recoveries | Scripts 3 to 5, and joint runs | Broken, and fixed |
+| The deadline | Scripts 1 and 2 | Broken, and fixed |
+
+### Suspected
+
+- If a recovery's first round is locked on a base that contradicts a needed server's commit, and its leader then crashes, the recovery may never finish.
+  We saw that once for 60 s, before the fix of fault 3.
+- By reading, a former leader and a malicious source can together delay a recovery, since an ignored reply now restarts the timeout.
+
+### Not covered
+
+No attack used real processes, a browser or more than 13 servers. The exposure figures were not recomputed. The sixth review's lobby fixes were only read, and its
+suspicion about rejected `recovered` entries in an offer was not scripted. Not read: `crypto/`, the coordinator's rounds, the page, the audit, the officer's commands, TLS and the HTTP server.
