@@ -135,3 +135,12 @@ are in `tests/simulation/test_scripted_attacks.py`, except one in `test_outcomes
 
 The last test would have passed on 0.3.0: its round did not commit there either. The attack needs the leader's own
 `term_started` after the forgery, and the test now has that case too.
+
+## 10,000 seeds on the last code
+
+Seeds 0 to 9,999 ran at f37f356. **Two failed, both in liveness.** None showed a wrong count, a second total or a dropped receipt.
+
+| Seed | Report | Cause, from its trace |
+| --- | --- | --- |
+| 5892 | An honest run's voter got `no_receipt` | Repeated losses of disks exposed the members of four clusters, and 22 companions arrived every 40 s. The voter's round trip for a presence proof made it miss the roster that replaced a dissolved one. Exposed voters are seated in the order of their tickets, so each change of gateway probably put it last. |
+| 8533 | No receipt for every unexposed voter within 900 s | Not traced. A malicious coordinator kept reserving the same 20 voters. |

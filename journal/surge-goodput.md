@@ -65,3 +65,21 @@ At first the backlog returned to 4,096 whenever the accept queue was empty, and 
 waiting devices then flooded in within one iteration: 226,000 connections were reset as stale in a run of
 12,000 casts. The backlog now follows the rate, which at most doubles each second. That left 2,800 in the first
 minute, against about 50,000.
+
+## A reserve that starved the gateways
+
+A later measurement at five times capacity gave only 56 to 73% of the goodput, and then 1 to 2 receipts a second for over a minute.
+The reserve for the close had grown from 200 companions to [1,000](ticket-claims.md#companions). In an overload every cluster is slow
+enough to count as stalled, so the root kept all 1,000, while four gateways admitted as few as 240 voters.
+
+Each row is one run of the same trace, on a shared machine, stopped before its count.
+
+| Variant | Devices finished after 56 s |
+| --- | --- |
+| 1,000 companions | Under 1,180 |
+| The same without claims | 455 |
+| 200 companions | 1,317 |
+| 12 companions | 1,863 |
+| **10 for each live server while the root's gateway is overloaded**, three runs | 1,871, 2,056, 2,400 |
+
+With 200 servers that limit is above 1,000, so it changes nothing there. **No test had combined an overload with the last minute**; one now does.

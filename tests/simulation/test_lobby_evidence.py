@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ruvera.election.entries import ClusterOpened
 from ruvera.ledger.state import ElectionState
 from ruvera.node.evidence.messages import StoreEvidence
+from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.tickets import TicketPool
@@ -100,6 +101,15 @@ def test_new_root_takes_over_the_hold(election):
     assert get_root(election) != first_root
     election.add_devices(3, rtt_ms=70)
     wait_for_receipts(election, election.devices)
+
+
+def test_last_reserve_leaves_room_for_rosters_in_overloaded_gateways(election, monkeypatch):
+    """Every cluster is slow in an overload, and so counts as stalled."""
+    monkeypatch.setattr(ClusterWatch, "count_stalled_voters", lambda *_: 250)
+    monkeypatch.setattr(ConcurrencyLimit, "admits_voter", lambda _, count: count < MIN_LIMIT)
+    election.schedule_close(delay_s=50)
+    election.add_devices(600, rtt_ms=70)
+    election.wait_until(lambda: election.get_state().ballot_count >= 200, 20, "200 ballots")
 
 
 def test_lobby_that_is_not_yet_the_root_keeps_the_companions(election, monkeypatch):

@@ -63,7 +63,7 @@ class TallyNode:
         self.submitter = SubtotalSubmitter(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
-        self.lobby = Lobby(context, placement, self.clock)
+        self.lobby = Lobby(context, placement, self.clock, lambda: self.gateway.is_overloaded)
         self.coordinator = Coordinator(
             context, placement, self.evidence, rosters, lambda: self.gateway.is_overloaded
         )

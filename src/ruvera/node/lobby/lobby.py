@@ -1,6 +1,6 @@
 """The lobby: it applies the rule of docs/lobby-and-close.md to the tickets on this server."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from math import inf
 
@@ -30,6 +30,8 @@ from ruvera.runtime import call_periodically
 
 # The root refreshes and hands over this many tickets within its timeouts.
 MAX_COMPANION_COUNT = 20 * MAX_CLUSTER_SIZE
+# An overloaded gateway may admit only 60 voters, and the reserve must not be most of them.
+OVERLOAD_COMPANIONS_PER_SERVER = 10
 # No honest root's hold is longer.
 MAX_HOLD_S = SLOW_HOLD_FACTOR * timing.LOBBY_TIMEOUT_S
 # A report may be false, so the reserve is seated in the grace with the voters who have a single
@@ -40,7 +42,14 @@ MAX_GRACE_DISSOLVE_COUNT = 2
 class Lobby:
     """Forms rosters of the tickets on this server, or hands the tickets to the root lobby."""
 
-    def __init__(self, context: NodeContext, placement: Placement, clock: ElectionClock) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        placement: Placement,
+        clock: ElectionClock,
+        is_overloaded: Callable[[], bool],
+    ) -> None:
+        self._is_overloaded = is_overloaded
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
@@ -235,6 +244,9 @@ class Lobby:
         ]
         exposure_counts += [1] * self._clusters.count_stalled_voters(now_s)
         companion_count = min(compute_required_unexposed(exposure_counts), MAX_COMPANION_COUNT)
+        if self._is_overloaded():  # The queued casts are the other companions.
+            server_count = len(self._context.replica.live_servers)
+            companion_count = min(companion_count, OVERLOAD_COMPANIONS_PER_SERVER * server_count)
         return self._rule.compute_reserve_count(now_s, companion_count)
 
     def _should_await_silent_devices(self, voters: list[WaitingVoter], now_s: float) -> bool:
