@@ -68,4 +68,23 @@ We restored the reserve and accept the slower figure.
 [surge-at-the-leader.md](surge-at-the-leader.md) has the surges. At peak, a first run at 7ac1367 had p50 / p99 of
 1.35 / 2.19 s and 37 ms of server CPU, with the leader in the smallest region. Run A, with it in the busiest, had
 1.24 / 2.23 s and 34.7 ms. Run A predates the shorter batch interval, the signed `Hello` and the fix of the leak.
-The run with 800 small device hosts was not repeated, since the targets that it should confirm are not met.
+
+## The final runs of 0.4.0
+
+`docs/performance.md` has them. These came before, each once:
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| b984ca4 | Peak with six faults; first leader in the fourth region | 1.21 / 2.12 s. Our own timeout ended one of the eight device hosts before its report, so the count was not compared. |
+| 3de0289 | The surge's steps, with the busiest region and the leader killed at 400,000 a minute | 27 timely voters uncounted, after 896. [Two leaks of the reserve](last-voters.md#leaks-of-the-reserve) fitted, and the final run lost nobody. |
+
+We had planned the whole roll at 340,000 a minute. That cluster's steps showed that it would not hold, so we stopped the run before its
+opening and took 270,000. Its p99 of 3.7 s suggests that 300,000 would also have held, which we did not run.
+
+In run A the slow devices came 20 s after a kill and mostly in the last minute, when the reserve keeps companions. A fifth of those casts took
+over 1.9 s. Run D repeats that traffic without either.
+
+Two warnings of run B are not traced: a message with an invalid signature, and evidence for a set that its cluster did not reserve. Each came
+once in over 23,000 clusters, after the kill. The first fits a confirmation of a predecessor's set that reached a successor.
+
+The 1,000 machines took 10 minutes to start and 2 to copy to, and used 314 core-hours. With one device at a time on each host, a device took 33 ms.

@@ -142,5 +142,7 @@ Seeds 0 to 9,999 ran at f37f356. **Two failed, both in liveness.** None showed a
 
 | Seed | Report | Cause, from its trace |
 | --- | --- | --- |
-| 5892 | An honest run's voter got `no_receipt` | Repeated losses of disks exposed the members of four clusters, and 22 companions arrived every 40 s. The voter's round trip for a presence proof made it miss the roster that replaced a dissolved one. Exposed voters are seated in the order of their tickets, so each change of gateway probably put it last. |
-| 8533 | No receipt for every unexposed voter within 900 s | Not traced. A malicious coordinator kept reserving the same 20 voters. |
+| 5892 | An honest run's voter got `no_receipt` | Repeated losses of disks exposed the members of four clusters. Only 22 companions arrived every 40 s, so some casts timed out first. |
+| 8533 | No receipt for every unexposed voter within 900 s | Invented clusters made the ledger count the voters as exposed. Three rosters of the same few then dissolved, apparently for one invalid dealer, and others took the companions. |
+
+We tried to seat exposed voters in the order of their casts. Both seeds still failed, so we dropped that. Neither scenario was changed.
