@@ -7,7 +7,9 @@ from math import inf
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from tests.independent.cluster_checks import CLUSTER_CHECKS, list_released_clusters
 from tests.independent.public_record import (
+    MIN_SET_SIZE,
     POINT_SIZE,
     PublicRecord,
     decode_json_checkpoint,
@@ -15,7 +17,6 @@ from tests.independent.public_record import (
 )
 
 KEY_PROOF_SIZE = 64
-MIN_SET_SIZE = 10
 MAX_SUMS_PER_CAST = 2
 CAST_DEADLINE_S = 300
 MAX_UNCOUNTED_SHARE = 0.1
@@ -37,20 +38,6 @@ def list_bodies(history, path):
 
 def list_sent_clusters(cast, tag):
     return {frame.cluster_id for frame in cast.frames if frame.is_sent and frame.tag == tag}
-
-
-def count_released_sums(cast):
-    """Count the clusters in which `cast` released, unless its frames show a set without it."""
-    latest_positions, own_positions, clusters = {}, {}, set()
-    for frame in cast.frames:
-        latest_positions[frame.tag] = set(frame.positions)
-        if frame.tag == "deal":
-            own_positions.setdefault(frame.cluster_id, latest_positions.get("roster", set()))
-        elif frame.tag == "release":
-            certified_positions = latest_positions.get("certificate", set())
-            if own_positions.get(frame.cluster_id, set()) <= certified_positions:
-                clusters.add(frame.cluster_id)
-    return len(clusters)
 
 
 def map_ballots_to_casts(history, record):
@@ -98,6 +85,27 @@ def check_receipts(history, record):
             yield f"voter {cast.voter_index} saved {cast.choice}, but {source.choice} is counted"
 
 
+def check_lookups(history, record):
+    """P1: each receipt that the HTTP API returns proves a ballot of the final ledger."""
+    counted_ballots = {ballot[:2] for ballot in record.ballots}
+    bodies = {
+        (response.path, str(response.body)): response.body
+        for response in history.responses
+        if response.path.startswith("/v1/receipts/") and response.status == 200
+    }
+    for (path, _), body in bodies.items():
+        entry, checkpoint = body["entry"], decode_json_checkpoint(body["entry"]["checkpoint"])
+        index, size = entry["index"], checkpoint["size"]
+        if not (
+            (index, int(path.rpartition("/")[2])) in counted_ballots
+            and (b64decode(entry["payload"]), b64decode(entry["verdict"])) == record.rows[index]
+            and record.has_checkpoint_quorum(checkpoint)
+            and record.has_prefix(size, checkpoint["root"])
+            and b64decode(entry["proof"]) == record.compute_inclusion_proof(index, 0, size)
+        ):
+            yield f"{path} returned a receipt that proves no counted ballot"
+
+
 def check_durability(history, record):
     """P1: whenever all servers are killed, a quorum of disks has each receipted entry."""
     for sample in history.disk_samples:
@@ -110,7 +118,7 @@ def check_durability(history, record):
 def check_exposure(history, record):
     """P2: a device sends no join before the cast, and bounds the sums that it releases."""
     for cast in history.casts:
-        if (sum_count := count_released_sums(cast)) > MAX_SUMS_PER_CAST:
+        if (sum_count := len(list_released_clusters(cast.frames))) > MAX_SUMS_PER_CAST:
             yield f"one cast of voter {cast.voter_index} entered {sum_count} sums"
         if list_sent_clusters(cast, "release") & list_sent_clusters(cast, "dissolve"):
             yield f"voter {cast.voter_index} both released and dissolved a cluster"
@@ -342,6 +350,7 @@ def check_resumption(history, record):
 
 CHECKS = (
     check_receipts,
+    check_lookups,
     check_durability,
     check_exposure,
     check_subtotals,
@@ -356,6 +365,7 @@ CHECKS = (
     check_amendments,
     check_recovery,
     check_resumption,
+    *CLUSTER_CHECKS,
 )
 
 

@@ -28,6 +28,20 @@ POLL_INTERVAL_S = 0.25
 REQUEST_TIMEOUT_S = 3
 LEDGER_TIMEOUT_S = 10
 SCENARIO_TIMEOUT_S = 330
+SAMPLED_DEAL_COUNT = 50
+
+
+def list_files_with_shares(history, directory):
+    """Return the files under `directory` that have a sampled share, raw or in hexadecimal."""
+    frames = [frame for cast in history.casts for frame in cast.frames]
+    samples = sorted({frame.sample for frame in frames if frame.tag == "deal"} - {bytes(16)})
+    patterns = [
+        pattern
+        for sample in samples[:SAMPLED_DEAL_COUNT]
+        for pattern in (sample, sample.hex().encode())
+    ]
+    contents = ((path, path.read_bytes()) for path in directory.rglob("*") if path.is_file())
+    return [str(path) for path, data in contents if any(item in data for item in patterns)]
 
 
 class Election:
@@ -88,6 +102,7 @@ class Election:
             if server.index not in self.history.malicious_servers
             for stored in server.read_closing_records()
         ]
+        self.history.files_with_shares = list_files_with_shares(self.history, self.directory)
         return self.history
 
     def expect_condition(self, is_met, failure):

@@ -6,7 +6,10 @@ from msgspec import Struct
 
 
 class Frame(Struct):
-    """A device's frame. `positions` is a certificate's set, or the voter's own in a roster."""
+    """A device's frame. `positions` is a certificate's set, or the voter's own in a roster.
+
+    `sample` is a hello's join key, a confirm's signature, or 16 bytes of a deal's encrypted shares.
+    """
 
     time_s: float
     server_name: str
@@ -14,6 +17,8 @@ class Frame(Struct):
     tag: str
     cluster_id: bytes | None = None
     positions: list[int] = []
+    sample: bytes = b""
+    exposure_count: int = 0
 
 
 class Cast(Struct):
@@ -61,6 +66,7 @@ class History(Struct):
     ledgers: dict[int, list[tuple[bytes, bytes]]] = {}
     amendment_signatures: list[bytes] = []
     closing_records: list[tuple[int, dict[str, Any]]] = []
+    files_with_shares: list[str] = []
     restored_servers: set[int] = set()
     malicious_servers: set[int] = set()
     faults: list[tuple[float, str]] = []

@@ -12,6 +12,7 @@ from msgspec import msgpack
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
+MIN_SET_SIZE = 10
 POINT_SIZE = 65
 
 
@@ -21,6 +22,7 @@ class Entry(NamedTuple):
     fields: list
     is_accepted: bool
     is_dissolved: bool
+    unreserved_voters: list
 
 
 class Ballot(NamedTuple):
@@ -30,9 +32,9 @@ class Ballot(NamedTuple):
 
 
 def decode_entry(index, payload, verdict):
-    rejection, _, is_dissolved = msgpack.decode(verdict)
+    rejection, unreserved_voters, is_dissolved = msgpack.decode(verdict)
     tag, *fields = [rejection] if rejection == "malformed" else msgpack.decode(payload[1:])
-    return Entry(index, tag, fields, rejection is None, is_dissolved)
+    return Entry(index, tag, fields, rejection is None, is_dissolved, unreserved_voters)
 
 
 def hash_fields(domain, *fields):
@@ -42,9 +44,9 @@ def hash_fields(domain, *fields):
     return sha256(b"".join(len(part).to_bytes(4) + part for part in parts)).digest()
 
 
-def is_signature_valid(base64_key, digest, signature):
+def is_signature_valid(public_key, digest, signature):
     try:
-        VerifyKey(b64decode(base64_key)).verify(digest, signature)
+        VerifyKey(public_key).verify(digest, signature)
     except (BadSignatureError, ValueError):
         return False
     return True
@@ -128,12 +130,12 @@ class PublicRecord:
     def is_signed_by_officer(self, entry, domain):
         *fields, signature = entry.fields
         digest = hash_fields(domain, self.manifest_digest, *fields)
-        return is_signature_valid(self.manifest["officer_key"], digest, signature)
+        return is_signature_valid(b64decode(self.manifest["officer_key"]), digest, signature)
 
     def count_signers(self, signatures, domain, *fields):
         """Return how many distinct servers validly signed the hash of `domain` and `fields`."""
         digest = hash_fields(domain, self.manifest_digest, *fields)
-        keys = [server["signing_key"] for server in self.manifest["servers"]]
+        keys = [b64decode(server["signing_key"]) for server in self.manifest["servers"]]
         return len({i for i, item in signatures if is_signature_valid(keys[i], digest, item)})
 
     def has_checkpoint_quorum(self, checkpoint):

@@ -1,11 +1,13 @@
 """One short scenario keeps every promise, and each check detects a corruption of its history."""
 
+import json
 from copy import deepcopy
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.independent.checks import CHECKS, list_bodies, list_violations
+from tests.independent.election import list_files_with_shares
 from tests.independent.history import Frame, Response
 from tests.independent.public_record import PublicRecord
 from tests.independent.run import record_scenario
@@ -104,6 +106,36 @@ def generate_corruptions(history):
     yield "resumption", "precedes", replace(history, ledgers={0: [recovery, *record.rows]})
     yield "resumption", "not the officer's", append_row(encode_row("voting_resumed", b"", 0, b""))
 
+    lookup = next(r for r in history.responses if "/receipts/" in r.path and r.status == 200)
+    wrong_entry = lookup.body["entry"] | {"proof": ""}
+    yield "lookups", "proves no", add_response(lookup.path, entry=wrong_entry)
+    yield "equivocation", "two clusters", add_frames(end_s, ("deal", b"1"), ("deal", b"2"))
+    confirmations = [("confirm", b"", [], signature) for signature in (b"1", b"2")]
+    yield "equivocation", "two sets", add_frames(end_s, *confirmations)
+    yield "balance", "stated 0", add_frames(end_s, ("release", b""), ("hello", None))
+    yield "balance", "no deal", no_cluster
+    last_deal = [frame for frame in cast.frames if frame.tag == "deal"][-1]
+    exposed_frames = [Frame(end_s, "", True, "hello", exposure_count=2), last_deal]
+    exposed_casts = [
+        replace(item, frames=[*item.frames, *exposed_frames])
+        if item.receipt and item.receipt["entry"]["index"] == cast.receipt["entry"]["index"]
+        else item
+        for item in history.casts
+    ]
+    yield "balance", "too few companions", replace(history, casts=exposed_casts)
+    yield "share_storage", "contains", replace(history, files_with_shares=["server.log"])
+    abort = encode_row("cluster_aborted", b"", [[b"", []], []], [], [], [])
+    yield "aborts", "f + 1 statements", append_row(abort)
+    yield "aborts", "valid proof", append_row((abort[0], msgpack.encode([None, [], True])))
+    opening = encode_row("cluster_opened", b"", 0, [cast.voter_index], [])
+    yield "reservations", "reserved or counted", append_row(opening)
+    manifest_json = json.dumps(record.manifest | {"malicious_server_count": 1}).encode()
+    ledgers = {0: [opening, abort, opening, abort, opening, *record.rows]}
+    yield "reservations", "bars", replace(history, manifest_json=manifest_json, ledgers=ledgers)
+    one_holder = replace_entry("subtotal_committed", lambda item, _, *rest: (item, [0], *rest))
+    yield "holders", "only 1 holders", one_holder
+    yield "holders", "one region", one_holder
+
 
 def test_short_scenario_passes_and_each_check_detects_a_corrupted_history(tmp_path):
     history = record_scenario("wipe_leader_and_kill_all", tmp_path, seed=0)
@@ -116,6 +148,9 @@ def test_short_scenario_passes_and_each_check_detects_a_corrupted_history(tmp_pa
         assert any(expected_text in text for text in texts), (name, expected_text, texts)
         tested_checks.add(f"check_{name}")
     assert tested_checks == {check.__name__ for check in CHECKS}
+
+    # record_scenario saves the history, which has the sampled shares, after its own search.
+    assert list_files_with_shares(history, tmp_path) == [str(tmp_path / "history.msgpack")]
 
 
 def test_malicious_leader_breaks_no_promise_and_every_voter_gets_a_receipt(tmp_path):

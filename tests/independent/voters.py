@@ -63,7 +63,14 @@ class RecordingConnection:
             )
             record.tag = frame.__struct_config__.tag
             record.cluster_id = getattr(frame, "cluster_id", None)
-            if isinstance(frame, frames.Certificate):
+            if isinstance(frame, frames.Hello):
+                record.sample = frame.join.header.signing_key
+                record.exposure_count = frame.join.header.exposure_count
+            elif isinstance(frame, frames.Deal):
+                record.sample = frame.shares[:16]
+            elif isinstance(frame, frames.Confirm):
+                record.sample = frame.signature
+            elif isinstance(frame, frames.Certificate):
                 record.positions = list(frame.positions)
             elif isinstance(frame, frames.Roster):
                 record.positions = [
