@@ -1,4 +1,6 @@
+import json
 import shutil
+import ssl
 import tomllib
 from datetime import UTC, datetime
 from pathlib import Path
@@ -159,6 +161,23 @@ def test_invalid_input_is_refused_without_output(run_command, file_name, old, ne
     edit_file(file_name, old, new)
     assert message in run_command(CREATE_COMMAND, 1).stderr
     assert not Path("election/manifest.json").exists()
+
+
+@pytest.mark.parametrize("template", ["{own}{other}", "comment\n{own}", "{own}comment\n"])
+def test_certificate_with_additional_content_is_refused(run_command, template):
+    own, other = (load_identity(Path(name)).certificate for name in ("north-1", "west-1"))
+    certificate = template.format(own=own, other=other)
+    edit_file("public/north-1.json", json.dumps(own), json.dumps(certificate))
+    assert "north-1.json: certificate must be exactly one" in run_command(CREATE_COMMAND, 1).stderr
+    assert not Path("election/manifest.json").exists()
+
+
+def test_certificate_that_openssl_cannot_parse_is_refused(run_command):
+    certificate = load_identity(Path("north-1")).certificate
+    # The first occurrence is the issuer's name. Tag 0x0c is UTF8String, and 0x04 is OCTET STRING.
+    der = ssl.PEM_cert_to_DER_cert(certificate).replace(b"\x0c\x07north-1", b"\x04\x07north-1", 1)
+    edit_file("public/north-1.json", *map(json.dumps, (certificate, ssl.DER_cert_to_PEM_cert(der))))
+    assert "north-1.json: OpenSSL cannot load" in run_command(CREATE_COMMAND, 1).stderr
 
 
 @pytest.mark.parametrize("text", ["four-fifths", "Four fifths", "4/5", "8 / 10", "80%", "80.0 %"])

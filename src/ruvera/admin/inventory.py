@@ -1,10 +1,12 @@
 """The inventory of hosts and regions, joined with the servers' public keys."""
 
+import ssl
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from ruvera.crypto.group import IDENTITY, Point
 from ruvera.election.files import decode_versioned_json, read_bounded_file
@@ -121,6 +123,14 @@ def _check_public_identity(server: InventoryServer, identity: PublicIdentity) ->
     if Point.decode(identity.exchange_key) == IDENTITY:
         raise InputError("exchange_key is the identity element")
     certificate = x509.load_pem_x509_certificate(identity.certificate.encode())
+    # Peers trust every PEM block, and OpenSSL selects a trusted certificate by its subject. A
+    # second block with another server's subject would make that server's handshakes fail.
+    if identity.certificate != certificate.public_bytes(Encoding.PEM).decode():
+        raise InputError("certificate must be exactly one PEM block, as `keys generate` writes it")
+    try:
+        ssl.create_default_context(cadata=identity.certificate)
+    except ssl.SSLError as error:
+        raise InputError(f"OpenSSL cannot load the certificate: {error}") from error
     subject = certificate.subject.rfc4514_string()
     if subject != f"CN={server.name}":
         raise InputError(f"keys were generated for {subject!r}, not for the name {server.name!r}")
