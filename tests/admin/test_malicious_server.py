@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from functools import partial
+from random import Random
 
 import msgspec
 import pytest
@@ -12,8 +13,10 @@ from msgspec.structs import asdict, replace
 from ruvera.client.api import ApiClient, UnreachableError
 from ruvera.client.electorate_queries import fetch_amendments, fetch_voted_flags
 from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.credentials import generate_credential
+from ruvera.election.electorate import Electorate
 from ruvera.election.result import build_result
-from ruvera.server.api_types import ErrorResponse, ResultResponse
+from ruvera.server.api_types import ErrorResponse, ResultResponse, RollMembership
 from ruvera.server.officer_api_types import AmendmentPage, VotedPage
 from tests.support.amendments import append_amendment
 from tests.support.clusters import create_open_ledger, create_receipt
@@ -88,6 +91,27 @@ async def test_result_compares_all_servers(
         run_command, "result --election election --all-servers", exit_code
     )
     assert message in result.stderr and ("60.0%" in result.stdout) == (exit_code == 0)
+
+
+async def test_comparison_of_all_servers_needs_agreement(ledger, bodies, run_command):
+    bodies["/v1/result"] = [build_result_response(ledger, [6, 4])] + [NO_RESULT] * 4
+    result = await asyncio.to_thread(run_command, "result --election election --all-servers", 1)
+    assert "2 servers must agree" in result.stderr and result.stdout == ""
+
+
+async def test_one_server_cannot_present_a_replaced_key_as_current(ledger, bodies):
+    def build_membership():
+        electorate = Electorate(ledger.election.roll, ledger.state.amendments)
+        key = electorate.get_public_key(3)
+        return RollMembership(key, *electorate.prove_keys({3: key}))
+
+    old_membership, new_credential = build_membership(), generate_credential(3, Random(0))
+    new_key = new_credential.derive_signing_key().public_key
+    append_amendment(ledger, "reissue", voter_index=3, public_key=new_key)
+    bodies["/v1/roll/3"] = [old_membership] + [build_membership()] * 2
+    for credential in (new_credential, ledger.election.credentials[3]):
+        async with ApiClient(ledger.manifest) as api:
+            assert await api.is_on_roll(credential) == (credential is new_credential)
 
 
 async def test_one_server_cannot_deny_a_receipt(ledger, bodies):

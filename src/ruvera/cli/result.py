@@ -88,5 +88,10 @@ async def _compare_results(manifest: Manifest) -> ResultResponse:
         )
         raise VerificationError(f"the servers report different counts: {'; '.join(reports)}")
     result, names = names_by_result.popitem()
+    if len(names) <= manifest.fault_limit:
+        raise RuveraError(
+            f"{manifest.fault_limit + 1} servers must agree, but the only results are from "
+            f"{', '.join(sorted(names))}"
+        )
     print_line(f"{len(names)} of {manifest.server_count} servers report this result.", err=True)
     return result

@@ -165,15 +165,18 @@ class ApiClient:
         """Return whether the roll has the key of `credential`. Only its voter index is sent."""
         voter_index = credential.voter_index
 
-        def parse_public_key(data: bytes) -> bytes:
-            member = _decode_json(data, RollMembership)
+        def check_membership(member: RollMembership) -> None:
             keys = {voter_index: member.public_key}
             verify_member_keys(self._manifest, keys, member.proof, member.grants)
-            return member.public_key
+
+        # The proof of a replaced key verifies too.
+        def find_agreed_key(members: list[RollMembership]) -> bytes | None:
+            keys = [member.public_key for member in members]
+            return keys[-1] if keys.count(keys[-1]) >= self.required_agreement_count else None
 
         try:
-            public_key = await self._fetch_value(
-                _Request(f"/v1/roll/{voter_index}"), parse_public_key
+            public_key = await self.fetch_agreed_value(
+                f"/v1/roll/{voter_index}", RollMembership, check_membership, find_agreed_key
             )
         except ApiError as error:
             if error.code == "not_on_roll":
