@@ -672,3 +672,57 @@ Disks were lost twice in a row. All 46 runs passed the monitors and the final ch
 
 No attack used real processes, a browser or more than 13 servers. The exposure figures were not recomputed. The sixth review's lobby fixes were only read, and its
 suspicion about rejected `recovered` entries in an offer was not scripted. Not read: `crypto/`, the coordinator's rounds, the page, the audit, the officer's commands, TLS and the HTTP server.
+
+## Eighth review
+
+This reviewer, also a model, wrote none of the code, and had about 15 minutes. It read TLS, the peer handshake, the public port, the HTTP routes, the
+amendments with the officer's commands, and both API clients' agreement. It found no fork, wrong count, second total or leaked ballot.
+It reproduced three faults, each with one malicious server of five.
+
+| | Fault | Claim | Test that failed before |
+| --- | --- | --- | --- |
+| 1 | One operator's certificate disconnects or crashes every honest server | The result is obtainable | `test_certificate_with_additional_content_is_refused`, `test_certificate_that_openssl_cannot_parse_is_refused` |
+| 2 | `ruvera result --all-servers` prints one server's invented result | `ruvera result` needs `f + 1` servers | `test_comparison_of_all_servers_needs_agreement` |
+| 3 | One server denies a reissued code in `ruvera receipt` | No wrong outcome | `test_one_server_cannot_present_a_replaced_key_as_current` |
+
+### 1. Certificates
+
+**The design assumed that a server turns malicious only after the manifest is made.** But its operator writes its `certificate`. `manifest create`
+checked the first PEM block, and peers trust all blocks. OpenSSL selects the first trusted certificate that has the peer's subject and is valid at that time.
+
+Server 0 appended a certificate with each honest server's subject, valid from 6 s later. On loopback, the four honest servers first had three peers each.
+After that time and a restart they had none; with clean certificates they had three again. So the fault can begin after ballots are cast, and the manifest cannot change.
+
+Text before the block was accepted too, and raised `ValueError` at an honest server's start. Of 2,776 single-bit changes of a certificate, seven passed
+the check although OpenSSL cannot load them.
+
+`manifest create` now requires exactly one canonical block that OpenSSL loads; none of those seven passes. **Not fixed:** a server does not repeat
+this check, so a manifest that was created earlier is not protected.
+
+### 2. All servers
+
+The option failed only if two results differed. While the honest servers had no result, it printed the malicious one's counts and decision,
+with "1 of 5 servers" on stderr and exit status 0. The officer's guide uses this command. It now needs `f + 1` results.
+
+### 3. Replaced keys
+
+`is_on_roll` accepted one server's proof, and a replaced key's proof still verifies. `ruvera receipt` would thus tell the holder of the
+new code that it is not on the roll, even with a counted ballot. The test shows the client's wrong answer; the command's message is by reading.
+The key now needs `f + 1` servers.
+
+### Tried without breaking a claim
+
+| Attempt | Result |
+| --- | --- |
+| 3,699 mutated HTTP requests, amendments and WebSocket frame sequences, to one loopback server | No abort, status 500 or logged error. None was a valid join. |
+| MessagePack headers that announce 2^32 - 1 items | Refused as truncated, under a memory limit of 2 GiB. |
+| A result with counts of 4,300 digits | The client ignored it, and returned the agreed one. |
+| A single certificate with another server's subject | By reading: `manifest create` compares the subject with the name, and names differ in more than case. |
+| One server counts twice toward an agreement | By reading: both clients exclude a server once it has answered. |
+| A replayed amendment or resumption over HTTP | By reading: only what the ledger would accept is submitted. |
+
+### Not covered
+
+No attack used separate processes, a browser or more than five servers. The peer handshake, the restoration of amendments and the seventh review's
+fixes to the lock transfer and the grace were only read; its fix of the false recovery was not. Other inputs that an operator supplies before
+the manifest, such as the signing key, were not attacked. Not read: `crypto/`, the codes files, admission control and `/v1/status`.
