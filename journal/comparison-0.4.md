@@ -110,7 +110,7 @@ These runs are also at 4917995. In virtual time, with the traces of the [four ru
 | `poisson-6` | 7 of 121 | 197; 262; 262 |
 | `bursty-200` | 0 of 121 | 10; 94; 145 |
 | `bursty-60` | 0 of 121 | 31; 261; 262 |
-| `bursty-20` | 1 of 121 | 82; 261; 262 |
+| `bursty-20` | 1 of 121, and 1 of 600 with further seeds | 92; 261; 262 |
 | `poisson-200-vanishing` | 0 of 121 | 9.3; 55; 61 |
 | `poisson-20-vanishing` | **2 of 121**, and **6 of 600** with further seeds | 84; 261; 272 |
 | `burst` | 0 of 121 | 1.8; 7.9; 10.1 |

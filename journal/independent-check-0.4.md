@@ -2,7 +2,7 @@
 
 A model that wrote none of the product brought the [independent check](independent-check-harness.md) up to the
 promises of 0.4.0 and ran it. It is no expert audit. Each figure is from one run on a shared 32-core machine, at
-a load average of 25 to 45. No run broke a promise. Two fault scenarios [missed their limits](#the-first-cluster-after-a-long-outage), and now pass.
+a load average of 25 to 45. No run broke a promise. The [last repetition](#repeated-after-the-last-fixes) has one failed scenario. Two fault scenarios [missed their limits](#the-first-cluster-after-a-long-outage), and now pass.
 
 ## What is promised, and what checks it
 
@@ -114,6 +114,34 @@ their cluster (`test_casts_that_are_about_to_time_out_do_not_abort_a_cluster`). 
 is 275 s, which leaves a device's timeout for the round. The lobby is unchanged. We did not measure the two changes separately.
 
 One run of each scenario then passed, with no required receipt missing. Receipts resumed after 4.0 s and 6.8 s.
+
+## Repeated after the last fixes
+
+Another model that wrote none of the product compared the checks with the current docs, and added those that were missing. Each
+has a corrupted history that it must detect. No limit, timing, workload or seed changed.
+
+| Promise | New check |
+| --- | --- |
+| A receipt from the HTTP API proves a counted ballot | `lookups` |
+| A device accepts one roster for a join, and signs one set for a cluster | `equivocation` |
+| A join states its device's earlier sums, and each counted set has enough companions | `balance` |
+| Encrypted shares reach no disk or log | `share_storage`, for one share of each of 50 deals |
+| An abort needs a valid dissolve proof, or `f + 1` statements | `aborts` |
+| One cluster reserves a voter at a time, and never under a barred coordinator | `reservations` |
+| Evidence has `min(5, majority)` holders in two regions | `holders` |
+
+| Product | Jobs | Scenarios passed | Timely, uncounted voters | Longest cast, s |
+| --- | --- | --- | --- | --- |
+| f37f356 | 8 | 23 of 23 | 2 with four malicious servers; 1, exposed, in `recover_while_open` | 90 |
+| e5009a7 | 12 | **22 of 23** | 1 with four malicious servers; 1 with a forging follower | 101 |
+
+The second run followed further changes to the lobby and to the transfer of locks. Later commits were not checked.
+
+**`recover_old_disks_after_result` failed at e5009a7**, because `ruvera verify` found no evidence for one subtotal of 19 ballots.
+Every check of the history passed, so the count and the receipts were right. That subtotal's holders were servers 0, 2, 3, 4
+and 5, exactly the five whose disks the scenario rolls back. The threat model states this limit of five copies. The scenario
+therefore requires more than is promised, and fails whenever one of about nine later clusters draws those holders. We neither
+changed nor repeated it. A replacement should require lost evidence for exactly the subtotals whose holders were all rolled back.
 
 ## Not covered
 

@@ -83,3 +83,22 @@ Each row is one run of the same trace, on a shared machine, stopped before its c
 | **10 for each live server while the root's gateway is overloaded**, three runs | 1,871, 2,056, 2,400 |
 
 With 200 servers that limit is above 1,000, so it changes nothing there. **No test had combined an overload with the last minute**; one now does.
+
+### Whole runs before and after that change
+
+The traces are `ruvera trace --cold --step 3300:60` and `--step 15000:60`, with seeds 9511 / 9512 / 9513, and each cell has one
+run of each. A dedicated 32-core AMD EPYC virtual machine ran three or six at once, on separate cores. **Every count was exact.**
+
+| Commit | Casts a second | Device workers | Receipts in the first 60 s | Share of those at 55 | Receipts a second, whole queue | Without a receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| 979aa7e | 55 | 3 | 2,035 / 1,894 / 2,222 | | 31 / 24 / 42 | 0 |
+| 979aa7e | 250 | 3 | 1,142 / 1,335 / 1,621 | 56 / 70 / 73% | 16 / 16 / 25 | 9,270 / 9,432 / 6,247 |
+| 979aa7e | 250 | 9 | 1,820 / 2,524 / 753 | 89 / 133 / 34% | 22 / 49 / 21 | 7,380 / 0 / 7,937 |
+| e5009a7, with the change | 55 | 2 | 1,897 / 2,021 / 2,000 | | 36 / 39 / 40 | 0 |
+| e5009a7 | 250 | 6 | 1,961 / 2,184 / 2,236 | 103 / 108 / 112% | 52 / 53 / 52 | 0 / 1 / 0 |
+
+We first suspected the three device workers, which reached a full core each. With nine, two of three runs still collapsed.
+
+The target of 80% is met. Against the steady rate of seconds 20 to 60 at 55 a second, the last row is 83 / 86 / 93%. Against its own
+rate over the whole queue it is only 63 / 69 / 72%, since **the first receipt takes 9 to 13 s**. In those runs **50 to 53% of the status requests** and
+53 to 56% of the page loads failed or took over 10 s. Their device workers also peaked at a full core, and started casts up to 0.8 s late at p99.
