@@ -172,6 +172,14 @@ def test_certificate_with_additional_content_is_refused(run_command, template):
     assert not Path("election/manifest.json").exists()
 
 
+def test_certificate_with_an_invalid_version_is_refused(run_command):
+    certificate = load_identity(Path("north-1")).certificate
+    der = ssl.PEM_cert_to_DER_cert(certificate)
+    der = der.replace(b"\xa0\x03\x02\x01\x02", b"\xa0\x03\x02\x01\x07", 1)
+    edit_file("public/north-1.json", *map(json.dumps, (certificate, ssl.DER_cert_to_PEM_cert(der))))
+    assert "north-1.json: 7 is not a valid X509 version" in run_command(CREATE_COMMAND, 1).stderr
+
+
 def test_certificate_that_openssl_cannot_parse_is_refused(run_command):
     certificate = load_identity(Path("north-1")).certificate
     # The first occurrence is the issuer's name. Tag 0x0c is UTF8String, and 0x04 is OCTET STRING.

@@ -114,7 +114,14 @@ def _load_public_identity(server: InventoryServer, path: Path) -> PublicIdentity
     identity = decode_versioned_json(data, PublicIdentity, IDENTITY_VERSION, str(path))
     try:
         _check_public_identity(server, identity)
-    except (RuveraError, ValueError, x509.ExtensionNotFound) as error:
+    except (
+        RuveraError,
+        ValueError,
+        x509.DuplicateExtension,
+        x509.ExtensionNotFound,
+        x509.InvalidVersion,
+        x509.UnsupportedGeneralNameType,
+    ) as error:
         raise InputError(f"{path}: {error}") from error
     return identity
 
