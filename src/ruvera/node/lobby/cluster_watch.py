@@ -95,11 +95,14 @@ class ClusterWatch:
 
         The ledger has no trace of such a roster, so it would suspend none of them.
         """
-        oldest_s = self._context.runtime.get_monotonic_s() - ROOT_TURN_S
-        times_s = self._loss_times_s
-        times_s.pop(self._context.runtime.server_index, None)
-        servers = nlargest(self._context.manifest.fault_limit, times_s, key=times_s.__getitem__)
-        return [server for server in servers if times_s[server] > oldest_s]
+        runtime, times_s = self._context.runtime, self._loss_times_s
+        oldest_s = runtime.get_monotonic_s() - ROOT_TURN_S
+        servers = [
+            server
+            for server, time_s in times_s.items()
+            if time_s > oldest_s and server != runtime.server_index
+        ]
+        return nlargest(self._context.manifest.fault_limit, servers, key=times_s.__getitem__)
 
     def _record_lost_roster(self, coordinator: int, now_s: float) -> None:
         self.last_lost_roster_s = now_s
