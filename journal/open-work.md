@@ -81,6 +81,13 @@ The manual is back under its 17,300 words.
 - docs/formats.md omits the manifest's base fields and the hashes of the key generation's proofs.
 - `verify` prints "1 subtotals", and `helpdesk non-voters` "1 non-voters".
 
+## Simplifications not made
+
+- `EvidenceFetcher` also decides who holds evidence (`find_backup`, `list_holders`), which is a second job. Every server computes that for every subtotal.
+- A coordinator sends a `StandbyRoster` for every cluster, and its receiver scans all that it keeps.
+- The coordinator and the lobby each get the gateway's `is_overloaded` as a callback, for a special case each.
+- `RosterSender` asks for a claim by sending a `sent_at_s` of 0. A field would say so.
+
 ## Noticed and left
 
 - With five servers, one down and one with a 2.5 s fsync, nothing commits. Status now names the disk.

@@ -45,7 +45,7 @@ round costs CPU for the same reason: with the leader in its best region, a ballo
 We expected the previews to save 6 ms a round; the entries' own checks and two hops remain.
 
 The operator now decides the leader's region through the order of the inventory. On our machines that order happens to be the
-best one, so the figures in `docs/performance.md` give both the second and the first region.
+best one, which `docs/performance.md` says. Its "0.1 s longer" in the fourth region compares runs of two commits, b984ca4 and 09e96e8.
 
 ## A surge
 
