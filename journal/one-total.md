@@ -63,7 +63,23 @@ have appeared on the certificate.
 - Every `amend` command restores first. Otherwise a dropped reissue could override a newer one.
 - The command needs `f + 1` servers to name the recovery. One server could obtain a signature for a later one.
 - The ledger also rejects the grace entries. Not signing them is too little, as statements survive a recovery.
-- The cost: a lost officer's key now makes a recovery before the end of the grace useless.
+
+### A lost officer's key
+
+At first, a lost key made a recovery before the end of the grace useless: the stored ballots could never be counted.
+
+| Option | Verdict |
+| --- | --- |
+| Operators resume voting | Unsafe: a revoked code could vote |
+| Close after a timeout | A dropped extension, or an officer who is merely late, ends the vote early and irreversibly |
+| `Q` statements on the grace entries override the wait | Unsafe: the dropped log's statements can be replayed |
+| A separate command for a stopped server | With exactly `Q` servers left, each restart needs another recovery anyway |
+| **`recover --without-officer`, and an `officer_waived` entry** | Chosen |
+
+The entry needs `Q` statements on the current `recovery_digest`. It lets the grace pass, but opens no cluster, so no dropped
+revocation matters. The officer can still resume until the grace ends. The certificate warns that the electorate and the closing
+time may lack amendments. Each `recover` overwrites the stored consent, and the `n - Q` other servers and `f` malicious ones are
+no quorum, so an old consent cannot waive a later recovery. This departs from rule 9, and was reasoned about and tested, not modelled.
 
 ## Vouched clusters
 

@@ -144,12 +144,14 @@ def test_page_states_the_incidents_and_keeps_text_as_text(record_path):
         result=replace(certificate.result, question="<script>$counts", options=("<b>", "B", "C")),
         outages=[CertifiedOutage(60, 150)],
         recoveries=[CertifiedRecovery(7, ["north-1", "east-1"])],
+        is_officer_waived=True,
     )
     write_certificate(certificate, record_path)
     page = read_page(record_path / "certificate.html")
     assert "&lt;script&gt;$counts" in page and "<b>" not in page
     assert "00:01:00 UTC to 1970-01-01 00:02:30 UTC (0:01:30)" in page
     assert "ledger entry 7, with the consent of north-1, east-1" in page
+    assert "closed the election without the officer" in page
     assert certificate.ledger_root in page and certificate.roll_root in page
 
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.amendments import AmendmentKind, AmendmentRejection, sign_resumption
-from ruvera.election.entries import Rejection, TermStarted
+from ruvera.election.entries import OfficerWaived, Rejection, TermStarted
 from tests.ledger.test_suspension_rules import append_opening
 from tests.support.elections import OFFICER_KEY, create_test_election
 from tests.support.ledgers import create_resumption, open_ledger
@@ -84,6 +84,39 @@ def test_consents_from_an_earlier_term_record_no_recovery(ledger):
     assert ledger.append_entry(TermStarted(2, 2)).is_accepted
     assert ledger.append_recovery(QUORUM, b"nonce").rejection == Rejection.DUPLICATE
     assert not ledger.state.recoveries and ledger.state.unconfirmed_recovery is None
+
+
+def append_waiver(ledger, signers=QUORUM):
+    return ledger.append_joint_entry(OfficerWaived(ledger.state.recovery_digest), signers)
+
+
+def test_quorums_waiver_allows_the_close_but_no_cluster(ledger):
+    ledger.append_recovery(QUORUM)
+    assert append_waiver(ledger, range(3)).rejection == Rejection.NO_QUORUM
+    assert append_waiver(ledger).is_accepted
+    assert append_opening(ledger, 1).rejection == Rejection.AWAITING_OFFICER
+    assert ledger.close_election().is_accepted
+    assert ledger.state.is_officer_waived
+
+
+def test_waiver_fits_only_its_own_recovery(ledger):
+    ledger.append_recovery(QUORUM)
+    waiver = OfficerWaived(ledger.state.recovery_digest)
+    assert ledger.append_joint_entry(waiver, QUORUM).is_accepted
+    ledger.append_recovery(QUORUM)
+    assert ledger.append_joint_entry(waiver, QUORUM).rejection == Rejection.WRONG_PHASE
+    assert ledger.start_grace().rejection == Rejection.AWAITING_OFFICER
+
+
+@pytest.mark.parametrize("has_grace_ended", [False, True])
+def test_officer_overrides_a_waiver_until_the_grace_ends(ledger, has_grace_ended):
+    ledger.append_recovery(QUORUM)
+    append_waiver(ledger)
+    if has_grace_ended:
+        ledger.end_grace()
+    assert ledger.resume_voting().is_accepted != has_grace_ended
+    assert ledger.state.is_officer_waived == has_grace_ended
+    assert append_waiver(ledger).rejection == Rejection.WRONG_PHASE
 
 
 def test_close_after_the_grace_needs_no_officer(ledger):

@@ -48,6 +48,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     `grace_ended_at_s` is None for a ledger of version 1, which records no grace and no outage.
     `rules` has the quorum of the amended electorate. `ledger_size` and `ledger_root` end at the
     entry that completes the decryption, since the ledger grows until the servers stop.
+    `is_officer_waived` means that voting never resumed after a recovery.
     """
 
     version: int = CERTIFICATE_VERSION
@@ -68,6 +69,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     amendments: list[CertifiedAmendment]
     outages: list[CertifiedOutage]
     recoveries: list[CertifiedRecovery]
+    is_officer_waived: bool
     server_count: int
     malicious_server_count: int
     member_list_digest: str | None
@@ -113,6 +115,7 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
             for index, servers in state.recoveries
             if index < ledger_size
         ],
+        is_officer_waived=state.is_officer_waived,
         server_count=manifest.server_count,
         malicious_server_count=manifest.fault_limit,
         member_list_digest=(manifest.member_list_digest or b"").hex() or None,

@@ -8,6 +8,7 @@ import click
 from ruvera.cli.server import data_option, election_option, keys_option
 from ruvera.consensus.recovery import record_recovery_consent, verify_stored_log
 from ruvera.ledger.machine import ElectionMachine
+from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
 from ruvera.server.process import ServerOptions, load_configuration
 from ruvera.server.storage import BlockingStorage
 
@@ -16,9 +17,19 @@ from ruvera.server.storage import BlockingStorage
 @election_option
 @keys_option
 @data_option
+@click.option(
+    "--without-officer",
+    "is_officer_waived",
+    is_flag=True,
+    help="The officer's key is lost: accept no more ballots, and count after the closing time.",
+)
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 def recover_ledger(
-    election_directory: Path, key_directory: Path, data_directory: Path, is_confirmed: bool
+    election_directory: Path,
+    key_directory: Path,
+    data_directory: Path,
+    is_officer_waived: bool,
+    is_confirmed: bool,
 ) -> None:
     """Verify a stopped server's log, and consent to resume without the quorum of a cold start.
 
@@ -38,13 +49,20 @@ def recover_ledger(
             "signed, so it counts as one of the malicious servers that this election tolerates "
             f"({manifest.fault_limit})."
         )
-        if manifest.officer_key is not None:
+        if is_officer_waived:
+            click.echo(
+                f"Voting will not resume. If {manifest.quorum} operators pass --without-officer, "
+                "the stored ballots are counted after the recovered ledger's closing time. Dropped "
+                "amendments, extensions included, stay lost, and the certificate says so."
+            )
+        elif manifest.officer_key is not None:
             click.echo(
                 "Unless the grace has ended, the officer must then run `ruvera amend resume`. "
-                "Without the officer's key, the election can then neither continue nor close."
+                "If the officer's key is lost, pass --without-officer to obtain the result."
             )
         if not is_confirmed:
             click.confirm("Consent to a recovery?", abort=True)
+        record_waiver_consent(storage, is_officer_waived)
         record_recovery_consent(storage, manifest)
     click.echo(
         f"Consent recorded. Start this server; the ledger resumes once {manifest.quorum} of "

@@ -191,6 +191,13 @@ class GraceEnded(Record, frozen=True, tag="grace_ended"):
     statements: Statements = ()
 
 
+class OfficerWaived(Record, frozen=True, tag="officer_waived"):
+    """A quorum's statements that the grace may pass although the officer has not resumed voting."""
+
+    recovery_digest: Bytes32
+    statements: Statements = ()
+
+
 class ClosePrepared(Record, frozen=True, tag="close_prepared"):
     """Only in version 2: the first of two rounds of statements on the closing `root`."""
 
@@ -234,13 +241,19 @@ _CommonEntry = (
 _AddedInVersion2 = Amended | AbortRequested | DowntimeReported | GraceStarted | GraceEnded
 Version1Entry = TermStarted | Rejoined | _CommonEntry
 Version2Entry = ConsensusEntry | _CommonEntry | _AddedInVersion2 | RosterRecorded | ClosePrepared
-Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed
+Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed | OfficerWaived
 Entry = Version2Entry | Version3Entry
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
 # The entries that carry several servers' signatures on `compute_statement_digest`.
 JointEntry = (
-    ElectionOpened | ClusterAborted | GraceStarted | GraceEnded | ClosePrepared | ElectionClosed
+    ElectionOpened
+    | ClusterAborted
+    | GraceStarted
+    | GraceEnded
+    | OfficerWaived
+    | ClosePrepared
+    | ElectionClosed
 )
 
 

@@ -32,6 +32,7 @@ from ruvera.election.entries import (
     GraceStarted,
     KeyDealt,
     KeyShareConfirmed,
+    OfficerWaived,
     Recovered,
     RosterRecorded,
     SubtotalCommitted,
@@ -127,6 +128,8 @@ class ElectionState:
         self.recoveries: list[Recovery] = []
         # A recovery may have dropped amendments, so voting waits until the officer confirms it.
         self.unconfirmed_recovery: Recovered | None = None
+        # Whether the operators close without that confirmation. No cluster opens even then.
+        self.is_officer_waived = False
         # Covers every recovery, so that a replayed one cannot restore an earlier value.
         self.recovery_digest = b""
 
@@ -190,6 +193,11 @@ class ElectionState:
     def suspended_servers(self) -> frozenset[int]:
         """The servers, at most 2f, that may be neither a lobby nor a coordinator."""
         return self._failure_scores.suspended_servers
+
+    @property
+    def is_grace_blocked(self) -> bool:
+        """Whether the grace can neither start nor end until the officer confirms a recovery."""
+        return self.unconfirmed_recovery is not None and not self.is_officer_waived
 
     @property
     def is_total_final(self) -> bool:
@@ -317,7 +325,9 @@ class ElectionState:
             case Recovered():
                 self._record_recovery(entry)
             case VotingResumed():
-                self.unconfirmed_recovery = None
+                self.unconfirmed_recovery, self.is_officer_waived = None, False
+            case OfficerWaived():
+                self.is_officer_waived = True
             case Amended():
                 self._apply_amendment(entry)
             case DowntimeReported():
@@ -326,6 +336,7 @@ class ElectionState:
                 self.grace_started_index = self.size
             case GraceEnded():
                 self.grace_ended_index, self.grace_ended_at_s = self.size, entry.ended_at_ms / 1000
+                self.unconfirmed_recovery = None
             case ClosePrepared():
                 self.legacy.prepared_term = entry.term
             case ElectionClosed():
@@ -342,7 +353,7 @@ class ElectionState:
         self.recovery_digest = hash_fields("recoveries", *fields)
         is_amendable = self.manifest.officer_key is not None and self.grace_ended_index is None
         if is_amendable and self.min_entry_version == ENTRY_VERSION:
-            self.unconfirmed_recovery = entry
+            self.unconfirmed_recovery, self.is_officer_waived = entry, False
 
     def _apply_amendment(self, entry: Amended) -> None:
         self.amendments.append(entry)

@@ -149,6 +149,8 @@ class CertificateText:
                 for item in certificate.recoveries
             ),
         }
+        if certificate.is_officer_waived:
+            lines_by_key["recoveries"].append(translate("certificate.officer_waived"))
         return {translate(f"certificate.{key}"): lines for key, lines in lines_by_key.items()}
 
     def describe_fingerprints(self) -> dict[str, str]:

@@ -69,6 +69,7 @@ _RULES: _Rules = {
     entries.Rejoined: (_ANY_PHASE, _accept_entry),
     entries.Recovered: (_ANY_PHASE, recovery.judge_recovered),
     VotingResumed: (_KEY_GENERATION + _OPEN, recovery.judge_voting_resumed),
+    entries.OfficerWaived: (_OPEN, recovery.judge_officer_waived),
     entries.KeyDealt: (_KEY_GENERATION, keys.judge_key_dealt),
     entries.DealerAccused: (_KEY_GENERATION, keys.judge_dealer_accused),
     entries.KeyShareConfirmed: (_KEY_GENERATION + _OPEN, keys.judge_key_share_confirmed),

@@ -22,7 +22,7 @@ def judge_downtime_reported(
 def judge_grace_started(state: ElectionState, entry: entries.GraceStarted, version: int) -> Verdict:
     if state.grace_started_index is not None:
         return Verdict(Rejection.DUPLICATE)
-    if state.unconfirmed_recovery is not None:
+    if state.is_grace_blocked:
         return Verdict(Rejection.AWAITING_OFFICER)
     if entry.closes_at_ms != convert_to_ms(state.closes_at_s):
         return Verdict(Rejection.WRONG_TIME)
@@ -34,7 +34,7 @@ def judge_grace_ended(state: ElectionState, entry: entries.GraceEnded, version: 
         return Verdict(Rejection.WRONG_PHASE)
     if state.grace_ended_index is not None:
         return Verdict(Rejection.DUPLICATE)
-    if state.unconfirmed_recovery is not None:
+    if state.is_grace_blocked:
         return Verdict(Rejection.AWAITING_OFFICER)
     if entry.ended_at_ms != convert_to_ms(state.compute_grace_end_s()):
         return Verdict(Rejection.WRONG_TIME)

@@ -9,6 +9,7 @@ from ruvera.election import entries
 from ruvera.election.amendments import AmendmentRejection, VotingResumed, compute_resumption_digest
 from ruvera.election.checkpoint import verify_server_signatures
 from ruvera.election.entries import Rejection, Verdict
+from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
 
 
@@ -33,3 +34,11 @@ def judge_voting_resumed(state: ElectionState, entry: VotingResumed, _version: i
     verify_signature(manifest.officer_key or b"", digest, entry.signature)
     is_complete = len(state.amendments.entries) >= entry.amendment_count
     return Verdict(None if is_complete else AmendmentRejection.WRONG_SEQUENCE)
+
+
+def judge_officer_waived(
+    state: ElectionState, entry: entries.OfficerWaived, version: int
+) -> Verdict:
+    if not state.is_grace_blocked or entry.recovery_digest != state.recovery_digest:
+        return Verdict(Rejection.WRONG_PHASE)
+    return judge_statements(state, entry, version)

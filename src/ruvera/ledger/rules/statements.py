@@ -17,7 +17,7 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
             return len(signers) > manifest.fault_limit
         case entries.GraceStarted() | entries.GraceEnded():
             return len(signers) >= manifest.majority
-        case entries.ClosePrepared() | entries.ElectionClosed():
+        case entries.OfficerWaived() | entries.ClosePrepared() | entries.ElectionClosed():
             return len(signers) >= manifest.quorum
 
 

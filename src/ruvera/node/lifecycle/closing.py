@@ -62,7 +62,7 @@ class Closing:
 
     def _list_drafts(self) -> Iterator[StatementDraft]:
         state, clock = self._context.state, self._clock
-        if state.phase is not Phase.OPEN or state.unconfirmed_recovery is not None:
+        if state.phase is not Phase.OPEN or state.is_grace_blocked:
             return
         if state.grace_started_index is None:
             closes_at_ms = convert_to_ms(state.closes_at_s)

@@ -79,7 +79,7 @@ class DowntimeReporter:
         # Key generation counts, since an outage may begin before this server learns of the opening.
         if state.grace_ended_index is not None or state.closed_index is not None:
             return
-        if state.unconfirmed_recovery is not None:
+        if state.is_grace_blocked:
             return  # The wait for the officer is part of the outage.
         downtime, now_s = self.get_recent_downtime(), self._time.get_time_s()
         self._live_monotonic_s = context.runtime.get_monotonic_s()

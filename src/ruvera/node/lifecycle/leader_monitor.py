@@ -75,7 +75,7 @@ class LeaderMonitor:
         )
         # A leader that resumes its term after an outage is not responsible for that time.
         is_due &= self._context.replica.leader_index is not None
-        is_due &= state.unconfirmed_recovery is None
+        is_due &= not state.is_grace_blocked
         step = (self._context.replica.term, state.grace_started_index, state.grace_ended_index)
         was_due, self._due_step = step == self._due_step, step if is_due else None
         return f"closing made no progress for {INTERVAL_S:g} s" if is_due and was_due else None

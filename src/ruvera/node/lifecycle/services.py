@@ -8,6 +8,7 @@ from ruvera.node.lifecycle.closing import Closing
 from ruvera.node.lifecycle.decryption import Decryption
 from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.leader_monitor import LeaderMonitor
+from ruvera.node.lifecycle.officer_waiver import OfficerWaiver
 from ruvera.node.lifecycle.outage_monitor import OutageMonitor
 from ruvera.node.lifecycle.statements import StatementExchange
 
@@ -21,6 +22,7 @@ class Lifecycle:
         self.exchange = StatementExchange(context)
         self.key_generation = KeyGeneration(context, self.clock, self.exchange)
         self.closing = Closing(context, self.clock, self.exchange, closing_store)
+        self.officer_waiver = OfficerWaiver(context, self.clock, self.exchange)
         self.leader_monitor = LeaderMonitor(context, self.clock)
         self.outage_monitor = OutageMonitor(context)
         self.abort_consent = AbortConsent(context, self.exchange)
@@ -36,10 +38,14 @@ class Lifecycle:
 
     def describe_blocker(self) -> str | None:
         """Return what keeps the election from its next phase, or None."""
-        if self._context.state.unconfirmed_recovery is not None:
+        if self._context.state.is_grace_blocked:
             return (
                 "a recovery may have dropped amendments, so voting and the grace are paused until "
                 "the election officer runs `ruvera amend resume`"
+            )
+        if self._context.state.unconfirmed_recovery is not None:
+            return (
+                "voting stays paused, and the election closes without the officer after the grace"
             )
         return (
             self.key_generation.describe_blocker()
