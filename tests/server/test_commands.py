@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import sys
+from contextlib import closing
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from hashlib import sha256
@@ -18,10 +19,17 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+from msgspec import structs
 
 from ruvera.cli.main import main
+from ruvera.election.manifest import MANIFEST_FILE, encode_manifest
 from ruvera.election.roll import ROLL_FILE
+from ruvera.errors import InputError
+from ruvera.node.lifecycle import officer_waiver
+from ruvera.runtime import Table
 from ruvera.server.database import DATABASE_FILE_NAME
+from ruvera.server.process import load_configuration
+from ruvera.server.storage import BlockingStorage
 from tests.server.support import TIMEOUT_S, wait_for_disconnect
 from tests.support.elections import HOST, create_test_election
 
@@ -134,6 +142,32 @@ async def test_files_of_another_election_are_refused(deployment, tmp_path):
     shutil.copy(other_directory / ROLL_FILE, options.election_directory)
     assert "but the manifest expects" in run_init(options)
     assert not options.data_directory.exists()
+
+
+@pytest.mark.parametrize("manifest_version", [2, 3])
+async def test_second_pem_block_is_refused_only_in_a_current_manifest(deployment, manifest_version):
+    options, manifest = deployment.options[0], deployment.manifest
+    peer = create_test_election(2, 5, seed=1).manifest.servers[1]
+    certificate = peer.certificate + manifest.servers[0].certificate
+    servers = (*manifest.servers, structs.replace(peer, region=0, certificate=certificate))
+    manifest = structs.replace(manifest, version=manifest_version, servers=servers)
+    (options.election_directory / MANIFEST_FILE).write_bytes(encode_manifest(manifest))
+    if manifest_version == 2:
+        assert load_configuration(options).manifest.servers == servers
+    else:
+        with pytest.raises(InputError, match=f"{peer.name} .* exactly one PEM block"):
+            load_configuration(options)
+
+
+async def test_recover_stores_only_its_latest_waiver_consent(deployment):
+    options = deployment.options[0]
+    run_init(options)
+    for flags, expected_value in ((["--without-officer"], b"\1"), ([], b"\0")):
+        CliRunner().invoke(main, [*build_arguments("recover", options), "--yes", *flags])
+        with closing(
+            BlockingStorage(options.data_directory, deployment.manifest.digest)
+        ) as storage:
+            assert storage.get(Table.METADATA, officer_waiver.STORAGE_KEY) == expected_value
 
 
 def write_browser_certificate(path, remaining_days):

@@ -1,14 +1,11 @@
 """The inventory of hosts and regions, joined with the servers' public keys."""
 
-import ssl
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 from cryptography import x509
-from cryptography.hazmat.primitives.serialization import Encoding
 
-from ruvera.crypto.group import IDENTITY, Point
 from ruvera.election.files import decode_versioned_json, read_bounded_file
 from ruvera.election.identity import (
     IDENTITY_VERSION,
@@ -16,6 +13,7 @@ from ruvera.election.identity import (
     SECRET_KEYS_FILE,
     PublicIdentity,
     encode_host_name,
+    load_server_certificate,
 )
 from ruvera.election.manifest import ServerInfo, normalize_label, validate_server_name
 from ruvera.errors import InputError, RuveraError
@@ -127,20 +125,7 @@ def _load_public_identity(server: InventoryServer, path: Path) -> PublicIdentity
 
 
 def _check_public_identity(server: InventoryServer, identity: PublicIdentity) -> None:
-    if Point.decode(identity.exchange_key) == IDENTITY:
-        raise InputError("exchange_key is the identity element")
-    certificate = x509.load_pem_x509_certificate(identity.certificate.encode())
-    # Peers trust every PEM block, and OpenSSL selects a trusted certificate by its subject. A
-    # second block with another server's subject would make that server's handshakes fail.
-    if identity.certificate != certificate.public_bytes(Encoding.PEM).decode():
-        raise InputError("certificate must be exactly one PEM block, as `keys generate` writes it")
-    try:
-        ssl.create_default_context(cadata=identity.certificate)
-    except ssl.SSLError as error:
-        raise InputError(f"OpenSSL cannot load the certificate: {error}") from error
-    subject = certificate.subject.rfc4514_string()
-    if subject != f"CN={server.name}":
-        raise InputError(f"keys were generated for {subject!r}, not for the name {server.name!r}")
+    certificate = load_server_certificate(server.name, identity)
     hosts = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
     if encode_host_name(server.host) not in hosts:
         raise InputError(

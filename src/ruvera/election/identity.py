@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+import ssl
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from io import BytesIO, TextIOWrapper
@@ -13,7 +14,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from ruvera.crypto.group import SCALAR_SIZE, generate_scalar, multiply_base
+from ruvera.crypto.group import IDENTITY, SCALAR_SIZE, Point, generate_scalar, multiply_base
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SEED_SIZE, SigningKey
 from ruvera.election.files import (
@@ -24,7 +25,7 @@ from ruvera.election.files import (
     write_new_file,
 )
 from ruvera.election.manifest import Manifest, ServerInfo, validate_server_name
-from ruvera.errors import InputError
+from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Bytes32
 
 IDENTITY_VERSION = 1
@@ -131,6 +132,38 @@ def find_server_index(manifest: Manifest, identity: ServerIdentity) -> int:
         ):
             return index
     raise InputError("the key directory does not belong to any server of this manifest")
+
+
+def load_server_certificate(name: str, keys: PublicIdentity | ServerInfo) -> x509.Certificate:
+    """Return the certificate of the server `name`, or raise InputError if `keys` are unusable."""
+    try:
+        exchange_key = Point.decode(keys.exchange_key)
+        certificate = x509.load_pem_x509_certificate(keys.certificate.encode())
+        subject = certificate.subject.rfc4514_string()
+    except (VerificationError, ValueError, x509.InvalidVersion) as error:
+        raise InputError(str(error)) from error
+    if exchange_key == IDENTITY:
+        raise InputError("exchange_key is the identity element")
+    # Peers trust every PEM block, and OpenSSL selects a trusted certificate by its subject. A
+    # second block with another server's subject would make that server's handshakes fail.
+    if keys.certificate != certificate.public_bytes(serialization.Encoding.PEM).decode():
+        raise InputError("certificate must be exactly one PEM block, as `keys generate` writes it")
+    try:
+        ssl.create_default_context(cadata=keys.certificate)
+    except ssl.SSLError as error:
+        raise InputError(f"OpenSSL cannot load the certificate: {error}") from error
+    if subject != f"CN={name}":
+        raise InputError(f"keys were generated for {subject!r}, not for the name {name!r}")
+    return certificate
+
+
+def validate_server_keys(manifest: Manifest) -> None:
+    """Raise InputError if a server's keys are unusable. An older election keeps running."""
+    for server in () if manifest.version < 3 else manifest.servers:
+        try:
+            load_server_certificate(server.name, server)
+        except InputError as error:
+            raise InputError(f"server {server.name} of the manifest: {error}") from error
 
 
 def compute_key_fingerprint(server: PublicIdentity | ServerInfo) -> str:

@@ -12,7 +12,12 @@ from pathlib import Path
 import uvloop
 
 from ruvera.election.closing_record import FileClosingStore
-from ruvera.election.identity import ServerIdentity, find_server_index, load_identity
+from ruvera.election.identity import (
+    ServerIdentity,
+    find_server_index,
+    load_identity,
+    validate_server_keys,
+)
 from ruvera.election.manifest import Manifest, load_manifest
 from ruvera.election.roll import Roll
 from ruvera.errors import InputError
@@ -72,6 +77,7 @@ def load_configuration(options: ServerOptions) -> ServerConfiguration:
             f"{options.data_directory}, so that the keys survive the loss of the data"
         )
     manifest = load_manifest(options.election_directory)
+    validate_server_keys(manifest)
     roll = Roll.open(options.election_directory)
     if (roll.size, roll.root) != (manifest.roll_size, manifest.roll_root):
         raise InputError(
