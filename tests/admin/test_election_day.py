@@ -236,7 +236,7 @@ def test_officer_restores_a_replaced_code_that_a_recovery_dropped(run_command, m
         for server in manifest.servers[:4]:
             output = run_command(f"recover {format_server_options(server.name)} --yes").stdout
             assert "restored from a backup" in output and "ruvera amend resume" in output
-            assert output.index("Without the officer's key") < output.index("Consent recorded")
+            assert output.index("--without-officer") < output.index("Consent recorded")
             arguments = f"server {format_server_options(server.name)} --listen {HOST}".split()
             processes.append(
                 subprocess.Popen([sys.executable, server_launcher.__file__, *arguments])
@@ -245,7 +245,7 @@ def test_officer_restores_a_replaced_code_that_a_recovery_dropped(run_command, m
         status = query_api(manifest, 0, lambda api: api.get_status())
         assert "ruvera amend resume" in str(status.blockers)
         output = run_command("amend resume --election election", stdin="y\n").stdout
-        assert "restored after a recovery" in output and "resumed with 1 amendments" in output
+        assert "restored after a recovery" in output and "resumed with 1 amendment." in output
         assert cast_ballots(manifest, [(codes["M0"], 0)]) != {Outcome.RECEIPT}
         codes |= read_column("codes-amendments.csv", "code")
         votes = [(code, 0) for code in codes.values()]

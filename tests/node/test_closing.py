@@ -97,7 +97,7 @@ def test_stalled_cluster_delays_the_close_by_at_most_a_minute(ceremony):
     ceremony.run_until_time(GRACE_END_S - 1)
     open_cluster(ceremony)
     ceremony.world.run_for(CLOSING_ABORT_AGE_S - 1)
-    assert "1 open clusters" in ceremony.wait_for_leader().lifecycle.describe_blocker()
+    assert ceremony.wait_for_leader().lifecycle.describe_blocker().endswith("1 open cluster")
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=4)
     assert ceremony.get_distinct_counts() == {(0, 0)}
 

@@ -8,6 +8,7 @@ from ruvera.admin.codes import load_member_list_digest
 from ruvera.admin.election_file import ELECTION_EXAMPLE_VALUES, ElectionFile
 from ruvera.admin.inventory import INVENTORY_EXAMPLE_VALUES, Inventory
 from ruvera.admin.toml_file import load_toml
+from ruvera.count_format import format_count
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
@@ -43,7 +44,8 @@ def assemble_manifest(
         )
     if roll.size < MIN_SET_SIZE:
         raise InputError(
-            f"the roll has {roll.size} members, but a subtotal needs {MIN_SET_SIZE} ballots"
+            f"the roll has {format_count(roll.size, 'member')}, but a subtotal needs "
+            f"{MIN_SET_SIZE} ballots"
         )
     manifest = Manifest(
         question=election.question,

@@ -16,6 +16,7 @@ from ruvera.admin import csv_output
 from ruvera.admin.codes_index import CodesIndex, IndexEntry, RowLocation
 from ruvera.admin.csv_output import escape_cell, unescape_cell
 from ruvera.admin.member import Member, compute_id_key, fold_search_text, normalize_text
+from ruvera.count_format import format_count
 from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.credentials import (
     Credential,
@@ -137,7 +138,8 @@ class CodesFile:
         """Raise InputError if a part is missing."""
         if (row_count := self.index.count_rows()) < roll_size:
             raise InputError(
-                f"{self.path} and its parts have {row_count} members, expected {roll_size}"
+                f"{self.path} and its parts have {format_count(row_count, 'member')}, "
+                f"expected {roll_size}"
             )
 
     def iterate_rows(self) -> Iterator[CodeRow]:
@@ -229,7 +231,9 @@ def _read_csv(path: Path) -> Iterator[tuple[int, list[str]]]:
             offset = byte_count
             for cells in reader:
                 if len(cells) not in (0, len(header)):
-                    raise csv.Error(f"line {reader.line_num} has {len(cells)} cells")
+                    raise csv.Error(
+                        f"line {reader.line_num} has {format_count(len(cells), 'cell')}"
+                    )
                 if cells:
                     yield offset, cells
                 offset = byte_count

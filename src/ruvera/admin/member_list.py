@@ -14,6 +14,7 @@ from ruvera.admin.eligibility import EligibilityFilter, ValueCounts
 from ruvera.admin.member import Member, is_email_address, validate_member
 from ruvera.admin.member_columns import MemberColumns, read_columns
 from ruvera.admin.member_table import MemberTable
+from ruvera.count_format import format_count
 from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.errors import InputError
@@ -195,8 +196,8 @@ class _RowParser:
         column_count, delimiter = len(self._header.columns), self._header.delimiter
         if "".join(cells[column_count:]).strip():
             raise InputError(
-                f"{len(cells)} cells, but the header has {column_count}; put quotation marks "
-                f"around a value that contains {delimiter!r}"
+                f"{format_count(len(cells), 'cell')}, but the header has {column_count}; "
+                f"put quotation marks around a value that contains {delimiter!r}"
             )
         member, other_cells = self._columns.split_row(cells)
         match = _FORMATTED_ID_PATTERN.fullmatch(member.member_id)

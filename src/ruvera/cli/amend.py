@@ -25,6 +25,7 @@ from ruvera.cli.client_support import (
 from ruvera.cli.ledger_source import open_ledger_source, record_option
 from ruvera.client.amendments import AmendmentRejectedError
 from ruvera.client.resumption import fetch_awaited_recovery
+from ruvera.count_format import format_count
 from ruvera.election.amendments import MAX_CLOSES_AT_S, Amended, AmendmentKind, AmendmentLog
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
@@ -186,12 +187,12 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
         print_line(f"{amender.history.path} does not exist, so no amendment was restored.")
     if not is_confirmed:
         click.confirm(
-            f"The ledger has {len(log.entries)} amendments, which `ruvera amend list` shows. Are "
-            "these all, so that voting may resume?",
+            f"The ledger has {format_count(len(log.entries), 'amendment')}, which "
+            "`ruvera amend list` shows. Are these all, so that voting may resume?",
             abort=True,
         )
     amender.resume_voting(recovery.digest)
-    click.echo(f"Voting has resumed with {len(log.entries)} amendments.")
+    click.echo(f"Voting has resumed with {format_count(len(log.entries), 'amendment')}.")
 
 
 @amend_group.command("list")
@@ -212,7 +213,7 @@ def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Pa
         _print_commit(amendment, describe_amendment(amendment, manifest.time_zone) + suffix)
     click.echo(f"Closes: {format_time(log.closes_at_s, load_time_zone(manifest.time_zone))}")
     quorum = manifest.rules.compute_quorum(log.member_count)
-    click.echo(f"Quorum: {quorum:,} ballots of {log.member_count:,} members")
+    click.echo(f"Quorum: {format_count(quorum, 'ballot')} of {log.member_count:,} members")
 
 
 def _amend_rows(

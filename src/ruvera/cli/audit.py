@@ -10,6 +10,7 @@ from ruvera.audit.certificate import describe_amendment
 from ruvera.audit.verify import ProgressCallback, VerificationReport, verify_record
 from ruvera.cli.client_support import print_line
 from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
+from ruvera.count_format import format_count
 from ruvera.election.receipt import load_receipt
 from ruvera.page.certificate_text import CertificateText
 from ruvera.page.translation import load_english
@@ -80,7 +81,7 @@ def print_report(report: VerificationReport, *, is_expected: bool) -> None:
     click.echo(
         f"{'No other defect was found' if warning else 'The record is valid'}: "
         f"{report.result.ballot_count:,} ballots in "
-        f"{report.subtotal_count:,} subtotals, {report.entry_count:,} ledger entries."
+        f"{format_count(report.subtotal_count, 'subtotal')}, {report.entry_count:,} ledger entries."
     )
     remark = "as expected" if is_expected else "compare it with the published one"
     click.echo(f"Manifest fingerprint: {report.result.manifest_digest} ({remark})\n")

@@ -8,6 +8,7 @@ from ruvera.audit.export import export_record
 from ruvera.cli.client_support import manifest_option
 from ruvera.cli.path_types import DIRECTORY
 from ruvera.cli.termination import run_until_terminated
+from ruvera.count_format import format_count
 from ruvera.election.manifest import Manifest
 
 
@@ -33,9 +34,9 @@ def export_election(manifest: Manifest, output_directory: Path, without_result: 
     if entries:
         holders = sorted({holder for entry in entries for holder in entry.holders})
         click.echo(
-            f"Warning: no reachable server has the evidence of {len(entries):,} subtotals, so "
-            "their ballots cannot be verified. If one of these servers is stopped and has its "
-            "disk, start it and export again: "
+            "Warning: no reachable server has the evidence of "
+            f"{format_count(len(entries), 'subtotal')}, so their ballots cannot be verified. "
+            "If one of these servers is stopped and has its disk, start it and export again: "
             f"{', '.join(manifest.servers[holder].name for holder in holders)}",
             err=True,
         )

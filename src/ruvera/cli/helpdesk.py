@@ -12,6 +12,7 @@ from ruvera.cli.ledger_source import open_ledger_source, record_option
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.client.api import UnreachableError
+from ruvera.count_format import format_count
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
@@ -75,6 +76,7 @@ def export_non_voters(
     flags = source.get_voted_flags(log.index_count)
     interrupt_on_termination()
     paths, counts = write_non_voters(codes, log, flags, output_path, includes_codes=with_codes)
-    click.echo(f"{counts.pop(CodeStatus.VALID, 0):,} non-voters in {', '.join(map(str, paths))}")
+    non_voter_count = counts.pop(CodeStatus.VALID, 0)
+    click.echo(f"{format_count(non_voter_count, 'non-voter')} in {', '.join(map(str, paths))}")
     for status, count in counts.items():
         click.echo(f"Note: {count:,} omitted (code: {status.value})", err=True)

@@ -17,6 +17,7 @@ from ruvera.admin.officer_key import get_default_key_path, load_or_create_office
 from ruvera.cli.client_support import format_time, manifest_option, print_line
 from ruvera.cli.officer_support import officer_key_option
 from ruvera.cli.path_types import EXISTING_DIRECTORY, EXISTING_FILE
+from ruvera.count_format import format_count
 from ruvera.election.files import write_new_file
 from ruvera.election.identity import compute_key_fingerprint
 from ruvera.election.manifest import MANIFEST_FILE, Manifest, Rules, encode_manifest
@@ -81,7 +82,7 @@ def create_manifest(
     _print_manifest(manifest)
     click.echo(f"Wrote {manifest_path}. Publish the manifest fingerprint before voting opens.")
     click.echo(f"Officer's key: {key_path} (keep it secret, and back it up)")
-    click.echo("Without it there is no amendment, and the election cannot resume after a recovery.")
+    click.echo("Without it there is no amendment, and voting cannot resume after a recovery.")
     for warning in list_deployment_warnings(manifest):
         click.echo(f"Warning: {warning}", err=True)
 
@@ -115,7 +116,10 @@ def _print_manifest(manifest: Manifest) -> None:
     print_line(f"Majority: {describe_majority(manifest)}")
     quorum = manifest.rules.quorum_ballot_count
     fraction = quorum / manifest.roll_size
-    click.echo(f"Quorum: {quorum:,} ballots of {manifest.roll_size:,} members ({fraction:.1%})")
+    click.echo(
+        f"Quorum: {format_count(quorum, 'ballot')} of {manifest.roll_size:,} members "
+        f"({fraction:.1%})"
+    )
     for line in describe_tolerated_losses(manifest):
         print_line(line)
     for server in manifest.servers:

@@ -7,6 +7,7 @@ import click
 
 from ruvera.cli.server import data_option, election_option, keys_option
 from ruvera.consensus.recovery import record_recovery_consent, verify_stored_log
+from ruvera.count_format import format_count
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
 from ruvera.server.process import ServerOptions, load_configuration
@@ -41,8 +42,8 @@ def recover_ledger(
     with closing(BlockingStorage(data_directory, manifest.digest)) as storage:
         summary = verify_stored_log(storage, manifest, ElectionMachine(manifest))
         click.echo(
-            f"Verified {summary.size} entries up to term {summary.last_term}; a stored checkpoint "
-            f"covers {summary.committed_size}.\n"
+            f"Verified {format_count(summary.size, 'entry')} up to term {summary.last_term}; "
+            f"a stored checkpoint covers {summary.committed_size}.\n"
             "A recovery loses the receipted ballots that only the missing servers hold, and the "
             "election record names each server that consented.\n"
             "A key directory that was restored from a backup may have forgotten which total it "

@@ -22,6 +22,7 @@ from ruvera.cli.officer_support import (
 )
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
 from ruvera.cli.termination import interrupt_on_termination
+from ruvera.count_format import format_count
 from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import InputError
 
@@ -163,7 +164,7 @@ def _needs_statement(members: MemberList, read_options: ReadOptions) -> bool:
 
 
 def _print_summary(members: MemberList) -> None:
-    click.echo(f"{len(members)} members")
+    click.echo(format_count(len(members), "member"))
     click.echo(f"Member list digest: {members.compute_digest().hex()}")
     for line in (*members.exclusions, *members.column_summaries):
         print_line(line)

@@ -6,6 +6,7 @@ from typing import Any
 
 import click
 
+from ruvera.count_format import format_count
 from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE, MIN_OPTION_COUNT
 from ruvera.simulator.checker import PROMISES, Violation
 from ruvera.simulator.summary import Summary
@@ -85,7 +86,9 @@ def print_verdict(summary: Summary) -> None:
 def exit_on_failure(summary: Summary) -> None:
     """Exit with status 1 after a violation, or if a voter is uncounted for no permitted cause."""
     for cause, count in summary["uncounted_by_cause"].items():
-        click.echo(f"{count} voters cast in time and are not counted: {cause}", err=True)
+        click.echo(
+            f"{format_count(count, 'voter')} cast in time and went uncounted: {cause}", err=True
+        )
     exit_on_violations(summary["violations"])
     if select_unpermitted_causes(summary["uncounted_by_cause"]):
         raise click.exceptions.Exit(1)

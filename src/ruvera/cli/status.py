@@ -17,6 +17,7 @@ from ruvera.cli.client_support import (
 )
 from ruvera.client.api import ApiClient
 from ruvera.client.failover import UnreachableError, run_hedged
+from ruvera.count_format import format_count
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.result import compute_turnout_percentage
 from ruvera.server.api_types import CERTIFICATE_BLOCKER_CODES, StatusResponse
@@ -62,7 +63,9 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
     print_line(f"Period:   {opening} to {closing}")
     if status.grace_ended_at_s is not None:
         end = format_time(status.grace_ended_at_s, zone)
-        print_line(f"Grace:    ended {end}, with {status.grace_ballot_count} ballots")
+        print_line(
+            f"Grace:    ended {end}, with {format_count(status.grace_ballot_count or 0, 'ballot')}"
+        )
     if status.ballot_count is not None:
         member_count = status.electorate_size or manifest.roll_size
         percent = compute_turnout_percentage(manifest.rules, status.ballot_count, member_count, 1)

@@ -5,6 +5,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from ruvera.count_format import format_count
 from ruvera.election.limits import compute_opening_quorum
 from ruvera.ledger.state import Phase
 from ruvera.node.node import TallyNode
@@ -179,8 +180,8 @@ class StatusBuilder:
             yield Condition("lagging_servers", message)
         if missing_count := len(self._node.evidence_repair.missing_clusters):
             message = (
-                f"no live server has the evidence of {missing_count} subtotals; start the servers "
-                "that are down with their disks, or the record will lack it"
+                f"no live server has the evidence of {format_count(missing_count, 'subtotal')}; "
+                "start the servers that are down with their disks, or the record will lack it"
             )
             yield Condition("evidence_missing", message)
         yield from self._find_certificate_warnings(servers)

@@ -11,6 +11,7 @@ from random import Random
 
 from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
+from ruvera.count_format import format_count
 from ruvera.election.manifest import DEFAULT_GRACE_S, MIN_OPTION_COUNT, Manifest
 from ruvera.election.parallel import get_core_count
 from ruvera.errors import InputError, RuveraError
@@ -194,7 +195,12 @@ async def _check_record(
     """Export and verify the record, which proves that the tally is the sum of the subtotals."""
     try:
         if entries := await export_record(manifest, record_directory):
-            return [Violation("P6", f"the record lacks the evidence of {len(entries)} subtotals")]
+            return [
+                Violation(
+                    "P6",
+                    f"the record lacks the evidence of {format_count(len(entries), 'subtotal')}",
+                )
+            ]
         verification = await asyncio.to_thread(verify_record, record_directory)
     except RuveraError as error:
         return [Violation("P6", f"the record cannot be verified: {error}")]

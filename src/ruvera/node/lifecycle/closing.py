@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from ruvera.count_format import format_count
 from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.closing_record import ClosingStore
 from ruvera.election.entries import (
@@ -49,7 +50,7 @@ class Closing:
                 "that its time has come; check the servers' clocks"
             )
         if state.open_clusters:
-            return f"closing waits for {len(state.open_clusters)} open clusters"
+            return f"closing waits for {format_count(len(state.open_clusters), 'open cluster')}"
         if self._is_root_allowed is False:
             return (
                 "this server has signed another closing root than that of its ledger, so committed "
