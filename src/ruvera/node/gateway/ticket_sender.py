@@ -124,6 +124,7 @@ class TicketSender:
             int((self.joined_s - cast.started_s) * 1000),
             self._is_silent,
             presence=cast.presence,
-            sent_at_s=runtime.get_wall_time_s() if is_only_copy else 0.0,
+            sent_at_s=runtime.get_wall_time_s(),
+            needs_claim=not is_only_copy,
         )
         runtime.send(self._lobby, SubmitTickets((ticket,)))

@@ -111,9 +111,8 @@ class Lobby:
         self._pool.add_ticket(sender, ticket, now_s)
         # A wrong clock only costs a claim.
         delay_s = abs(self._runtime.get_wall_time_s() - ticket.sent_at_s)
-        if delay_s >= timing.PEER_TIMEOUT_S and (
-            voter := self._pool.voters.get(ticket.voter_index)
-        ):
+        voter = self._pool.voters.get(ticket.voter_index)
+        if voter and (ticket.needs_claim or delay_s >= timing.PEER_TIMEOUT_S):
             voter.needs_claim_until_s = now_s + timing.TICKET_LIFETIME_S
 
     def _handle_cancellation(self, sender: int, message: CancelRoster) -> None:

@@ -12,7 +12,7 @@ class Ticket(Record, frozen=True):
 
     The servers measure `waited_ms`. The device states `earlier_wait_ms`, which precedes it.
     `is_silent` means that the device's answer to a heartbeat is late. `sent_at_s` is the
-    gateway's Unix time, or 0 if another lobby may have the join.
+    gateway's Unix time, and `needs_claim` means that another lobby may have the join.
     """
 
     join: Join
@@ -24,6 +24,7 @@ class Ticket(Record, frozen=True):
     is_silent: bool = False
     presence: PresenceProof | None = None
     sent_at_s: float = 0.0
+    needs_claim: bool = False
 
     @property
     def voter_index(self) -> int:
@@ -57,8 +58,8 @@ class StartCluster(Record, frozen=True, tag="start_cluster"):
     """Makes the receiver the coordinator of `tickets`.
 
     `is_last` means that no further roster is expected, so an excluded member would be stranded.
-    `sent_at_s` is the lobby's Unix time, or 0 if too many joins may have left or have another seat.
-    The coordinator claims the tickets unless that time is recent or `may_cancel` is false.
+    `needs_claim` means that too many joins may have left or have another seat. If `may_cancel`, the
+    coordinator then claims the tickets, as it does when the lobby's Unix time `sent_at_s` is old.
     """
 
     nonce: Bytes32
@@ -66,6 +67,7 @@ class StartCluster(Record, frozen=True, tag="start_cluster"):
     is_last: bool
     sent_at_s: float = 0.0
     may_cancel: bool = True
+    needs_claim: bool = False
 
 
 class ClaimTickets(Record, frozen=True, tag="claim_tickets"):

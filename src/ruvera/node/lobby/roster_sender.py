@@ -43,8 +43,8 @@ class RosterSender:
         self._clusters.record_roster(roster, coordinator, nonce)
         refused_count = max(self._refused_claim_counts[ticket.join_id] for ticket in tickets)
         may_cancel = refused_count < MAX_REFUSED_CLAIM_COUNT
-        sent_at_s = 0.0 if self._needs_claim(roster) else self._runtime.get_wall_time_s()
-        message = StartCluster(nonce, tickets, is_last, sent_at_s, may_cancel)
+        sent_at_s, needs_claim = self._runtime.get_wall_time_s(), self._needs_claim(roster)
+        message = StartCluster(nonce, tickets, is_last, sent_at_s, may_cancel, needs_claim)
         self._runtime.send(coordinator, message)
 
     def record_refused_claim(self, join_id: bytes) -> None:
