@@ -60,7 +60,7 @@ class Confirming(RoundStage):
             return
         match reply:
             case Confirm():
-                self._confirmations.add_confirmation(position, reply.signature, reply.macs)
+                self._add_confirmation(position, reply)
             case Complaint() if is_first_gateway and position not in self._complainers:
                 self._complainers.add(position)
                 self.round.send_request(voter)
@@ -80,6 +80,15 @@ class Confirming(RoundStage):
         elif self._is_overdue():
             self.round.absent_voters = self._deals.list_voters_except({*confirmed, *self._reports})
             self._dissolve_cluster(self._list_reported_positions())
+
+    def _add_confirmation(self, position: int, reply: Confirm) -> None:
+        try:
+            self._confirmations.add_confirmation(position, reply.signature, reply.macs)
+        except VerificationError:
+            # A member that has not yet dealt to a successor may be confirming a predecessor's set.
+            cluster = self.round.context.state.open_clusters.get(self.round.cluster_id)
+            if position in self._deals.deals or (cluster is not None and cluster.epoch == 0):
+                raise
 
     def _is_overdue(self) -> bool:
         """Return whether to stop waiting: early, if a dissolve is safe and a retry is quick."""

@@ -125,6 +125,8 @@ class Coordinator:
             self._early_attaches[sender].append(message)
 
     def _handle_stored(self, sender: int, message: EvidenceStored) -> None:
+        if not self._is_responsible(message.cluster_id):
+            return  # A round outlives its cluster until the next tick.
         cluster_round = self.rounds.get(message.cluster_id)
         if cluster_round is not None and cluster_round.replication is not None:
             cluster_round.replication.handle_acknowledgement(sender, message)
