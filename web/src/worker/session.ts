@@ -22,6 +22,8 @@ import { minimizeStates, VoterRunner } from "./voter-runner.ts";
 
 const CODE_SUFFIX_LENGTH = 4;
 const FINAL_LOOKUP_INTERVAL_MS = 15_000;
+// A slow phone has its status by then, unless the servers are overloaded or unreachable.
+const STATUS_TIMEOUT_MS = 4000;
 
 /** `open` and `cast` report their progress and their outcome to `updateState`. */
 export class VoterSession {
@@ -30,6 +32,7 @@ export class VoterSession {
   #memberTag: string | undefined;
   #lastView: SessionView | undefined;
   #verifiedSchedule: Schedule | undefined;
+  #reportedSchedule: Schedule | undefined;
   /** While no operation runs, the view to show if the servers allow a cast. */
   #idleView: SessionView | undefined;
   #statusRequest = new AbortController();
@@ -72,6 +75,7 @@ export class VoterSession {
    * cast: for an idle member, a difference only makes the client request a verified status.
    */
   async followSchedule(schedule: Schedule): Promise<void> {
+    this.#reportedSchedule = schedule;
     const [runner, verified] = [this.#runner, this.#verifiedSchedule];
     const isChanged =
       verified?.period !== schedule.period || verified.closesAtS !== schedule.closesAtS;
@@ -152,6 +156,7 @@ export class VoterSession {
       });
     this.#statusRequest.abort();
     const controller = (this.#statusRequest = new AbortController());
+    void this.#showBallotAfterTimeout(idleView, controller.signal);
     const [status, isFinal] = await Promise.race([
       client.open(showStatus).then((item) => [item, false] as const),
       this.#waitForFinalStatus(runner, controller.signal).then((item) => [item, true] as const),
@@ -164,6 +169,18 @@ export class VoterSession {
     controller.abort();
     showStatus(status);
     if (isFinal) client.close();
+  }
+
+  /**
+   * Overloaded servers cannot afford a handshake for every page, and a choice needs none. A later
+   * status, or the cast, still reports any refusal or earlier receipt.
+   */
+  async #showBallotAfterTimeout(ballotView: SessionView, signal: AbortSignal): Promise<void> {
+    await sleep(STATUS_TIMEOUT_MS, signal);
+    const { closesAtS } = this.#reportedSchedule ?? this.manifest;
+    const nowS = Date.now() / 1000;
+    const isOpen = this.manifest.opensAtS <= nowS && nowS < closesAtS;
+    if (isOpen && !signal.aborted && this.#lastView?.kind === "loading") this.#showView(ballotView);
   }
 
   /** Keeps the outcome "closed", which also says that the member's cast was not saved. */

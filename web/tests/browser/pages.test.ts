@@ -340,16 +340,40 @@ describe("voter page", () => {
     await checkScreen(page, "long-status");
   });
 
-  test("silent servers are reported, and the ballot opens by itself once one answers", async () => {
+  test("the ballot opens while every server is silent, and its cast is counted once", async () => {
     await election.callController("replace_frames", { welcome: null });
     onTestFinished(() => election.callController("replace_frames", {}));
-    const page = await openDevice(browser);
-    await page.goto(election.allocateVoter().link);
-    await page.getByText("The tally servers are busy or cannot be reached").waitFor();
-    await checkScreen(page, "loading");
+    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+    await reviewChoice(page, voter.link, 1);
+    await clickButton(page, "Cast my ballot");
     await election.callController("replace_frames", {});
-    await waitForHeading(page, QUESTION);
+    await waitForPhase(page, "Waiting for other voters");
+    await election.castPythonBallots();
+    await waitForHeading(page, "Your ballot is saved");
+
+    await election.callController("replace_frames", { welcome: null });
+    const secondPage = await openDevice(browser);
+    await reviewChoice(secondPage, voter.link, 0);
+    await election.callController("replace_frames", {});
+    await waitForHeading(secondPage, "You have already voted");
+    expect(await election.countBallots(voter.index)).toBe(1);
   });
+
+  test.each([{ closesAtS: 1 }, { opensAtS: 2 ** 32 }])(
+    "with %o, silent servers are reported, and the ballot opens once one answers",
+    async (times) => {
+      await election.callController("replace_frames", { welcome: null });
+      onTestFinished(() => election.callController("replace_frames", {}));
+      const page = await openDevice(browser);
+      await overrideSiteData(page, times);
+      await page.route("**/v1/status", (route) => route.abort());
+      await page.goto(election.allocateVoter().link);
+      await page.getByText("The tally servers are busy or cannot be reached").waitFor();
+      await checkScreen(page, "loading");
+      await election.callController("replace_frames", {});
+      await waitForHeading(page, QUESTION);
+    },
+  );
 
   test("the page follows the browser's language, and shows markup in a translation as text", async () => {
     const english = await runRuvera(["page", "translation"]);
