@@ -66,7 +66,7 @@ def limit_capacity(
 
         monkeypatch.setattr(gateway._admitted, "add_cast", add_cast)
         monkeypatch.setattr(
-            gateway._limit, "admits_voter", lambda _: world.now_s >= next_admission_s
+            gateway.load.limit, "admits_voter", lambda _: world.now_s >= next_admission_s
         )
 
     for node in world.list_programs():

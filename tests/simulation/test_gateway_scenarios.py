@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from ruvera.consensus.messages import Submit
 from ruvera.consensus.replica import Replica
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
-from ruvera.node.gateway import gateway as gateway_module
+from ruvera.node.gateway import cast_scheduler
 from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
@@ -210,7 +210,7 @@ def test_restarted_gateway_prioritizes_its_replay_and_answers_no_device(election
 def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
     election, monkeypatch, max_session_count
 ):
-    monkeypatch.setattr(gateway_module, "MAX_SESSION_COUNT", max_session_count)
+    monkeypatch.setattr(cast_scheduler, "MAX_SESSION_COUNT", max_session_count)
     limit_capacity(election, monkeypatch, voters_per_s=2.5)
     start_s, admission_times_s = election.world.now_s, {}
 
@@ -234,7 +234,7 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
 
 def test_throttled_gateway_hands_its_queue_to_idle_peers_within_two_seconds(election, monkeypatch):
     host = select_follower(election)
-    monkeypatch.setattr(host.program.gateway._limit, "admits_voter", lambda _: False)
+    monkeypatch.setattr(host.program.gateway.load.limit, "admits_voter", lambda _: False)
     election.add_devices(200, spread_s=4, region=host.region, rtt_ms=70)
     election.world.run_for(6)
     assert host.program.gateway.queued_count == 0
@@ -243,7 +243,7 @@ def test_throttled_gateway_hands_its_queue_to_idle_peers_within_two_seconds(elec
 def test_full_gateway_evicts_open_pages_then_the_latest_casts_and_no_seated_member(
     election, monkeypatch
 ):
-    monkeypatch.setattr(gateway_module, "MAX_SESSION_COUNT", 3)
+    monkeypatch.setattr(cast_scheduler, "MAX_SESSION_COUNT", 3)
     limit_capacity(election, monkeypatch, voters_per_s=0)
 
     def cast_ballot(voter_index, **fields):
@@ -264,7 +264,7 @@ def test_full_gateway_evicts_open_pages_then_the_latest_casts_and_no_seated_memb
 
 
 def test_silent_connections_evict_only_each_other(election, monkeypatch):
-    monkeypatch.setattr(gateway_module, "MAX_PENDING_COUNT", 2)
+    monkeypatch.setattr(cast_scheduler, "MAX_PENDING_COUNT", 2)
     devices = [RawDevice(election, 1, create_open(election, 0))]
     devices += [RawDevice(election, 1) for _ in range(3)]
     assert [item.is_redirected for item in devices] == [False, True, False, False]
@@ -389,7 +389,7 @@ def test_backlog_of_voters_near_close_adds_nothing_to_what_the_leader_sends(elec
 
 def test_congested_gateway_queues_voters_until_it_recovers(election):
     host = select_follower(election)
-    host.program.gateway.event_loop_lag_s = host.extra_fsync_s = 0.8
+    host.program.gateway.load.event_loop_lag_s = host.extra_fsync_s = 0.8
     retries = record_frames(election, frames.RetryAfter)
     devices = election.add_devices(300, spread_s=4, region=host.region, rtt_ms=200)
     election.world.run_for(4)
@@ -398,7 +398,7 @@ def test_congested_gateway_queues_voters_until_it_recovers(election):
     assert {(server, frame.server_index is None) for server, frame in retries} == {
         (host.index, False)
     }
-    host.program.gateway.event_loop_lag_s = host.extra_fsync_s = 0
+    host.program.gateway.load.event_loop_lag_s = host.extra_fsync_s = 0
     election.schedule_close(delay_s=15)
     wait_for_receipts(election, devices)
     assert not host.program.gateway.is_overloaded
@@ -429,7 +429,7 @@ def test_congested_leader_of_a_large_region_sends_new_voters_elsewhere(election)
     leader = election.find_leader()
     election.world.run_for(1)
     admitted = RawDevice(election, leader, election.create_hello(0))
-    election.world.hosts[leader].program.gateway.event_loop_lag_s = 0.03
+    election.world.hosts[leader].program.gateway.load.event_loop_lag_s = 0.03
     election.world.run_for(1)
     assert RawDevice(election, leader, election.create_hello(1)).received == [frames.RetryAfter(0)]
     assert not admitted.is_redirected

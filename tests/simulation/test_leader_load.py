@@ -5,7 +5,7 @@ from math import inf
 import pytest
 
 from ruvera.consensus.replica import Replica
-from ruvera.node.gateway.gateway import MIN_CONNECTION_RATE
+from ruvera.node.gateway.cast_scheduler import MIN_CONNECTION_RATE
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.probes import RegionProbe
 from tests.simulation.gateways import RawDevice, create_open

@@ -95,10 +95,10 @@ class AdmissionControl:
         self._last_sample_s += elapsed_s
         self._schedule_sample()
         lag_s = min(max(elapsed_s - delay_s, 0.0), MAX_LAG_SAMPLE_S)
-        gateway = self._gateway
-        gateway.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - gateway.event_loop_lag_s)
+        load = self._gateway.load
+        load.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - load.event_loop_lag_s)
         self._throttle_rate = rate = min(
-            gateway.get_max_connection_rate(),
+            self._gateway.get_max_connection_rate(),
             THROTTLE_RELEASE_FACTOR * self._throttle_rate,
             UNTHROTTLED_RATE,
         )

@@ -59,7 +59,7 @@ class ServerCollector(Collector):
         yield "device_sessions", "Connected devices.", gateway.session_count
         yield "queue_wait_seconds", "Wait of the oldest queued cast.", gateway.get_queue_wait_s()
         yield "lobby_voters", "Voters who wait for a cluster here.", self.node.lobby.voter_count
-        yield "event_loop_lag_seconds", "Smoothed timer delay.", gateway.event_loop_lag_s
+        yield "event_loop_lag_seconds", "Smoothed timer delay.", gateway.load.event_loop_lag_s
         yield "overloaded", "1 while a new cast would be queued.", gateway.is_overloaded
         yield "missing_evidence", "Copies that no live server could supply.", missing_count
         yield "peak_rss_bytes", "Peak resident memory.", _read_peak_rss_bytes()

@@ -1,11 +1,15 @@
 """The checks that a gateway applies to a device before its voter may take a seat."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 from ruvera.crypto.channel import verify_exchange_key
 from ruvera.crypto.signing import verify_signature
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.session import Session
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.protocol.digests import compute_ballot_digest, compute_gateway_digest
 from ruvera.protocol.frames import (
@@ -47,6 +51,17 @@ def build_refusal(context: NodeContext, reason: RefusalReason, voter_index: int)
     """Return the frame for `reason`, with proof that voting is over if it is."""
     index = get_final_index(context.state, voter_index) if context.replica.is_ready else None
     return Refused(reason, None if index is None else context.replica.prove_entry(index))
+
+
+@contextmanager
+def end_on_refusal(context: NodeContext, session: Session, voter_index: int) -> Iterator[None]:
+    """Refuse or redirect `session` if the block raises RefusalError or UndecidedError."""
+    try:
+        yield
+    except RefusalError as error:
+        session.finish(build_refusal(context, error.reason, voter_index))
+    except UndecidedError:
+        session.redirect()
 
 
 def are_amendments_final(context: NodeContext, clock: ElectionClock) -> bool:

@@ -32,8 +32,11 @@ class Connection(Protocol):
 class SessionOwner(Protocol):
     """The gateway, as its sessions see it."""
 
-    heartbeat_policy: HeartbeatPolicy
     deadlines: "Deadlines[Session]"
+
+    @property
+    def heartbeat_policy(self) -> HeartbeatPolicy:
+        """The heartbeat intervals for the current load."""
 
     def handle_frame(self, session: "Session", frame: frames.DeviceFrame, data: bytes) -> None:
         """Process a frame that the state of `session` permits."""

@@ -18,12 +18,12 @@ class SessionTable:
         self.pending: dict[Session, None] = {}
         self.casts: dict[Session, Cast] = {}
         self.casts_by_voter: dict[int, list[Cast]] = {}
-        self._idle = idle
-        self._queue = queue
-        self._admitted = admitted
+        self.idle = idle
+        self.queue = queue
+        self.admitted = admitted
 
     def __len__(self) -> int:
-        return len(self.pending) + len(self._idle) + len(self.casts)
+        return len(self.pending) + len(self.idle) + len(self.casts)
 
     def add_cast(self, cast: Cast, state: State) -> None:
         """Index `cast`, and put its session into `state`, which is one of CASTING."""
@@ -32,9 +32,9 @@ class SessionTable:
             self.casts_by_voter.setdefault(cast.voter_index, []).append(cast)
         cast.session.set_state(state)
         if state is State.QUEUED:
-            self._queue.add_cast(cast)
+            self.queue.add_cast(cast)
         else:
-            self._admitted.add_cast(cast)
+            self.admitted.add_cast(cast)
 
     def handle_transition(self, session: Session, previous_state: State) -> None:
         """Update the indexes after `session` has left `previous_state`."""
@@ -44,11 +44,11 @@ class SessionTable:
         elif previous_state in PENDING:
             del self.pending[session]
         if previous_state is State.IDLE:
-            self._idle.discard_session(session)
+            self.idle.discard_session(session)
         elif previous_state is State.QUEUED:
-            self._queue.discard_cast(self.casts[session])
+            self.queue.discard_cast(self.casts[session])
         elif previous_state in ADMITTED and state not in ADMITTED:
-            self._admitted.remove_cast(self.casts[session])
+            self.admitted.remove_cast(self.casts[session])
         if previous_state in CASTING and state not in CASTING:
             cast = self.casts.pop(session)
             self.casts_by_voter[cast.voter_index].remove(cast)

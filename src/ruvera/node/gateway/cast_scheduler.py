@@ -1,0 +1,201 @@
+"""The order in which a gateway serves its devices, and evicts them.
+
+Seated members are served at once, other casts in the order in which they began, and open pages
+last. A full gateway evicts in the opposite order.
+"""
+
+from math import inf
+
+from ruvera.node.context import NodeContext
+from ruvera.node.gateway import admission
+from ruvera.node.gateway.availability import Availability
+from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
+from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
+from ruvera.node.gateway.load_control import LoadControl
+from ruvera.node.gateway.queue_balancer import QueueBalancer
+from ruvera.node.gateway.receipts import build_receipt
+from ruvera.node.gateway.session import Session
+from ruvera.node.gateway.session_state import ADMITTED, State
+from ruvera.node.gateway.session_table import SessionTable
+from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.timing import ROUND_TIMEOUT_S
+from ruvera.protocol import frames
+from ruvera.serialization import encode
+
+# Casts and open pages together. journal/admission-queue.md has the memory of each.
+MAX_SESSION_COUNT = 5000
+MAX_PENDING_COUNT = 512
+MAX_CASTS_PER_VOTER = 3
+# An admission verifies proofs for over 1 ms, which must not delay the seated members for long.
+MAX_ADMISSIONS_PER_ITERATION = 8
+MAX_RETRY_DELAY_S = ROUND_TIMEOUT_S
+# Accepting a device takes a fifth of a ballot's CPU time, so this surplus costs a tenth of goodput.
+CONNECTIONS_PER_ADMISSION = 1.5
+MIN_CONNECTION_RATE = 5.0
+
+
+class CastScheduler:
+    """Admits casts within the concurrency limit, queues the others, and bounds the sessions."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        placement: Placement,
+        clock: ElectionClock,
+        availability: Availability,
+        sessions: SessionTable,
+        load: LoadControl,
+    ) -> None:
+        self.evicted_count = 0
+        self._context = context
+        self._runtime = context.runtime
+        self._placement = placement
+        self._clock = clock
+        self._availability = availability
+        self._sessions = sessions
+        self._idle, self._queue, self._admitted = sessions.idle, sessions.queue, sessions.admitted
+        self._load = load
+        self._balancer = QueueBalancer(context, self._queue, self._accepts_voters)
+        self._is_admission_scheduled = False
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether a new cast would be queued."""
+        return bool(self._queue) or not self._load.limit.admits_voter(len(self._admitted))
+
+    def get_max_connection_rate(self) -> float:
+        """Return how many new connections a second leave the CPU to the admitted casts.
+
+        Once the queue can replace every admitted cast, a connection only lengthens it.
+        See journal/surge-goodput.md.
+        """
+        if self._load.is_shedding_leader() and self._placement.is_surging():
+            return MIN_CONNECTION_RATE
+        if len(self._queue) < max(len(self._admitted), MIN_LIMIT):
+            return inf
+        rate = self._queue.estimate_rate(self._runtime.get_monotonic_s())
+        return max(CONNECTIONS_PER_ADMISSION * rate if rate < inf else 0.0, MIN_CONNECTION_RATE)
+
+    def handle_cast(self, cast: Cast) -> None:
+        """Answer, admit, queue or redirect the authenticated `cast`, or raise its refusal."""
+        context, session = self._context, cast.session
+        self._availability.record_progress()
+        if context.replica.is_ready and (receipt := build_receipt(context, cast.voter_index)):
+            session.finish(frames.Counted(receipt))
+        elif cast.voter_index in self._sessions.casts_by_voter and admission.is_replayed_hello(
+            context, cast.hello
+        ):
+            session.redirect()
+        elif self._count_other_joins(cast) >= MAX_CASTS_PER_VOTER:
+            session.redirect(frames.MAX_BACKOFF_S)
+        elif not self._availability.is_available():
+            self._hold_or_redirect(cast)
+        elif self._has_seat(cast) or not self.is_overloaded:
+            self._admit_cast(cast)
+        elif self._load.is_shedding_leader():
+            session.redirect()
+        else:
+            self._queue_cast(cast, self._queue.estimate_drain_s(cast.arrived_s))
+
+    def handle_transition(self, previous_state: State) -> None:
+        """Bound the pending sessions, and use the capacity that one in `previous_state` freed."""
+        if len(self._sessions.pending) > MAX_PENDING_COUNT:
+            self._evict_session(next(iter(self._sessions.pending)), 0.0)
+        if previous_state in ADMITTED:
+            self._schedule_admissions()
+
+    def serve_queue(self) -> None:
+        """Admit queued casts up to the limit, and look for a peer with a shorter queue."""
+        if self._queue and self._availability.is_available():
+            self._balancer.query_peer()
+            self._schedule_admissions()
+
+    def enforce_session_limit(self) -> None:
+        """Evict the session with the lowest priority if there are over MAX_SESSION_COUNT."""
+        casts = self._sessions.casts
+        if len(self._idle) + len(casts) <= MAX_SESSION_COUNT:
+            return
+        # A casting device returns before its turn, and is then queued ahead of later casts.
+        drain_s = self._queue.estimate_drain_s(self._runtime.get_monotonic_s())
+        delay_s = min(max(drain_s / 2, frames.MAX_BACKOFF_S), MAX_RETRY_DELAY_S)
+        if self._idle:
+            # Otherwise, a surplus of open pages would keep evicting each other.
+            delay_s = MAX_RETRY_DELAY_S if len(self._idle) > len(casts) else delay_s
+            self._evict_session(next(iter(self._idle.open_frames)), delay_s)
+        elif self._queue:
+            self._evict_session(self._queue.get_last().session, delay_s)
+        else:
+            self._evict_session(next(reversed(casts)), 0.0)
+
+    def should_dissolve(self, cast: Cast) -> bool:
+        """Return whether an outage has stalled the cluster of `cast` for MIN_CLUSTER_AGE_S."""
+        stalled_s = min(self._availability.get_outage_s(), cast.hello.seated_ms / 1000)
+        return stalled_s >= MIN_CLUSTER_AGE_S
+
+    def _count_other_joins(self, cast: Cast) -> int:
+        """End any earlier connection of the join, and return the voter's other casts."""
+        casts_by_voter = self._sessions.casts_by_voter
+        for other in list(casts_by_voter.get(cast.voter_index, ())):
+            if other.join_id == cast.join_id:
+                other.session.redirect()
+        return len(casts_by_voter.get(cast.voter_index, ()))
+
+    def _has_seat(self, cast: Cast) -> bool:
+        state = self._context.state
+        return bool(cast.hello.cluster_id or state.get_reserving_cluster(cast.voter_index))
+
+    def _accepts_voters(self) -> bool:
+        return self._availability.is_available() and not self._load.is_shedding_leader()
+
+    def _hold_or_redirect(self, cast: Cast) -> None:
+        if cast.hello.cluster_id is not None and self.should_dissolve(cast):
+            cast.session.send_frame(encode(frames.DissolveRequest(cast.hello.cluster_id)))
+        elif not self._availability.should_hold_arrival(cast):
+            cast.session.redirect()
+            return
+        self._queue_cast(cast, frames.MAX_BACKOFF_S)
+
+    def _queue_cast(self, cast: Cast, expected_wait_s: float) -> None:
+        self._sessions.add_cast(cast, State.QUEUED)
+        self._load.update_heartbeat_policy()
+        cast.session.announce_wait(expected_wait_s)
+
+    def _admit_cast(self, cast: Cast) -> None:
+        has_seat = self._has_seat(cast)
+        if cast.hello.cluster_id is None:
+            if not has_seat:
+                admission.verify_period(self._clock)
+            admission.verify_new_join(self._context, cast.hello)
+        cast.session.restart_heartbeats()
+        self._sessions.add_cast(cast, State.CLUSTER if has_seat else State.LOBBY)
+
+    def _schedule_admissions(self) -> None:
+        if self._queue and not self._is_admission_scheduled:
+            self._is_admission_scheduled = True
+            self._runtime.call_later(0.0, self._admit_queued_casts)
+
+    def _admit_queued_casts(self) -> None:
+        self._is_admission_scheduled = False
+        if not self._availability.is_available():
+            return
+        now_s = self._runtime.get_monotonic_s()
+        for _ in range(MAX_ADMISSIONS_PER_ITERATION):
+            if not self._queue or not self._load.limit.admits_voter(len(self._admitted)):
+                return
+            cast = self._queue.serve_first(now_s)
+            with admission.end_on_refusal(self._context, cast.session, cast.voter_index):
+                self._serve_queued_cast(cast, now_s)
+        self._schedule_admissions()
+
+    def _serve_queued_cast(self, cast: Cast, now_s: float) -> None:
+        expiry_s = cast.compute_expiry_s(self._availability.has_met_outage(cast), cast.arrived_s)
+        if now_s >= expiry_s and not self._has_seat(cast):
+            self._evict_session(cast.session, MAX_RETRY_DELAY_S)
+        else:
+            self._admit_cast(cast)
+
+    def _evict_session(self, session: Session, delay_s: float) -> None:
+        self.evicted_count += 1
+        session.redirect(delay_s)

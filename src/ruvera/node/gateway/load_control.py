@@ -1,0 +1,68 @@
+"""Adapts a gateway's concurrency limit and heartbeat interval to the lag of the servers."""
+
+from ruvera.node.context import NodeContext
+from ruvera.node.gateway import heartbeats
+from ruvera.node.gateway.admitted_casts import AdmittedCasts
+from ruvera.node.gateway.availability import Availability
+from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
+from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.timing import ROUND_TIMEOUT_S
+
+CONGESTED_LAG_S = 0.08
+# In a surge, lag in the ledger often comes from a relay or the leader, and fewer voters than this
+# would leave the other servers idle.
+MIN_SURGE_VOTER_COUNT = 2 * MIN_LIMIT
+# The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
+LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
+
+
+class LoadControl:
+    """The driver sets `event_loop_lag_s`."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        placement: Placement,
+        clock: ElectionClock,
+        availability: Availability,
+        admitted: AdmittedCasts,
+    ) -> None:
+        self.event_loop_lag_s = 0.0
+        self.heartbeat_policy = heartbeats.HeartbeatPolicy()
+        self.limit = ConcurrencyLimit()
+        self._context = context
+        self._placement = placement
+        self._clock = clock
+        self._availability = availability
+        self._admitted = admitted
+
+    def is_shedding_leader(self) -> bool:
+        """Return whether this server leads, and other gateways can take its voters."""
+        return self._context.replica.is_leader and self._placement.is_exempt()
+
+    def update_heartbeat_policy(self) -> None:
+        """Derive `heartbeat_policy` from the current load and availability."""
+        is_busy = self.event_loop_lag_s > CONGESTED_LAG_S / 2 or self.limit.is_reduced
+        self._availability.is_busy = is_busy
+        is_busy = is_busy or self._placement.is_surging()
+        self.heartbeat_policy = heartbeats.HeartbeatPolicy(
+            heartbeats.BUSY_INTERVAL_S if is_busy else heartbeats.FAST_INTERVAL_S,
+            # Near close, both ends must notice the other's silence before the last clusters form.
+            self._clock.get_time_until_close_s() - ROUND_TIMEOUT_S,
+            self._availability.is_available(),
+        )
+
+    def adjust_limit(self) -> None:
+        """Pass one sample of congestion to the concurrency limit."""
+        voter_count, lag_s = len(self._admitted), self.event_loop_lag_s
+        if self.is_shedding_leader():
+            self.limit.record_sample(voter_count, lag_s > LEADER_CONGESTED_LAG_S, min_limit=1)
+        else:
+            # The ledger's view also covers queues in the network, on the disk and at the leader.
+            is_exempt = voter_count <= MIN_SURGE_VOTER_COUNT and self._placement.is_surging()
+            is_lagging = not is_exempt and (
+                self._context.replica.is_lagging or self._admitted.has_lagging_coordinators()
+            )
+            is_congested = self._context.replica.is_leader_congested or lag_s > CONGESTED_LAG_S
+            self.limit.record_sample(voter_count, is_lagging or is_congested)
