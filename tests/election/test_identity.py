@@ -1,4 +1,6 @@
 import pytest
+from msgspec.structs import replace
+from nacl.bindings import crypto_core_ed25519_add
 
 from ruvera.election.identity import (
     SECRET_KEYS_FILE,
@@ -6,11 +8,29 @@ from ruvera.election.identity import (
     find_server_index,
     load_identity,
     save_identity,
+    validate_server_keys,
 )
 from ruvera.errors import InputError
 from tests.support.elections import create_test_election
 
 ELECTION = create_test_election(3, 10)
+POINT_OF_ORDER_4 = bytes(32)
+UNUSABLE_SIGNING_KEYS = {
+    "no_point": (2).to_bytes(32, "little"),
+    "identity": (1).to_bytes(32, "little"),
+    "small_order": POINT_OF_ORDER_4,
+    "mixed_order": crypto_core_ed25519_add(
+        ELECTION.manifest.servers[0].signing_key, POINT_OF_ORDER_4
+    ),
+}
+
+
+@pytest.mark.parametrize("name", UNUSABLE_SIGNING_KEYS)
+def test_signing_key_outside_the_prime_order_subgroup_is_refused(name):
+    first, *others = ELECTION.manifest.servers
+    servers = (replace(first, signing_key=UNUSABLE_SIGNING_KEYS[name]), *others)
+    with pytest.raises(InputError, match=f"{first.name} .* signing_key"):
+        validate_server_keys(replace(ELECTION.manifest, servers=servers))
 
 
 def test_saved_identity_is_private_and_matches_the_manifest(tmp_path):

@@ -13,6 +13,7 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from nacl.bindings import crypto_core_ed25519_is_valid_point
 
 from ruvera.crypto.group import IDENTITY, SCALAR_SIZE, Point, generate_scalar, multiply_base
 from ruvera.crypto.hashing import hash_fields
@@ -144,6 +145,9 @@ def load_server_certificate(name: str, keys: PublicIdentity | ServerInfo) -> x50
         raise InputError(str(error)) from error
     if exchange_key == IDENTITY:
         raise InputError("exchange_key is the identity element")
+    # A key with a small-order component can sign, but peers cannot derive a MAC key from it.
+    if not crypto_core_ed25519_is_valid_point(keys.signing_key):
+        raise InputError("signing_key is not a point of Ed25519's prime-order subgroup")
     # Peers trust every PEM block, and OpenSSL selects a trusted certificate by its subject. A
     # second block with another server's subject would make that server's handshakes fail.
     if keys.certificate != certificate.public_bytes(serialization.Encoding.PEM).decode():
