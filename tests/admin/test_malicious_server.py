@@ -16,7 +16,7 @@ from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendme
 from ruvera.election.credentials import generate_credential
 from ruvera.election.electorate import Electorate
 from ruvera.election.result import build_result
-from ruvera.server.api_types import ErrorResponse, ResultResponse, RollMembership
+from ruvera.server.api_types import ErrorResponse, ResultResponse, RollMembership, StatusResponse
 from ruvera.server.officer_api_types import AmendmentPage, VotedPage
 from tests.support.amendments import append_amendment
 from tests.support.clusters import create_open_ledger, create_receipt
@@ -182,3 +182,43 @@ async def test_one_server_cannot_forge_omit_or_replace_an_amendment(ledger, bodi
         async with ApiClient(ledger.manifest) as api:
             await fetch_amendments(api, log)
         assert log.entries == [first, second]
+
+
+def build_status_response(ledger):
+    manifest = ledger.manifest
+    fields = {item.name: 0 for item in msgspec.structs.fields(StatusResponse) if item.required}
+    fields |= {"manifest_digest": manifest.digest.hex(), "is_ready": True, "has_quorum": True}
+    return StatusResponse(**fields | {"phase": "open", "regions": [], "blockers": []})
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"closes_at_s": 1e300},
+        {"grace_ended_at_s": -1e18},
+        {"ballot_count": 10**4300 - 1, "electorate_size": -1},
+    ],
+    ids=["closes_at_s", "grace_ended_at_s", "ballot_count"],
+)
+async def test_extreme_status_value_does_not_abort_the_command(
+    ledger, bodies, run_command, changes
+):
+    status = build_status_response(ledger)
+    bodies["/v1/status"] = [replace(status, **changes), status]
+    await asyncio.to_thread(run_command, "status --election election")
+
+
+async def test_refusal_does_not_end_the_search_for_a_quorum(ledger, bodies, run_command):
+    status = build_status_response(ledger)
+    bodies["/v1/status"] = [replace(status, has_quorum=False), NO_RESULT, status]
+    result = await asyncio.to_thread(run_command, "status --election election")
+    assert "Quorum:   yes" in result.stdout
+
+
+async def test_counts_whose_sum_cannot_be_formatted_are_ignored(ledger, bodies):
+    result = build_result_response(ledger, [4, 6])
+    for digit_count in (4299, 4300):
+        false_result = replace(result, counts=(10**digit_count - 1,) * 2)
+        bodies["/v1/result"] = [false_result, result, result]
+        async with ApiClient(ledger.manifest) as api:
+            assert await api.get_result_response() == result

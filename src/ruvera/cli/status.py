@@ -15,7 +15,7 @@ from ruvera.cli.client_support import (
     print_json,
     print_line,
 )
-from ruvera.client.api import ApiClient
+from ruvera.client.api import ApiClient, ApiError
 from ruvera.client.failover import UnreachableError, run_hedged
 from ruvera.count_format import format_count
 from ruvera.election.manifest import Manifest, ServerInfo
@@ -105,7 +105,7 @@ async def _find_quorum_status(manifest: Manifest) -> StatusResponse | None:
 
     async def fetch_quorum_status(server: ServerInfo) -> StatusResponse:
         async with ApiClient(manifest, manifest.servers.index(server)) as api:
-            with suppress(UnreachableError):
+            with suppress(ApiError, UnreachableError):
                 if (status := await api.get_status()).has_quorum:
                     return status
         raise ConnectionError(f"server {server.name} is unreachable or has no quorum")

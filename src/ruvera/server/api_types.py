@@ -1,8 +1,8 @@
 """JSON response bodies of the public HTTP API. Bytes are base64; see docs/http-api.md."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from ruvera.election.amendments import Amended
 from ruvera.election.result import ElectionResult
@@ -15,6 +15,8 @@ CERTIFICATE_BLOCKER_CODES = ("certificate_expired", "certificate_not_yet_valid")
 
 PhaseName = Literal["key_generation", "open", "closed", "decrypted"]
 PeriodName = Literal["before_opening", "open", "grace", "closed"]
+# Up to the year 6325, so that a client can format any server's time.
+UnixSeconds = Annotated[float, Meta(ge=0, le=2**37)]
 
 
 class ErrorResponse(Struct, frozen=True):
@@ -60,9 +62,9 @@ class StatusResponse(Struct, frozen=True):
 
     server_index: int
     manifest_digest: str
-    time_s: float
-    opens_at_s: float
-    closes_at_s: float
+    time_s: UnixSeconds
+    opens_at_s: UnixSeconds
+    closes_at_s: UnixSeconds
     is_ready: bool
     phase: PhaseName | None
     ballot_count: int | None
@@ -82,7 +84,7 @@ class StatusResponse(Struct, frozen=True):
     period: PeriodName | None = None
     grace_s: float | None = None
     remaining_grace_s: float | None = None
-    grace_ended_at_s: float | None = None
+    grace_ended_at_s: UnixSeconds | None = None
     grace_ballot_count: int | None = None
     electorate_size: int | None = None
     amendment_counts: dict[str, int] = {}
@@ -125,7 +127,7 @@ class RollMembership(Struct, frozen=True):
 class ResultResponse(ElectionResult, frozen=True):
     """GET /v1/result. An election that closed under release 0.2.0 or earlier had no grace."""
 
-    grace_ended_at_s: float | None = None
+    grace_ended_at_s: UnixSeconds | None = None
     grace_ballot_count: int = 0
 
 
