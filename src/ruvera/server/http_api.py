@@ -42,6 +42,7 @@ from ruvera.server.responses import (
     convert_errors,
     parse_integer,
 )
+from ruvera.server.state_reader import StateReader
 from ruvera.server.status import RefreshSchedule, StatusBuilder
 
 # Each holds a ledger page and up to 64 copies of evidence.
@@ -55,7 +56,8 @@ def create_application(
     node: TallyNode, status_builder: StatusBuilder, metrics: CollectorRegistry
 ) -> web.Application:
     """Return the aiohttp application that serves the API of `node`."""
-    handlers = _Handlers(node, status_builder, metrics)
+    reader = StateReader(node)
+    handlers = _Handlers(node, reader, status_builder, metrics)
     budget = ReaderBudget(lambda: node.context.state.phase is not Phase.DECRYPTED)
     application = web.Application(middlewares=[budget.serve_request, convert_errors])
     application.on_response_prepare.append(add_common_headers)
@@ -79,17 +81,22 @@ def create_application(
             web.get("/v1/record", handlers.get_record, allow_head=False),
         ]
     )
-    application.add_routes(OfficerHandlers(node.context).list_routes())
+    application.add_routes(OfficerHandlers(node.context, reader).list_routes())
     return application
 
 
 class _Handlers:
-    """Ledger data is read only through `_get_ready_context`, so a stale server never answers."""
+    """Ledger data is read only after a check of `reader`, so a stale server never answers."""
 
     def __init__(
-        self, node: TallyNode, status_builder: StatusBuilder, metrics: CollectorRegistry
+        self,
+        node: TallyNode,
+        reader: StateReader,
+        status_builder: StatusBuilder,
+        metrics: CollectorRegistry,
     ) -> None:
         self._node = node
+        self._reader = reader
         self._metrics = metrics
         self._manifest = node.context.manifest
         self._manifest_json = encode_manifest(self._manifest)
@@ -104,13 +111,17 @@ class _Handlers:
 
     async def get_readiness(self, _: web.Request) -> web.Response:
         if not self._get_ready_context().replica.is_live:
-            raise self._build_error(503, "no_quorum", "this server has no contact with a quorum")
+            raise self._reader.build_error(
+                503, "no_quorum", "this server has no contact with a quorum"
+            )
         for blocker in self._status_builder.build_status().blocker_details:
             if blocker.code in CERTIFICATE_BLOCKER_CODES:
                 raise ApiError(503, blocker.code, blocker.message)
         # Operators wait for this endpoint before they replace the next disk.
         if not self._node.evidence_repair.is_restored:
-            raise self._build_error(503, "not_ready", "this server is restoring its evidence")
+            raise self._reader.build_error(
+                503, "not_ready", "this server is restoring its evidence"
+            )
         return build_json_response({"status": "ok"})
 
     async def get_metrics(self, _: web.Request) -> web.Response:
@@ -130,18 +141,21 @@ class _Handlers:
 
     async def get_roll_membership(self, request: web.Request) -> web.Response:
         # A server that is behind could miss an amendment and deny a valid code.
-        electorate = self._get_ready_context().electorate
-        index = self._parse_voter_index(request)
+        index = await self._parse_voter_index(request)
+        await self._reader.fetch_voter_state()
+        electorate = self._node.context.electorate
         try:
             key = electorate.get_public_key(index)
         except VerificationError as error:
-            raise self._build_denial("not_on_roll", str(error)) from error
+            raise ApiError(404, "not_on_roll", str(error)) from error
         return build_json_response(RollMembership(key, *electorate.prove_keys({index: key})))
 
     async def get_election_key(self, _: web.Request) -> web.Response:
         context = self._get_ready_context()
         if context.state.opened_index is None:
-            raise self._build_error(409, "not_available", "the election key is not generated yet")
+            raise self._reader.build_error(
+                409, "not_available", "the election key is not generated yet"
+            )
         return build_json_response(context.replica.prove_entry(context.state.opened_index))
 
     async def get_turnout(self, _: web.Request) -> web.Response:
@@ -169,13 +183,15 @@ class _Handlers:
         return web.Response(body=evidence, content_type=_BINARY_CONTENT_TYPE)
 
     async def get_receipt(self, request: web.Request) -> web.Response:
-        voter_index = self._parse_voter_index(request)
+        voter_index = await self._parse_voter_index(request)
+        if self._node.context.state.get_receipt_index(voter_index) is None:
+            await self._reader.fetch_voter_state()
         if receipt := self._node.build_receipt(voter_index):
             return build_json_response(msgspec.Raw(encode_receipt(receipt)))
-        raise self._build_denial("no_receipt", f"no ballot is stored for voter {voter_index}")
+        raise ApiError(404, "no_receipt", f"no ballot is stored for voter {voter_index}")
 
     async def get_result(self, _: web.Request) -> web.Response:
-        counts, state = self._get_counts(), self._node.context.state
+        counts, state = await self._fetch_counts(), self._node.context.state
         result = build_result(self._manifest, counts, state.amendments.member_count)
         response = ResultResponse(
             **msgspec.structs.asdict(result),
@@ -185,7 +201,7 @@ class _Handlers:
         return build_json_response(response)
 
     async def get_record(self, _: web.Request) -> Download:
-        counts, checkpoint = self._get_counts(), self._get_checkpoint()
+        counts, checkpoint = await self._fetch_counts(), self._get_checkpoint()
         if self._record_slots.locked():
             raise ApiError(503, "busy", f"{MAX_RECORD_DOWNLOADS} downloads are already running")
         source = NodeRecordSource(self._node, self._evidence_reader)
@@ -206,40 +222,34 @@ class _Handlers:
         return build_json_response(build_page(self._get_ready_context(), *_parse_page(request)))
 
     def _get_ready_context(self) -> NodeContext:
-        if not self._node.context.replica.is_ready:
-            raise self._build_error(503, "not_ready", "this server has not caught up yet")
+        self._reader.get_ready_state()
         return self._node.context
 
     def _get_checkpoint(self) -> Checkpoint:
         checkpoint = self._get_ready_context().replica.checkpoint
         if checkpoint is None:
-            raise self._build_error(409, "not_available", "the ledger has no checkpoint yet")
+            raise self._reader.build_error(409, "not_available", "the ledger has no checkpoint yet")
         return checkpoint
 
-    def _get_counts(self) -> tuple[int, ...]:
-        counts = self._get_ready_context().state.counts
+    async def _fetch_counts(self) -> tuple[int, ...]:
+        counts = self._reader.get_ready_state().counts
+        # No unknown commit can bring the closing time forward.
+        if counts is None and self._node.clock.get_time_until_close_s() <= 0:
+            counts = (await self._reader.fetch_state()).counts
         if counts is None:
             message = "there is no result until the election is closed and its total is decrypted"
-            raise self._build_error(409, "not_available", message)
+            raise self._reader.build_error(409, "not_available", message)
         return counts
 
-    def _parse_voter_index(self, request: web.Request) -> int:
+    async def _parse_voter_index(self, request: web.Request) -> int:
         voter_index = parse_integer("voter_index", request.match_info["voter_index"])
-        index_count = self._get_ready_context().state.amendments.index_count
+        index_count = self._reader.get_ready_state().amendments.index_count
+        if voter_index >= index_count:
+            index_count = (await self._reader.fetch_voter_state()).amendments.index_count
         if voter_index >= index_count:
             message = f"voter {voter_index} is outside the roll of {index_count} voters"
-            raise self._build_denial("not_on_roll", message)
+            raise ApiError(404, "not_on_roll", message)
         return voter_index
-
-    def _build_denial(self, code: str, message: str) -> ApiError:
-        context = self._node.context
-        # A partitioned server cannot know what the majority has stored since.
-        if not context.replica.is_live and context.state.closed_index is None:
-            return self._build_error(503, "no_quorum", "this server's ledger may be out of date")
-        return ApiError(404, code, message)
-
-    def _build_error(self, status: int, code: str, message: str) -> ApiError:
-        return ApiError(status, code, "; ".join([message, *self._node.describe_blockers()]))
 
 
 def _parse_page(request: web.Request) -> tuple[int, int]:

@@ -6,11 +6,10 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from ruvera.election.amendments import Amended, VotingResumed, judge_amendment
+from ruvera.election.amendments import Amended, AmendmentRejection, VotingResumed, judge_amendment
 from ruvera.election.entries import Rejection, encode_entry
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules import judge_entry
-from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.server.api_types import MAX_PAGE_LIMIT
@@ -22,6 +21,7 @@ from ruvera.server.officer_api_types import (
     VotedPage,
 )
 from ruvera.server.responses import ApiError, build_json_response, parse_integer
+from ruvera.server.state_reader import StateReader
 
 MAX_BODY_BYTES = 1024
 BODY_TIMEOUT_S = 5.0
@@ -32,7 +32,8 @@ EntryT = TypeVar("EntryT", Amended, VotingResumed)
 class OfficerHandlers:
     """The signature authenticates an amendment, so the routes are public like all others."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, reader: StateReader) -> None:
+        self._reader = reader
         self._context = context
         self._submitter = RetryingSubmitter(context)
 
@@ -47,7 +48,7 @@ class OfficerHandlers:
         ]
 
     async def _get_amendments(self, request: web.Request) -> web.Response:
-        start, state = _parse_start(request), self._get_current_state()
+        start, state = _parse_start(request), await self._reader.fetch_voter_state()
         page, last_entry = state.amendments.entries[start : start + MAX_PAGE_LIMIT], None
         if page:
             ledger_index = state.amendment_indexes[page[-1].sequence - 1]
@@ -58,7 +59,11 @@ class OfficerHandlers:
         amendment = await _read_entry(request, Amended)
         # Only what the ledger would accept is submitted, so a replay cannot fill the ledger.
         try:
-            rejection = judge_amendment(self._get_current_state(), amendment)
+            rejection = judge_amendment(await self._reader.fetch_voter_state(), amendment)
+            # The officer's client takes these as final, even just after its previous amendment.
+            if rejection not in (None, AmendmentRejection.WRONG_SEQUENCE):
+                state = await self._reader.fetch_voter_state(max_age_s=0.0)
+                rejection = judge_amendment(state, amendment)
         except VerificationError as error:
             raise ApiError(403, "invalid_amendment", str(error)) from error
         if rejection is not None:
@@ -69,31 +74,23 @@ class OfficerHandlers:
         return build_json_response({"status": "submitted"})
 
     async def _get_recovery(self, _request: web.Request) -> web.Response:
-        state = self._get_current_state()
+        state = await self._reader.fetch_voter_state()
         digest = state.recovery_digest if state.unconfirmed_recovery else None
         return build_json_response(AwaitedRecovery(digest))
 
     async def _submit_resumption(self, request: web.Request) -> web.Response:
         entry = await _read_entry(request, VotingResumed)
-        if rejection := judge_entry(self._get_current_state(), entry).rejection:
+        if rejection := judge_entry(await self._reader.fetch_voter_state(), entry).rejection:
             status = 403 if rejection == Rejection.VERIFICATION_FAILED else 409
             raise ApiError(status, rejection, f"the resumption is refused: {rejection}")
         call_or_abort(self._submitter.submit_if_due, encode_entry(entry))
         return build_json_response({"status": "submitted"})
 
     async def _get_voted(self, request: web.Request) -> web.Response:
-        start, state = _parse_start(request), self._get_current_state()
+        start, state = _parse_start(request), await self._reader.fetch_voter_state()
         voters = range(state.amendments.index_count)[start : start + VOTERS_PER_PAGE]
         flags = bytes([state.get_receipt_index(voter) is not None for voter in voters])
         return build_json_response(VotedPage(flags))
-
-    def _get_current_state(self) -> ElectionState:
-        replica, state = self._context.replica, self._context.state
-        if not replica.is_ready:
-            raise ApiError(503, "not_ready", "this server has not caught up yet")
-        if not replica.is_live and state.closed_index is None:
-            raise ApiError(503, "no_quorum", "this server's ledger may be out of date")
-        return state
 
 
 def _parse_start(request: web.Request) -> int:

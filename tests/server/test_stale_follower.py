@@ -1,0 +1,97 @@
+"""A malicious leader lists one honest follower as live, but withholds every commit from it."""
+
+import asyncio
+import time
+from random import Random
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from ruvera.client.amendments import AmendmentSubmission
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import VoterClient
+from ruvera.consensus.authentication import sign_append
+from ruvera.consensus.messages import Append
+from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.server.loop_runtime import LoopRuntime
+from tests.server.support import TIMEOUT_S, wait_until
+from tests.support.elections import OFFICER_KEY
+
+BALLOT_COUNT = 24
+AMENDED_VOTER = 29
+
+
+async def withhold_commits(deployment, monkeypatch, follower):
+    """Replace each round for `follower` by a newly signed copy of one heartbeat."""
+    manifest, broadcast, heartbeats = deployment.manifest, LoopRuntime.broadcast, []
+
+    def broadcast_false_round(runtime, receivers, message):
+        receivers = list(receivers)
+        if isinstance(message, Append) and follower in receivers:
+            if not message.payloads and follower in message.live_servers:
+                heartbeats.append(message)
+            if heartbeats:
+                key = deployment.election.identities[runtime.server_index].signing_key
+                append = replace(heartbeats[0], sent_at_s=message.sent_at_s)
+                broadcast(runtime, [follower], sign_append(manifest, key, append))
+                receivers.remove(follower)
+        broadcast(runtime, receivers, message)
+
+    def send_message(runtime, receiver, message):
+        broadcast_false_round(runtime, [receiver], message)
+
+    monkeypatch.setattr(LoopRuntime, "broadcast", broadcast_false_round)
+    monkeypatch.setattr(LoopRuntime, "send", send_message)
+    await wait_until(lambda: heartbeats)
+
+
+@pytest.mark.parametrize("server_count", [5])
+async def test_follower_that_lacks_a_commit_denies_nothing(deployment, monkeypatch):
+    manifest, log = deployment.manifest, AmendmentLog(deployment.manifest)
+
+    def sign_change(sequence, kind, public_key=b""):
+        return sign_amendment(
+            manifest, OFFICER_KEY, sequence, kind, voter_index=AMENDED_VOTER, public_key=public_key
+        )
+
+    async def commit_amendment(amendment):
+        await AmendmentSubmission(log, lambda _: amendment).wait_for_commit(TIMEOUT_S, print)
+
+    async def fetch_status(server_index):
+        return (await deployment.send_request("/v1/status", server_index)).document
+
+    async def fetch_status_code(path, body=None):
+        method, url = "POST" if body else "GET", deployment.build_url(path, follower)
+        async with deployment.session.request(method, url, data=body) as response:
+            return f"{method} {path}", response.status
+
+    await deployment.open_election()
+    leader = (await fetch_status(0))["leader_index"]
+    follower, gateway = [index for index in (1, 2, 3) if index != leader][:2]
+    await commit_amendment(sign_change(1, AmendmentKind.REVOKE))
+    await deployment.wait_for_status(f"/v1/roll/{AMENDED_VOTER}", follower, 404)
+    await withhold_commits(deployment, monkeypatch, follower)
+
+    await commit_amendment(sign_change(2, AmendmentKind.REISSUE, OFFICER_KEY.public_key))
+    clients = [
+        VoterClient(manifest, None, item, MemoryStateStore(), region=gateway, rng=Random(index))
+        for index, item in enumerate(deployment.election.credentials[:BALLOT_COUNT])
+    ]
+    results = await asyncio.gather(*(client.cast(0) for client in clients))
+    assert all(result.receipt for result in results)
+    closes_at_s = manifest.closes_at_s
+    monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
+    await deployment.wait_for_status("/v1/result", gateway)
+    async with asyncio.timeout(TIMEOUT_S):
+        while (await fetch_status(follower))["period"] == "open":
+            await asyncio.sleep(0.05)
+
+    assert (await fetch_status(follower))["has_quorum"]
+    names = ("receipts/0", f"roll/{AMENDED_VOTER}", "roll/0", "voted", "amendments", "recovery")
+    revocation = msgspec.json.encode(sign_change(2, AmendmentKind.REVOKE))
+    status_codes = await asyncio.gather(
+        *(fetch_status_code(f"/v1/{name}") for name in (*names, "result", "record")),
+        fetch_status_code("/v1/amendments", revocation),
+    )
+    assert [(request, code) for request, code in status_codes if code != 503] == []
