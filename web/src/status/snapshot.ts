@@ -8,6 +8,7 @@ import { fetchCertificate, fetchFinalFile } from "../client/final-data.ts";
 import type { Server } from "../election/manifest.ts";
 import { VerificationError } from "../errors.ts";
 import { manifest, siteUrl } from "../ui/site.ts";
+import { confirmSchedule } from "./schedule.ts";
 import { type SearchFailure, ServerSearch } from "./server-search.ts";
 
 const RESULT_TIMEOUT_MS = 20_000;
@@ -78,7 +79,10 @@ const search = new ServerSearch(manifest.servers);
 /** Returns a snapshot without the turnout and the result. */
 export async function fetchStatusSnapshot(): Promise<Snapshot | SearchFailure> {
   const response = await search.findResponse(fetchServerStatus);
-  return typeof response === "string" ? response : createSnapshot(response);
+  if (typeof response === "string") return response;
+  const confirmed = await confirmSchedule(manifest, response, fetchServerStatus).catch(() => null);
+  if (confirmed?.status.period !== response.status.period) search.forgetServer();
+  return confirmed ? createSnapshot(confirmed) : "unreachable";
 }
 
 /** Returns a snapshot with the turnout, and with the result once enough servers agree on it. */
