@@ -10,6 +10,7 @@ from ruvera.errors import VerificationError
 from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.seating import MAX_ABSENCE_COUNT
 from ruvera.node.lobby.tickets import MAX_PENALTY_S, is_ticket_current, verify_ticket
 from ruvera.node.submission import sign_entry
 from ruvera.protocol.device import CAST_TIMEOUT_S
@@ -191,6 +192,42 @@ def test_presence_proof_holds_for_one_gateway_and_one_reservation(election):
     assert is_ticket_current(state, ticket)
     state.failed_reservations.add_failures(ClusterOpened(bytes(32), 1, (), ()), [VOTER], 1)
     assert not is_ticket_current(state, ticket)
+
+
+def invent_cluster(election, voters, absent_voters=(), reported_voters=()):
+    """Open and dissolve a cluster of `voters` in one commit, so no lobby sees them reserved."""
+    cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
+    opening = ClusterOpened(cluster_id, MALICIOUS_SERVER, voters, ())
+    replica = election.list_honest_nodes()[0].context.replica
+    replica.submit(encode_entry(add_signature(election.configuration, opening, MALICIOUS_SERVER)))
+    replica.submit(encode_entry(ClusterAborted(cluster_id, proof, absent_voters, reported_voters)))
+    election.world.run_for(1)
+
+
+def test_waiting_voter_is_seated_with_its_current_presence_proof(election):
+    invent_cluster(election, (VOTER,))
+    devices = election.add_devices(1, region=2)
+    election.world.run_for(2)
+    invent_cluster(election, (VOTER,))
+    devices += election.add_devices(12, region=3)
+    wait_for_receipts(election, devices, timeout_s=30)
+
+
+def test_dissolve_restarts_only_the_penalty_of_the_reported_dealer(election, monkeypatch):
+    monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
+    voters = (VOTER, VOTER + 1)
+    for _ in range(MAX_ABSENCE_COUNT):
+        invent_cluster(election, voters, absent_voters=voters, reported_voters=voters)
+    devices = election.add_devices(1, region=2)
+    election.add_devices(1, region=2, behavior="bad_shares")
+    election.world.run_for(MAX_PENALTY_S + 1)
+    devices += election.add_devices(12, region=3)
+    abort_count = election.get_state().abort_count
+    election.wait_until(lambda: election.get_state().abort_count > abort_count, 150, "dissolve")
+    election.world.run_for(2)
+    invent_cluster(election, (VOTER,), reported_voters=(VOTER,))
+    assert election.get_state().get_report_count(VOTER) == MAX_ABSENCE_COUNT + 1
+    wait_for_receipts(election, devices, timeout_s=60)
 
 
 def test_gateway_sends_no_ticket_without_a_valid_presence_proof(election):

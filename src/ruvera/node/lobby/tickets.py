@@ -58,6 +58,8 @@ class TicketPool:
         # These outlive the tickets, so a reload or a dissolve does not restart a wait.
         self._first_arrivals_s: dict[int, float] = {}
         self._last_reports_s: dict[int, float] = {}
+        # The voters with an earlier report whom this lobby has seated, until their next ticket.
+        self._seated_reported_voters: set[int] = set()
         self._ballot_count = 0
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
         context.machine.subscribe(self._handle_entry, ClusterAborted)
@@ -88,6 +90,7 @@ class TicketPool:
             self._forget_departed_voters()
         if now_s - self._first_arrivals_s.get(voter_index, now_s) >= LOBBY_TIMEOUT_S:
             del self._first_arrivals_s[voter_index]  # That cast has ended.
+        self._seated_reported_voters.discard(voter_index)
         voter = WaitingVoter(
             ticket,
             exposure_count=state.get_exposure_count(voter_index, ticket.join.header.exposure_count),
@@ -109,20 +112,25 @@ class TicketPool:
             self._first_arrivals_s[voter_index] = voter.first_arrived_s
 
     def remove_seated_voter(self, voter_index: int) -> None:
-        """Remove a ticket. A voter who returns with a new report has a new penalty."""
+        """Remove a ticket. Only a voter who returns with a new report has a new penalty.
+
+        Another member's would end together with the reported dealer's, in each of their rosters.
+        """
         del self.voters[voter_index]
         if self._context.state.get_report_count(voter_index):
-            self._first_arrivals_s.pop(voter_index, None)
+            self._seated_reported_voters.add(voter_index)
 
     def remove_stale_tickets(self, now_s: float) -> None:
-        """Remove the tickets that have expired, or whose voters can no longer be seated."""
+        """Remove the tickets that have expired, lack a current proof or cannot be seated."""
         for voter_index in [key for key, voter in self.voters.items() if voter.displaced]:
             voters = [voter for voter in self._list_tickets(voter_index) if voter.expires_s > now_s]
             self._select_ticket(voter_index, voters)
         self.voters = {
             voter_index: voter
             for voter_index, voter in self.voters.items()
-            if voter.expires_s > now_s and self._is_seatable(voter_index)
+            if voter.expires_s > now_s
+            and self._is_seatable(voter_index)
+            and is_ticket_current(self._context.state, voter.ticket)
         }
         if self._ballot_count != self._context.state.ballot_count:
             self._ballot_count = self._context.state.ballot_count
@@ -143,8 +151,10 @@ class TicketPool:
         return has_expired
 
     def _list_tickets(self, voter_index: int) -> list[WaitingVoter]:
-        voter = self.voters.get(voter_index)
-        return [voter, *voter.displaced] if voter else []
+        """Return the voter's tickets, without those that a new challenge has invalidated."""
+        voter, state = self.voters.get(voter_index), self._context.state
+        voters = [voter, *voter.displaced] if voter else []
+        return [item for item in voters if is_ticket_current(state, item.ticket)]
 
     def _refresh_ticket(self, voter: WaitingVoter, ticket: Ticket) -> None:
         """Apply `ticket`, which its gateway has sent, to the stored copy in `voter`."""
@@ -192,8 +202,8 @@ class TicketPool:
                 if voter < state.amendments.index_count and state.get_report_count(voter):
                     self._last_reports_s[voter] = self._context.runtime.get_monotonic_s()
                     # An earlier root's record would end the new penalty at once. The current root
-                    # keeps its own, so that an invented cluster cannot restart a wait.
-                    if not self._is_root():
+                    # keeps a waiting voter's, so that an invented cluster cannot restart a wait.
+                    if not self._is_root() or voter in self._seated_reported_voters:
                         self._first_arrivals_s.pop(voter, None)
 
     def _is_seatable(self, voter_index: int) -> bool:
