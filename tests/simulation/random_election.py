@@ -1,6 +1,8 @@
 """One election whose size, voters and faults all follow from a seed."""
 
-from ruvera.election.entries import ClusterAborted
+from ruvera.election.entries import ClusterAborted, SubtotalCommitted
+from ruvera.node.timing import QUIET_PERIOD_S
+from ruvera.protocol.device import CAST_TIMEOUT_S
 from tests.simulation import misbehaviors
 from tests.simulation.election import SimulatedDevice, SimulatedElection
 from tests.simulation.faults import FaultInjector
@@ -133,12 +135,35 @@ def _is_refusal_required(
             if not verdict.is_dissolved
         ]
         return sum(voter in cluster.deals for cluster in clusters if cluster) >= 2
-    if reason != "too_few_voters":
+    if reason != "too_few_voters" and not _has_timed_out_after_outage(election, device):
         return False
     exposed_voters = election.list_exposed_voters()
     # This omits one burst, which the lobby may keep as its reserve.
     burst_count = (device.finish_s - first_burst_s) // LATE_BURST_INTERVAL_S
     return voter in exposed_voters and len(exposed_voters) > EXPOSED_VOTERS_PER_BURST * burst_count
+
+
+def _has_timed_out_after_outage(election: SimulatedElection, device: SimulatedDevice) -> bool:
+    """Return whether `device` got the `no_receipt` that an outage makes of `too_few_voters`."""
+    if device.result is None or device.result.reason != "no_receipt":
+        return False
+    state, voter = election.get_state(), device.row.voter_index
+    cast_at_s = election.world.wall_time_origin_s + device.finish_s - CAST_TIMEOUT_S
+    if not any(outage.ended_at_s + QUIET_PERIOD_S > cast_at_s for outage in state.outages):
+        return False
+    ended_clusters = {
+        (entry.subtotal if isinstance(entry, SubtotalCommitted) else entry).cluster_id
+        for time_s, entry, verdict in election.ledger.entries
+        if verdict.is_accepted and time_s < device.finish_s
+        if isinstance(entry, ClusterAborted)
+        or (isinstance(entry, SubtotalCommitted) and voter not in entry.subtotal.voter_indexes)
+    }
+    # A deal in a cluster that was still open, or that counted the voter, is no wait for a seat.
+    return all(
+        deal.cluster_id in ended_clusters
+        for deal in election.outcomes.deals
+        if deal.voter_index == voter and deal.time_s < device.finish_s
+    )
 
 
 def _add_bursts_until_answered(election: SimulatedElection, devices: list[SimulatedDevice]) -> None:
