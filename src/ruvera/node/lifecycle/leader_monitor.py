@@ -1,6 +1,6 @@
 """Deposes a leader that commits what it is sent, and yet keeps the election from progressing."""
 
-from collections import Counter, defaultdict
+from collections import ChainMap, Counter, defaultdict
 
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Rejection, Verdict
 from ruvera.ledger.state import Phase
@@ -8,6 +8,7 @@ from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.supervisor import CLUSTER_TIMEOUT_S
 from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lifecycle.takeovers import TakeoverLog
 from ruvera.runtime import call_periodically
 
 INTERVAL_S = timing.ROUND_TIMEOUT_S / 3
@@ -38,6 +39,9 @@ class LeaderMonitor:
         self._failed_interval_counts: Counter[int | None] = Counter()
         self._grace_duration_s: float = context.manifest.grace_s
         self._pause_counts: Counter[int | None] = Counter()  # by leader
+        self._takeovers = TakeoverLog(context)
+        # The coordinator of each cluster that opened in this interval, and in the previous one.
+        self._first_coordinators = ChainMap[bytes, int]({}, {})
         context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
 
     def start(self) -> None:
@@ -49,20 +53,31 @@ class LeaderMonitor:
         if isinstance(entry, ClusterReassigned) and verdict.is_accepted:
             if self._context.state.open_clusters[entry.cluster_id].opening is None:
                 self._adoptions[entry.cluster_id] = self._interval_index
-        elif (
-            isinstance(entry, ClusterOpened)
-            and entry.cluster_id in self._adoptions
-            and verdict.rejection is Rejection.DUPLICATE
-        ):
-            self._preempted_clusters.add(entry.cluster_id)
-            self._preempted_coordinators[self._context.state.leader].add(entry.coordinator)
+        elif isinstance(entry, ClusterOpened) and verdict.is_accepted:
+            self._first_coordinators[entry.cluster_id] = entry.coordinator
+        elif isinstance(entry, ClusterOpened) and verdict.rejection is Rejection.DUPLICATE:
+            if entry.cluster_id in self._adoptions:
+                self._preempted_clusters.add(entry.cluster_id)
+                self._preempted_coordinators[self._context.state.leader].add(entry.coordinator)
+                self._takeovers.record_takeover(entry)
+            elif (
+                self._first_coordinators.get(entry.cluster_id, entry.coordinator)
+                != entry.coordinator
+            ):
+                self._takeovers.record_takeover(entry)
 
     def _handle_tick(self) -> None:
         replica = self._context.replica
         interval_index = int(self._clock.get_time_s() // INTERVAL_S)
         if interval_index != self._interval_index:
             self._interval_index = interval_index
-            for reason in (self._check_closing(), self._check_pauses(), self._check_clusters()):
+            self._first_coordinators = ChainMap({}, self._first_coordinators.maps[0])
+            for reason in (
+                self._check_closing(),
+                self._check_pauses(),
+                self._check_clusters(),
+                self._takeovers.check_leader(),
+            ):
                 if reason is not None and replica.is_ready:
                     replica.suspect_leader(reason)
 
