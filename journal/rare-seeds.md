@@ -54,3 +54,40 @@ The check now records every server's result before and after the wait for the de
 equal and exact. Only a run that can fork gets time for the second reading. This is stricter in one
 way: a result that changed between the two readings went unnoticed before. The limit that remains is
 that a malicious leader can restart honest servers after the result too.
+
+## The third run
+
+Two of 10,000 seeds failed at f37f356. We first blamed a lack of companions for both, which was right only for 5892.
+
+### Seed 8533: a penalty that never ended
+
+No voter was exposed before 647 s, and the uncounted one had by then shared three rosters with one invalid dealer. Invented clusters had
+reported both. The lobby had two faults, and the seed passes at f37f356 with either correction alone.
+
+| Fault | Correction | Voter counted after |
+| --- | --- | --- |
+| Seating restarted the 120 s penalty of every voter with an old report. The honest voter's therefore ended with the dealer's, each time. | Only a new report restarts it. | 627 s |
+| A lobby kept a ticket whose presence proof a later failure had invalidated, and took the new proof for a refresh. No coordinator reserved that voter, and the next root refused the ticket and so forgot its wait. | Such a ticket is dropped. | 207 s |
+
+With both it is also 207 s. Each has a test in `test_replayed_joins.py` that failed before. A root that moves while the voter is seated
+still restarts the penalty, but that does not repeat in step with the dealer.
+
+### Seed 5892: too few companions
+
+All five servers restarted while four rosters were on their way. Only 11, 9, 7 and 8 members had dealt, too few to dissolve, and no
+server had the rosters any more. So 35 voters were exposed by their own count, and the ledger marked 20 more who were reserved.
+
+Those 55 needed 220 companions, and about 125 were available before their casts timed out. No order of seating could have served them all.
+The harness permits `too_few_voters` in exactly that case, and then requires a receipt for the next cast. But these waits included an
+outage, so they ended as `no_receipt`, as the design demands.
+
+**The check was corrected.** It accepts `no_receipt` under the same count of companions, and only if the ledger has an outage within that cast,
+and each cluster in which the voter dealt had ended without counting it. With only that change, the seed passes at f37f356.
+
+| Change to the product | Why it was not made |
+| --- | --- |
+| Do not mark a reserved voter who never dealt | Nothing proves that, since a second device may have dealt. The mark supports the threat model's claim about second devices. The other 35 still needed 140. |
+| Seat no spare companions | Rosters had about 18 for 4 exposed voters, where 16 suffice. That saves a ninth, and each dropout would remove an exposed member. |
+| Let a member without the roster sign `Dissolve` | By reading, it would have dissolved the two clusters that had reservations. It changes both devices and needs a review of the dissolve proof. |
+
+Invalid dealers dissolved four of the later rosters. That used up no companions, who were all seated again.

@@ -64,7 +64,27 @@ on an earlier lobby, so this shows no gain: the bound matters only after two los
 By reading:
 
 - Each failure with an honest coordinator can lift one bar.
-- A malicious leader can reassign only the chosen voter's clusters to an accomplice. Most clusters then succeed, so it stays the leader.
+- A malicious leader can omit a voter's gateway from the live servers. No rule counts that for one voter; we did not script it.
+
+## A leader that takes one voter's clusters
+
+A leader could reassign or preempt only a chosen voter's clusters, and dissolve them. Most clusters succeeded, so it stayed the leader.
+
+| Option | Assessment |
+| --- | --- |
+| Rotate the leader | Not built. Every election would pay for the view changes. |
+| Bar the successor too | Not built. The leader can appoint an honest one last. |
+| Depose a leader under which any voter fails repeatedly | Not built. One voter who never deals could depose every leader. |
+| **Count the leader's own interventions for each uncounted voter** | Built, in `node/lifecycle/takeovers.py`. It needs no entry or verdict. |
+
+A takeover is a reassignment, the leader's abort request, or an adoption or another opening that precedes the coordinator's.
+Servers suspect the leader at the next multiple of 20 s once it has `2f + 1` of them, from more than `f` first coordinators. Malicious
+coordinators alone thus depose nobody, and after `2f` failed reservations the bars force a further coordinator. A false suspicion needs an
+honest coordinator's failure too, and costs one view change.
+
+In `tests/simulation/test_takeovers.py`, with five servers, the voter had no receipt after 120 s under either attack, and now has one.
+An empty opening of the leader's own did not keep the voter out even before, since it got the leader suspended. It counts all the same,
+because at the peak a suspension ends within seconds.
 
 ## Tests
 

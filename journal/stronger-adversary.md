@@ -145,4 +145,5 @@ Seeds 0 to 9,999 ran at f37f356. **Two failed, both in liveness.** None showed a
 | 5892 | An honest run's voter got `no_receipt` | Repeated losses of disks exposed the members of four clusters. Only 22 companions arrived every 40 s, so some casts timed out first. |
 | 8533 | No receipt for every unexposed voter within 900 s | Invented clusters made the ledger count the voters as exposed. Three rosters of the same few then dissolved, apparently for one invalid dealer, and others took the companions. |
 
-We tried to seat exposed voters in the order of their casts. Both seeds still failed, so we dropped that. Neither scenario was changed.
+We tried to seat exposed voters in the order of their casts. Both seeds still failed, so we dropped that. The cause given for 8533 was wrong;
+[the later diagnosis](rare-seeds.md#the-third-run) has both.
