@@ -74,7 +74,7 @@ still restarts the penalty, but that does not repeat in step with the dealer.
 
 ### Seed 5892: too few companions
 
-All five servers restarted while four rosters were on their way. Only 11, 9, 7 and 8 members had dealt, too few to dissolve, and no
+Crashes interrupted four rosters, and every server restarted later. Only 11, 9, 7 and 8 members had dealt, too few to dissolve, and no
 server had the rosters any more. So 35 voters were exposed by their own count, and the ledger marked 20 more who were reserved.
 
 Those 55 needed 220 companions, and about 125 were available before their casts timed out. No order of seating could have served them all.

@@ -83,7 +83,7 @@ coordinators alone thus depose nobody, and after `2f` failed reservations the ba
 honest coordinator's failure too, and costs one view change.
 
 In `tests/simulation/test_takeovers.py`, with five servers, the voter had no receipt after 120 s under either attack, and now has one.
-An empty opening of the leader's own did not keep the voter out even before, since it got the leader suspended. It counts all the same,
+An empty opening of the leader's own did not keep the voter out even before, presumably since it got the leader suspended. It counts all the same,
 because at the peak a suspension ends within seconds.
 
 ## Tests

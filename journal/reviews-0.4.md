@@ -409,7 +409,7 @@ every member of a cluster that another member has dissolved.
 ### Suspected, by reading
 
 - A leader can take and dissolve only the clusters of a chosen voter, while most others succeed. Rotating the leader would bound that.
-  Barring the last coordinator would not: the leader can appoint an honest one last, or keep replacing honest ones.
+  Barring the last coordinator would not: the leader can appoint an honest one last, or keep replacing honest ones. [Fixed since](replayed-joins.md#a-leader-that-takes-one-voters-clusters).
 - In a surge, a coordinator defers its opening, so a malicious gateway's adoption may overtake it. No score covers that.
 - 10,000 accomplices' silent tickets fill the root's pool.
 - The page stores its state under the voter's key, so a replaced code resets the exposure count. The Python client keeps it.
@@ -491,7 +491,7 @@ By reading, unless a result is given.
 
 - A successor resumes the deals on unsigned answers. Any server can forge those, and so may turn a cluster that could finish into an exposed one.
 - With more accomplices than we tried, every roster could bar all honest coordinators.
-- A lobby keeps a ticket's first presence proof when its gateway refreshes it. That can cost the voter one cluster.
+- A lobby keeps a ticket's first presence proof when its gateway refreshes it. That can cost the voter one cluster. [Fixed since](rare-seeds.md#the-third-run).
 - A source can take 5 s for each slice of a lock transfer, so the delay grows with the ledger.
 - A device keeps one honest server's agreement on a receipt until it opens the ballot again, even across a recovery.
 
