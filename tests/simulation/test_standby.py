@@ -3,14 +3,21 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned
+from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned, encode_entry
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest, StandbyRoster
 from ruvera.node.coordinator.round import RoundStage
-from ruvera.node.coordinator.standby import MAX_ROSTER_BYTES, MAX_ROSTER_COUNT
+from ruvera.node.coordinator.standby import (
+    MAX_PENDING_OPENING_COUNT,
+    MAX_ROSTER_BYTES,
+    MAX_ROSTER_COUNT,
+)
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.lobby.messages import StartCluster
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.submission import sign_entry
 from ruvera.protocol import frames
 from ruvera.serialization import encode
+from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.observers import list_entries, record_frames, record_messages
 from tests.simulation.test_coordinator_rules import BEFORE_DEAL, wait_for_cluster
@@ -44,6 +51,62 @@ def test_successor_finishes_a_cluster_that_has_no_set_yet(election, action, lost
     host.resume()
     host.start()
     finish_election(election)
+
+
+@pytest.mark.parametrize("other_voter_count", [0, 40])
+def test_gateway_that_dies_while_it_sends_its_own_roster_exposes_nobody(
+    election, monkeypatch, other_voter_count
+):
+    host = next(
+        item
+        for item in election.world.hosts
+        if item.index
+        not in (item.program.context.replica.leader_index, item.program.placement.get_root_lobby())
+    )
+    rosters, send_to_device = [], DeviceSocket.send_to_device
+
+    def drop_frames_after_ninth_roster(socket, data):
+        if isinstance(frames.decode_server_frame(data), frames.Roster):
+            rosters.append(data)
+        if len(rosters) <= 9:
+            send_to_device(socket, data)
+
+    election.unreachable_servers = set(range(8)) - {host.index}
+    devices = election.add_devices(20, rtt_ms=70)
+    with monkeypatch.context() as patch:
+        patch.setattr(Placement, "select_coordinator", lambda *_: host.index)
+        patch.setattr(DeviceSocket, "send_to_device", drop_frames_after_ninth_roster)
+        # In a surge, a submission waits for the next acknowledgement, and so is lost in the crash.
+        patch.setattr(host.program.context.replica, "submit", lambda _: None)
+        election.wait_until(lambda: rosters, 30, "roster")
+        election.crash_server(host.index)
+    election.unreachable_servers.clear()
+    devices += election.add_devices(other_voter_count, spread_s=1, rtt_ms=70)
+    wait_for_receipts(election, devices, timeout_s=40)
+    assert election.list_exposed_voters() == []
+
+
+def test_standby_submits_only_a_few_new_and_signed_openings_of_their_sender(election, monkeypatch):
+    election.add_devices(20, rtt_ms=500)
+    cluster_id, coordinator = wait_for_cluster(election)
+    standby, sender, payloads = get_standby(election, cluster_id), (coordinator + 1) % 8, []
+    monkeypatch.setattr(standby._context.replica, "submit", payloads.append)
+
+    def send_opening(opened_id, signer=sender, named_coordinator=sender):
+        entry = ClusterOpened(
+            opened_id, named_coordinator, tuple(range(20)), (named_coordinator,), 0
+        )
+        opening = encode_entry(sign_entry(election.world.hosts[signer].program.context, entry))
+        standby._handle_roster(sender, StandbyRoster(opened_id, b"", opening))
+        return opening
+
+    send_opening(cluster_id)
+    send_opening(b"a" * 32, signer=coordinator)
+    send_opening(b"b" * 32, signer=coordinator, named_coordinator=coordinator)
+    assert payloads == []
+    standby._starts.clear()
+    openings = [send_opening((number // 2).to_bytes(32)) for number in range(4 * MAX_ROSTER_COUNT)]
+    assert payloads == openings[::2][:MAX_PENDING_OPENING_COUNT]
 
 
 def test_resumed_cluster_with_too_few_deals_dissolves(election):

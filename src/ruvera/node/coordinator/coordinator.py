@@ -110,7 +110,11 @@ class Coordinator:
             return
         cluster_round = self._create_round(cluster_id, message.tickets)
         stage = CollectingDeals(cluster_round, lobby, message, deals)
-        context.runtime.broadcast(stage.standbys, StandbyRoster(cluster_id, encode(message)))
+        # Local members get the roster while the opening may still wait for an acknowledgement.
+        local_count = sum(item.gateway == context.runtime.server_index for item in message.tickets)
+        opening = stage.opening if 2 * local_count > len(voters) else None
+        standby_roster = StandbyRoster(cluster_id, encode(message), opening)
+        context.runtime.broadcast(stage.standbys, standby_roster)
         cluster_round.enter_stage(stage)
 
     def _handle_reply(self, sender: int, message: ForwardReply) -> None:

@@ -69,7 +69,7 @@ class CollectingDeals(RoundStage):
             voter for voter, item in self._tickets.items() if is_ticket_current(context.state, item)
         )
         entry = ClusterOpened(cluster_round.cluster_id, own_index, voters, self._holders, lobby)
-        self._opening = encode_entry(sign_entry(context, entry))
+        self.opening = encode_entry(sign_entry(context, entry))
         self._submitter = RetryingSubmitter(context)
 
     @property
@@ -95,7 +95,7 @@ class CollectingDeals(RoundStage):
     def advance(self) -> None:
         reservation = self.round.context.state.open_clusters.get(self.round.cluster_id)
         if reservation is None:
-            self._submitter.submit_if_due(self._opening)
+            self._submitter.submit_if_due(self.opening)
             return
         age_s = self.get_age_s()
         is_final = not self._pending_tickets or age_s >= DEVICE_TIMEOUT_S

@@ -49,7 +49,8 @@ class RosterCopy(Record, frozen=True, tag="roster_copy"):
 
 
 class StandbyRoster(Record, frozen=True, tag="standby_roster"):
-    """Gives a cluster's first successor its encoded StartCluster."""
+    """Gives a cluster's first successor its encoded StartCluster, and any `opening` to submit."""
 
     cluster_id: Bytes32
     start: bytes
+    opening: bytes | None = None

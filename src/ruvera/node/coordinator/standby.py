@@ -5,6 +5,7 @@ A gateway's copy of a roster is usually lost with the coordinator's region, and 
 
 from typing import NamedTuple
 
+from ruvera.election.entries import ClusterOpened, try_decode_entry
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import StandbyRoster
@@ -17,6 +18,8 @@ from ruvera.serialization import Decoder
 MAX_ROSTER_COUNT = 32
 # A roster of 20 members with two options has 13 KB.
 MAX_ROSTER_BYTES = 2**19
+# For each sender, which could otherwise use up this server's share of the leader's queue.
+MAX_PENDING_OPENING_COUNT = 4
 
 _decode_start = Decoder[StartCluster](StartCluster, "standby roster").decode
 
@@ -60,7 +63,24 @@ class Standby:
         state = self._context.state
         for key in [key for key in self._starts if state.get_cluster_end_index(key[1])]:
             del self._starts[key]
+        if message.opening is not None and (sender, message.cluster_id) not in self._starts:
+            self._submit_opening(sender, message.cluster_id, message.opening)
         self._starts[sender, message.cluster_id] = message.start
         keys = [key for key in self._starts if key[0] == sender]
         for key in keys[:-MAX_ROSTER_COUNT]:
             del self._starts[key]
+
+    def _submit_opening(self, sender: int, cluster_id: bytes, opening: bytes) -> None:
+        """Reserve the members, so that those who miss the roster in a crash join no other one."""
+        context, state, entry = self._context, self._context.state, try_decode_entry(opening)
+        cluster_ids = {key[1] for key in self._starts if key[0] == sender}
+        if (
+            isinstance(entry, ClusterOpened)
+            and (entry.coordinator, entry.cluster_id) == (sender, cluster_id)
+            and cluster_id not in state.open_clusters
+            and state.get_cluster_end_index(cluster_id) is None
+            and sum(item not in state.open_clusters for item in cluster_ids)
+            < MAX_PENDING_OPENING_COUNT
+            and context.machine.is_admissible(opening)
+        ):
+            context.replica.submit(opening)
