@@ -15,6 +15,7 @@ import msgspec
 import pytest
 from aiohttp import WSCloseCode, WSMsgType, WSServerHandshakeError
 
+from ruvera.client.api import ApiClient
 from ruvera.client.transport import open_websocket
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
@@ -25,7 +26,9 @@ from ruvera.protocol.upgrade import (
     encode_hello_header,
 )
 from ruvera.server import admission, device_socket, public_port, sockets
+from ruvera.server.client_hello import ClientKind
 from ruvera.server.connection_pool import ConnectionPool
+from ruvera.server.sockets import AcceptDecision
 from tests.server.support import wait_for_disconnect, wait_until
 from tests.support.elections import HOST
 
@@ -224,7 +227,9 @@ async def test_gateway_with_a_long_queue_gets_handshakes_only_at_its_rate(
     async def open_session():
         while True:
             with suppress(OSError):
-                return (await open_raw_websocket(deployment))[1]
+                connection = await open_websocket(deployment.manifest.servers[0])
+                await connection.send(b"open")
+                return connection
 
     monkeypatch.setattr(Gateway, "get_max_connection_rate", lambda _: 5.0)
     await asyncio.sleep(0.3)
@@ -233,8 +238,32 @@ async def test_gateway_with_a_long_queue_gets_handshakes_only_at_its_rate(
     await asyncio.sleep(0.5)
     assert len(sessions) <= 3 + 5 * (time.monotonic() - start_s)
     monkeypatch.setattr(Gateway, "get_max_connection_rate", lambda _: inf)
-    for writer in await asyncio.gather(*tasks):
-        writer.transport.abort()
+    for connection in await asyncio.gather(*tasks):
+        await connection.close()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_DEFER_ACCEPT")
+@pytest.mark.parametrize("surplus_protocols", [["http/1.1"], ["h2", "http/1.1"], []])
+async def test_throttled_server_refuses_the_surplus_of_one_client_kind_and_serves_the_others(
+    deployment, sessions, handshake_ports, monkeypatch, surplus_protocols
+):
+    get_rate = Mock(return_value=5.0)
+    monkeypatch.setattr(Gateway, "get_max_connection_rate", get_rate)
+    await wait_until(lambda: get_rate.called)
+    surplus = [send_client_hello(deployment, surplus_protocols) for _ in range(100)]
+    others = [
+        send_client_hello(deployment, protocols)
+        for protocols in (["http/1.1"], ["h2", "http/1.1"], [])
+        if protocols != surplus_protocols
+    ]
+    await wait_until(lambda: {client.getsockname()[1] for client in others} <= {*handshake_ports})
+    await wait_for_disconnect(*await asyncio.open_connection(sock=surplus.pop()))
+    assert len(handshake_ports) < 30
+    if surplus_protocols:
+        async with ApiClient(deployment.manifest, server_index=0) as client:
+            assert (await client.get_status()).server_count == deployment.manifest.server_count
+    for client in (*surplus, *others):
+        client.close()
 
 
 async def test_full_process_refuses_new_connections_and_keeps_sessions(deployment, sessions):
@@ -255,9 +284,9 @@ async def test_connection_is_accepted_with_its_first_data(deployment, sessions, 
 
     def read_first_byte(tcp_socket):
         first_bytes.append(tcp_socket.recv(1, socket.MSG_DONTWAIT))
-        return inf
+        return ClientKind.DEVICE
 
-    monkeypatch.setattr(admission, "get_accept_delay_s", read_first_byte)
+    monkeypatch.setattr(admission, "classify_client", read_first_byte)
     with socket.create_connection((HOST, deployment.manifest.servers[0].port)) as tcp_socket:
         await asyncio.sleep(0.01)
         tcp_socket.send(TLS_HANDSHAKE_TYPE)
@@ -266,11 +295,15 @@ async def test_connection_is_accepted_with_its_first_data(deployment, sessions, 
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
-async def test_connection_that_waited_in_the_accept_queue_gets_no_handshake(deployment, sessions):
-    tcp_socket = socket.create_connection((HOST, deployment.manifest.servers[0].port))
-    tcp_socket.send(TLS_HANDSHAKE_TYPE)
+async def test_only_a_reader_gets_a_handshake_after_waiting_in_the_accept_queue(
+    deployment, sessions
+):
+    device, reader = send_client_hello(deployment, ["http/1.1"]), send_client_hello(deployment, [])
     time.sleep(admission.MAX_ACCEPT_DELAY_S + 0.05)  # Blocks the server's event loop.
-    await wait_for_disconnect(*await asyncio.open_connection(sock=tcp_socket))
+    await wait_for_disconnect(*await asyncio.open_connection(sock=device))
+    stream, writer = await asyncio.open_connection(sock=reader)
+    assert await stream.read(1) == TLS_HANDSHAKE_TYPE
+    writer.transport.abort()
     assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body
 
 
@@ -419,25 +452,25 @@ def create_fake_runtime():
     return Mock(server_index=0, get_monotonic_s=time.monotonic)
 
 
-def create_fake_socket(descriptor):
-    return SimpleNamespace(fileno=lambda: descriptor, getsockopt=lambda *options: bytes(options[2]))
+def count_admitted_connections(control, descriptor):
+    """Return how many of 1,000 connections with the file `descriptor` get a handshake."""
+    tcp_socket = SimpleNamespace(fileno=lambda: descriptor, recv=lambda *_: b"")
+    return sum(control.admit_connection(tcp_socket) != AcceptDecision.REFUSE for _ in range(1000))
 
 
 def test_admission_reserves_descriptors_for_peers_and_files():
     gateway = SimpleNamespace(should_prioritize_replay=False)
     control = admission.AdmissionControl(create_fake_runtime(), gateway, 100)
-    assert not control.should_admit(create_fake_socket(75))
-    assert all(control.should_admit(create_fake_socket(74)) for _ in range(1000))
+    assert count_admitted_connections(control, descriptor=75) == 0
+    assert count_admitted_connections(control, descriptor=74) == 1000
 
 
 def test_admission_limits_handshakes_during_the_replay():
     gateway = SimpleNamespace(should_prioritize_replay=True)
     control = admission.AdmissionControl(create_fake_runtime(), gateway, 100)
-    tcp_socket = create_fake_socket(10)
-    admitted_count = sum(control.should_admit(tcp_socket) for _ in range(1000))
-    assert admitted_count == admission.REPLAY_HANDSHAKES_PER_S
+    assert count_admitted_connections(control, descriptor=10) == admission.REPLAY_HANDSHAKES_PER_S
     gateway.should_prioritize_replay = False
-    assert all(control.should_admit(tcp_socket) for _ in range(1000))
+    assert count_admitted_connections(control, descriptor=10) == 1000
 
 
 async def test_upgrade_header_that_is_not_utf_8_logs_no_error(deployment, sessions, caplog):

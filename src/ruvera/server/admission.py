@@ -5,26 +5,29 @@ import socket
 import struct
 import sys
 import time
-from math import ceil
 
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.timing import TICK_INTERVAL_S
 from ruvera.runtime import Runtime, compute_tick_delay_s
-from ruvera.server.sockets import LISTEN_BACKLOG
+from ruvera.server.client_hello import ClientKind, classify_client
+from ruvera.server.sockets import LISTEN_BACKLOG, AcceptDecision
 
 MAX_FILE_DESCRIPTORS = 10_240
 # The other descriptors stay free for peer connections and files.
 PUBLIC_DESCRIPTOR_SHARE = 0.75
 # After a cold start, the retries of all waiting devices would take most of the replay's CPU time.
 REPLAY_HANDSHAKES_PER_S = 100
-# A client opens a second connection after 1 s. Without this limit, a long accept queue would spend
+# A device opens a second connection after 1 s. Without this limit, a long accept queue would spend
 # every handshake on a connection that its client has replaced. See journal/admission-queue.md.
 MAX_ACCEPT_DELAY_S = 0.6
-# A throttled server saves tokens, and keeps connections in the kernel, for this time.
+# A throttled server saves the tokens of devices for this time.
 THROTTLE_WINDOW_S = MAX_ACCEPT_DELAY_S / 2
 UNTHROTTLED_RATE = LISTEN_BACKLOG / THROTTLE_WINDOW_S
-# For each tick, which doubles the rate in a second. Thousands of ignored devices are still waiting.
+# For each tick, which doubles the rate in a second. Thousands of refused devices still retry.
 THROTTLE_RELEASE_FACTOR = 2**TICK_INTERVAL_S
+# Each kind of reader has this share of the devices' rate, so that no kind can starve another.
+READER_RATE_SHARE = 0.25
+READER_BURST_WINDOW_S = 10.0
 LAG_SMOOTHING_FACTOR = 0.25
 # One long stall, such as a paused process, is not sustained overload.
 MAX_LAG_SAMPLE_S = 0.6
@@ -65,26 +68,29 @@ class AdmissionControl:
         self._descriptor_limit = descriptor_limit
         self._last_sample_s = time.monotonic()
         self._handshake_tokens = float(REPLAY_HANDSHAKES_PER_S)
-        self._throttle_rate = self._throttle_tokens = UNTHROTTLED_RATE
+        self._throttle_rate = UNTHROTTLED_RATE
+        self._throttle_tokens = dict.fromkeys(ClientKind, UNTHROTTLED_RATE)
         self._schedule_sample()
 
-    def get_throttle(self) -> tuple[bool, int]:
-        """Return whether handshakes must pause, and how many connections may wait for one."""
-        return self._throttle_tokens <= 0, ceil(THROTTLE_WINDOW_S * self._throttle_rate)
-
-    def should_admit(self, tcp_socket: socket.socket) -> bool:
-        """Return whether to serve the newly accepted `tcp_socket`."""
-        # POSIX assigns the lowest free descriptor, so its number is a count of open ones.
-        is_at_capacity = tcp_socket.fileno() >= PUBLIC_DESCRIPTOR_SHARE * self._descriptor_limit
-        is_replaying = self._gateway.should_prioritize_replay
-        is_stale = get_accept_delay_s(tcp_socket) > MAX_ACCEPT_DELAY_S
-        if is_at_capacity or is_stale or (is_replaying and self._handshake_tokens < 1):
+    def admit_connection(self, tcp_socket: socket.socket) -> AcceptDecision:
+        """Return whether, and with which priority, to serve the newly accepted `tcp_socket`."""
+        kind = classify_client(tcp_socket)
+        if self._throttle_tokens[kind] <= 0 or not self._can_serve(tcp_socket, kind):
             self.refused_count += 1
-            return False
-        if is_replaying:
+            return AcceptDecision.REFUSE
+        if self._gateway.should_prioritize_replay:
             self._handshake_tokens -= 1
-        self._throttle_tokens -= 1
-        return True
+        self._throttle_tokens[kind] -= 1
+        return AcceptDecision.START if kind is ClientKind.DEVICE else AcceptDecision.DEFER
+
+    def _can_serve(self, tcp_socket: socket.socket, kind: ClientKind) -> bool:
+        # POSIX assigns the lowest free descriptor, so its number is a count of open ones.
+        if tcp_socket.fileno() >= PUBLIC_DESCRIPTOR_SHARE * self._descriptor_limit:
+            return False
+        if self._gateway.should_prioritize_replay and self._handshake_tokens < 1:
+            return False
+        # A reader tries each server only once, so its connection is never stale.
+        return kind is not ClientKind.DEVICE or get_accept_delay_s(tcp_socket) <= MAX_ACCEPT_DELAY_S
 
     def _schedule_sample(self) -> None:
         delay_s = compute_tick_delay_s(self._runtime, TICK_INTERVAL_S)
@@ -102,9 +108,15 @@ class AdmissionControl:
             THROTTLE_RELEASE_FACTOR * self._throttle_rate,
             UNTHROTTLED_RATE,
         )
-        self._throttle_tokens = min(
-            self._throttle_tokens + elapsed_s * rate, max(THROTTLE_WINDOW_S, elapsed_s) * rate
-        )
+        for kind, token_count in self._throttle_tokens.items():
+            kind_rate, window_s = (
+                (rate, max(THROTTLE_WINDOW_S, elapsed_s))
+                if kind is ClientKind.DEVICE
+                else (READER_RATE_SHARE * rate, READER_BURST_WINDOW_S)
+            )
+            self._throttle_tokens[kind] = min(
+                token_count + elapsed_s * kind_rate, window_s * kind_rate
+            )
         self._handshake_tokens = min(
             self._handshake_tokens + elapsed_s * REPLAY_HANDSHAKES_PER_S,
             REPLAY_HANDSHAKES_PER_S,

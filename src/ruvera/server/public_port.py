@@ -13,7 +13,6 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from ruvera.crypto.tls import WEBSOCKET_ALPN_PROTOCOL
 from ruvera.errors import InvariantError
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.server.admission import AdmissionControl
@@ -33,13 +32,6 @@ MAX_UNROUTED_COUNT = 512
 MAX_READER_COUNT = 512
 
 _VOTE_REQUEST_PREFIXES = (b"GET /v1/vote ", b"GET /v1/vote?")
-# The ClientHello's extension 16 (ALPN), with the lengths of its data, its list and its one name.
-_WEBSOCKET_ALPN_EXTENSION = b"\x00\x10\x00\x0b\x00\x09\x08" + WEBSOCKET_ALPN_PROTOCOL.encode()
-# Firefox offers one ALPN list for all connections. Its readers are few, so they go first too.
-# This is its extension 28 (record_size_limit), which Chromium does not send.
-_FIREFOX_EXTENSION = b"\x00\x1c\x00\x02\x40\x01"
-# A browser's ClientHello has up to 2 KB.
-_PEEK_BYTES = 4 * 2**10
 
 
 class RequestRouter(asyncio.Protocol):
@@ -110,15 +102,6 @@ def _feed_buffered_protocol(protocol: asyncio.BufferedProtocol, data: bytes) -> 
         data = data[size:]
 
 
-def _is_likely_device(tcp_socket: socket.socket) -> bool:
-    """Return whether the ClientHello on `tcp_socket` may be a WebSocket's. Consume nothing."""
-    try:
-        client_hello = tcp_socket.recv(_PEEK_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-    except OSError:
-        return False
-    return _WEBSOCKET_ALPN_EXTENSION in client_hello or _FIREFOX_EXTENSION in client_hello
-
-
 def _is_server_fault(record: logging.LogRecord) -> bool:
     """Return False for aiohttp's record of a malformed request, which names the client."""
     return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
@@ -158,13 +141,7 @@ async def serve_public_port(
     defer_accept(listening_socket)
     create_router = partial(RequestRouter, gateway, runner.server, unrouted, readers)
     listener = TlsListener(
-        listening_socket,
-        context,
-        create_router,
-        admission.should_admit,
-        MAX_HANDSHAKE_COUNT,
-        admission.get_throttle,
-        _is_likely_device,
+        listening_socket, context, create_router, admission.admit_connection, MAX_HANDSHAKE_COUNT
     )
     try:
         yield

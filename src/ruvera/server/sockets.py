@@ -9,6 +9,7 @@ import sys
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from enum import Enum, auto
 from typing import Any
 from weakref import WeakSet
 
@@ -96,17 +97,22 @@ async def start_client_tls(
     )
 
 
+class AcceptDecision(Enum):
+    """What a TlsListener does with an accepted connection."""
+
+    START = auto()
+    DEFER = auto()
+    REFUSE = auto()
+
+
 class TlsListener:
-    """Accepts TLS connections, and closes those that `should_admit` refuses before any handshake.
+    """Accepts TLS connections, and closes those that `admit_connection` refuses before a handshake.
 
     asyncio's own server has no such hook, and the handshake is the cost that overload must avoid.
     Past `max_pending_handshakes` the oldest is closed, so idle connections lock nobody out.
 
-    `get_throttle` returns whether to pause, and how many connections the kernel may keep. It
-    ignores the others' SYNs, which costs this process nothing.
-
-    A connection that `has_priority` rejects is deferred. Only one of those starts its handshake in
-    each iteration of the event loop, so they delay neither the others nor the accept queue.
+    Only one deferred connection starts its handshake in each iteration of the event loop, so they
+    delay neither the others nor the accept queue.
     """
 
     def __init__(
@@ -114,19 +120,16 @@ class TlsListener:
         listening_socket: socket.socket,
         context: ssl.SSLContext,
         create_protocol: Callable[[], asyncio.Protocol],
-        should_admit: Callable[[socket.socket], bool] = lambda _: True,
+        admit_connection: Callable[[socket.socket], AcceptDecision] = lambda _: (
+            AcceptDecision.START
+        ),
         max_pending_handshakes: int = 1024,
-        get_throttle: Callable[[], tuple[bool, int]] = lambda: (False, LISTEN_BACKLOG),
-        has_priority: Callable[[socket.socket], bool] = lambda _: True,
     ) -> None:
         self._socket = listening_socket
         self._context = context
         self._create_protocol = create_protocol
-        self._should_admit = should_admit
+        self._admit_connection = admit_connection
         self._max_pending_handshakes = max_pending_handshakes
-        self._get_throttle = get_throttle
-        self._has_priority = has_priority
-        self._backlog = LISTEN_BACKLOG
         self._deferred_sockets = deque[socket.socket]()
         self._handshakes: dict[asyncio.Task[None], socket.socket] = {}
         self._transports: WeakSet[asyncio.Transport] = WeakSet()
@@ -160,13 +163,6 @@ class TlsListener:
     def _accept_connections(self) -> None:
         handshake_count = 0
         for _ in range(MAX_ACCEPTS_PER_ITERATION):
-            is_paused, backlog = self._get_throttle()
-            if backlog != self._backlog:
-                self._backlog = backlog
-                self._socket.listen(backlog)
-            if is_paused:
-                self._pause_accepting()
-                return
             try:
                 tcp_socket, _ = self._socket.accept()
             except (BlockingIOError, ConnectionAbortedError):
@@ -176,9 +172,10 @@ class TlsListener:
                 logger.warning("cannot accept a connection: %s", error)
                 self._pause_accepting()
                 return
-            if not self._should_admit(tcp_socket):
+            decision = self._admit_connection(tcp_socket)
+            if decision is AcceptDecision.REFUSE:
                 tcp_socket.close()
-            elif not self._has_priority(tcp_socket):
+            elif decision is AcceptDecision.DEFER:
                 self._defer_handshake(tcp_socket)
             else:
                 self._start_handshake(tcp_socket)
