@@ -1,6 +1,7 @@
 """Replays a trace on servers that share one core: python -m benchmarks.overload (Linux).
 
-It reports goodput, the order of service, and whether status requests and page loads succeed.
+It reports goodput, the order of service, and how many status requests and Open frames have no
+answer within PROBE_TIMEOUT_S. The voter page shows its ballot without waiting for that Welcome.
 """
 
 import asyncio
@@ -49,7 +50,7 @@ class ProbedSimulation(Simulation):
     def __init__(self, options: SimulationOptions, busy_loop_count: int) -> None:
         super().__init__(options, print)
         self._busy_loop_count = busy_loop_count
-        self.probe_durations_s: dict[str, list[float | None]] = {"status": [], "page_load": []}
+        self.probe_durations_s: dict[str, list[float | None]] = {"status": [], "welcome": []}
 
     async def _run_election(self, cluster, *arguments):
         for _ in range(self._busy_loop_count):
@@ -63,7 +64,7 @@ class ProbedSimulation(Simulation):
             async with ApiClient(cluster.manifest) as client:
                 await client.get_status()
 
-        async def load_page(index: int) -> None:
+        async def fetch_welcome(index: int) -> None:
             credential = cluster.get_credential(index % cluster.manifest.roll_size)
             async with VoterClient(
                 cluster.manifest, None, credential, MemoryStateStore()
@@ -73,7 +74,7 @@ class ProbedSimulation(Simulation):
         async with asyncio.TaskGroup() as probes:
             for index in count():
                 probes.create_task(self._time_probe("status", fetch_status, index))
-                probes.create_task(self._time_probe("page_load", load_page, index))
+                probes.create_task(self._time_probe("welcome", fetch_welcome, index))
                 await asyncio.sleep(PROBE_INTERVAL_S)
 
     async def _time_probe(

@@ -176,10 +176,10 @@ export class VoterSession {
    * status, or the cast, still reports any refusal or earlier receipt.
    */
   async #showBallotAfterTimeout(ballotView: SessionView, signal: AbortSignal): Promise<void> {
+    const startS = Date.now() / 1000;
     await sleep(STATUS_TIMEOUT_MS, signal);
     const { closesAtS } = this.#reportedSchedule ?? this.manifest;
-    const nowS = Date.now() / 1000;
-    const isOpen = this.manifest.opensAtS <= nowS && nowS < closesAtS;
+    const isOpen = this.manifest.opensAtS <= startS && startS < closesAtS;
     if (isOpen && !signal.aborted && this.#lastView?.kind === "loading") this.#showView(ballotView);
   }
 
