@@ -68,6 +68,7 @@ class Scenario:
 
     server_count: int
     window_s: tuple[float, float]
+    close_s: float
     pareto_shape: float | None
     browser_share: float
     liar_share: float
@@ -152,7 +153,7 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
     rng = Random(f"devices/{run.seed}")
     devices = [create_device(row, scenario, rng) for row in read_trace(run.trace_path).values()]
     roll_size = 1 + max(device.row.voter_index for device in devices)
-    replay = Replay(run.seed, scenario.server_count, roll_size)
+    replay = Replay(run.seed, scenario.server_count, roll_size, TRACE_START_S + scenario.close_s)
     replay.open_election(run.leader_region)
     if (early_s := replay.now_s - min(device.cast_s for device in devices)) > 0:
         raise click.ClickException(f"a device casts {early_s:.1f} s before the election opens")
@@ -169,6 +170,7 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
         fault_s = TRACE_START_S + scenario.fault_s
         replay.schedule_at(fault_s, replay.inject_fault, run.fault, scenario.fault_region)
         replay.schedule_at(fault_s + scenario.fault_duration_s, replay.end_fault)
+    if run.fault and scenario.close_s == inf:
         groups = {
             name: [device for device in devices if start_s <= device.cast_s - fault_s < end_s]
             for name, (start_s, end_s) in FAULT_WINDOWS_S.items()
@@ -192,6 +194,7 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
 @click.argument("traces", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
 @click.option("--servers", "server_count", default=20, show_default=True)
 @click.option("--window-s", type=(float, float), default=(1, 9.5), help="Arrivals to measure.")
+@click.option("--close-s", default=inf, help="The closing time in the trace.")
 @click.option("--pareto-shape", type=float, help="Draw Pareto round trips with a median of 70 ms.")
 @click.option("--liar-share", default=0.0, help="Share that misstates its speed and never deals.")
 @click.option("--liar-response-time-ms", default=60_000, help="The response time that they state.")
@@ -201,7 +204,7 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
     "faults",
     multiple=True,
     type=click.Choice(FAULT_KINDS),
-    help="Measure the casts of the 3 s before and the 5 s after this fault, instead of --window-s.",
+    help="Measure the casts of the 3 s before and the 5 s after it, unless --close-s is given.",
 )
 @click.option("--fault-s", default=7.0, show_default=True, help="The fault's time in the trace.")
 @click.option("--fault-duration-s", default=inf, help="End a pause or a cut after this time.")

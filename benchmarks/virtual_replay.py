@@ -98,11 +98,13 @@ class TimedSocket(DeviceSocket):
 class Replay(World[TallyNode]):
     """One election in four regions, without the simulation tests' expensive monitors."""
 
-    def __init__(self, seed: int, server_count: int, roll_size: int) -> None:
+    def __init__(
+        self, seed: int, server_count: int, roll_size: int, close_s: float = VOTING_PERIOD_S
+    ) -> None:
         self.election = create_test_election(
             server_count,
             roll_size,
-            closes_at_s=START_WALL_TIME_S + VOTING_PERIOD_S,
+            closes_at_s=START_WALL_TIME_S + min(close_s, VOTING_PERIOD_S),
             grace_s=GRACE_S,
         )
         regions = [server.region for server in self.election.manifest.servers]
