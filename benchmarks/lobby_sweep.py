@@ -34,14 +34,18 @@ def initialize_worker() -> None:
 @click.command()
 @click.argument("names", nargs=-1, type=click.Choice(list(PATTERNS)))
 @click.option("--runs", "run_count", default=121, show_default=True)
+@click.option("--first-seed", default=0, show_default=True)
 @click.option("--processes", "process_count", default=4, show_default=True)
-def main(names: tuple[str, ...], run_count: int, process_count: int) -> None:
+def main(names: tuple[str, ...], run_count: int, first_seed: int, process_count: int) -> None:
     """Print one line for each pattern of NAMES, or for all patterns."""
+    seeds = range(first_seed, first_seed + run_count)
     with ProcessPoolExecutor(process_count, initializer=initialize_worker) as pool:
         for name in names or PATTERNS:
-            runs = list(pool.map(partial(run_pattern, PATTERNS[name]), range(run_count)))
+            runs = list(pool.map(partial(run_pattern, PATTERNS[name]), seeds))
             losses = {
-                seed: run.stranded_count for seed, run in enumerate(runs) if run.stranded_count
+                seed: run.stranded_count
+                for seed, run in enumerate(runs, first_seed)
+                if run.stranded_count
             }
             waits_s = [wait_s for run in runs for wait_s in run.waits_s]
             click.echo(

@@ -26,7 +26,8 @@ def test_last_reserve_includes_the_companions(now_s, hold_until_s, expected):
         (100, 30, 220),
         (934, 0, 939),
         (935, 0, 1020),
-        (700, 200, 1020),
+        (700, 200, 850),
+        (790, 200, 1020),
         (1002, 60, 1020),
         (1018, 1, 1023),
         (1018, 60, 1054),
@@ -52,7 +53,7 @@ def test_short_grace_caps_the_hold(arrived_s, expected_s):
     assert rule.hold_until_s == expected_s
 
 
-@pytest.mark.parametrize(("closes_at_s", "expected_s"), [(1000, 500), (110, 185)])
+@pytest.mark.parametrize(("closes_at_s", "expected_s"), [(1000, 250), (110, 185)])
 def test_hold_ends_in_the_grace_after_a_clock_step(closes_at_s, expected_s):
     rule = create_rule()
     rule.record_ticket(100, 100)

@@ -31,3 +31,13 @@ def test_group_that_fails_over_in_steady_traffic_is_not_split(election):
         devices += election.add_devices(1, rtt_ms=70)
         election.world.run_for(0.13)
     wait_for_receipts(election, devices)
+
+
+def test_last_twenty_voters_of_slow_traffic_share_a_roster_with_spare_members(election):
+    devices = []
+    for _ in range(19):
+        devices += election.add_devices(1, rtt_ms=70)
+        election.world.run_for(3)
+    election.add_devices(1, rtt_ms=70, vanish_at=7 / 8)
+    wait_for_receipts(election, devices)
+    assert len(list_roster_sizes(election)) == 1

@@ -7,6 +7,7 @@ from math import ceil, inf
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.node.timing import (
     ARRIVAL_SPREAD_S,
+    CAST_DEADLINE_S,
     CLOSING_PERIOD_S,
     MAX_HOLD_AGE_S,
     QUIET_PERIOD_S,
@@ -20,6 +21,8 @@ RESERVE_COUNT = MIN_SET_SIZE + SPARE_COUNT
 HOLD_FACTOR = 2
 # A wait that outlasts a burst may span a few groups of voters, whose next pause can be far longer.
 SLOW_HOLD_FACTOR = 2 * HOLD_FACTOR
+# After traffic stops, line 4 should precede line 5, whose halves may have no spare member.
+MAX_TICKET_HOLD_S = CAST_DEADLINE_S / 2
 # A hold leaves enough of the grace to repeat a cluster that dissolves.
 MAX_GRACE_SHARE = 1 / 4
 
@@ -58,7 +61,7 @@ class SeatingRule:
     def record_ticket(self, arrived_s: float, longest_wait_s: float) -> None:
         """Line 2: a new ticket raises the hold, and by more if the voters arrive slowly."""
         factor = SLOW_HOLD_FACTOR if longest_wait_s > ARRIVAL_SPREAD_S else HOLD_FACTOR
-        until_s = arrived_s + max(ARRIVAL_SPREAD_S, factor * longest_wait_s)
+        until_s = arrived_s + min(max(ARRIVAL_SPREAD_S, factor * longest_wait_s), MAX_TICKET_HOLD_S)
         if until_s >= self.closes_at_s - CLOSING_PERIOD_S:
             grace_wait_s = min(longest_wait_s, arrived_s - self.closes_at_s)
             until_s = arrived_s + max(ARRIVAL_SPREAD_S, HOLD_FACTOR * grace_wait_s)
