@@ -12,6 +12,7 @@ from ruvera.protocol.frames import Present, Waiting
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.gateways import restrict_gateways
 from tests.simulation.observers import list_entries, list_roster_sizes, record_messages
 from tests.simulation.outages import end_outage, start_outage
 
@@ -132,15 +133,28 @@ def test_overstated_waits_form_no_roster_of_fewer_than_ten(election):
 
 
 @pytest.mark.parametrize(("old_cast_count", "expected"), [(1, []), (10, [12])])
-def test_one_stated_wait_does_not_use_up_the_last_reserve(election, old_cast_count, expected):
+@pytest.mark.parametrize("close_delay_s", [50, 3600])
+def test_one_stated_wait_does_not_use_up_the_reserve(
+    election, close_delay_s, old_cast_count, expected
+):
     election.world.run_for(LOBBY_TIMEOUT_S + QUIET_PERIOD_S)  # The start counts as an outage.
-    election.schedule_close(delay_s=50)
+    election.schedule_close(close_delay_s)
     election.add_devices(14, rtt_ms=70)
     election.world.run_for(1)
     for voter_index in range(100, 100 + old_cast_count):
         send_hello(election, voter_index, earlier_wait_ms=262_000)
     election.world.run_for(3)
     assert list_roster_sizes(election) == expected
+
+
+def test_cast_that_had_to_reconnect_is_seated_before_its_timeout(election):
+    election.world.run_for(LOBBY_TIMEOUT_S + QUIET_PERIOD_S)
+    with restrict_gateways(election, []):
+        devices = election.add_devices(1, rtt_ms=70)
+        election.world.run_for(14)
+    election.world.run_for(10)
+    add_steady_traffic(election, 12, interval_s=20)
+    wait_for_receipts(election, devices)
 
 
 def test_cast_from_an_outage_is_seated_from_the_last_reserve_before_its_timeout(election):

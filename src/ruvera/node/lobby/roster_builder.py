@@ -1,0 +1,71 @@
+"""The two ways in which a lobby seats voters, and which tickets are candidates for each."""
+
+from collections.abc import Collection
+
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
+from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.clock import ElectionClock, Period
+from ruvera.node.lobby.cluster_watch import ClusterWatch
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.roster_sender import RosterSender
+from ruvera.node.lobby.seating import SeatingPolicy, WaitingVoter, batch_slow_voters, select_rosters
+from ruvera.node.lobby.tickets import TicketPool
+from ruvera.node.timing import ROOT_TURN_S
+
+# A report may be false, so the reserve is seated in the grace with the voters who have a single
+# report. The limit bounds the dissolves that real dealers of invalid shares can cause.
+MAX_GRACE_DISSOLVE_COUNT = 2
+
+
+class RosterBuilder:
+    """Moves voters from `pool` into rosters, and passes these to `sender`."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        placement: Placement,
+        clock: ElectionClock,
+        pool: TicketPool,
+        clusters: ClusterWatch,
+        sender: RosterSender,
+    ) -> None:
+        self._manifest = context.manifest
+        self._placement = placement
+        self._clock = clock
+        self._pool = pool
+        self._clusters = clusters
+        self._sender = sender
+
+    def seat_oldest(self, now_s: float, size: int, reserve_count: int) -> None:
+        """Form rosters of `size` for as long as `reserve_count` unexposed voters stay."""
+        candidates = self._list_candidates(now_s, max_report_count=0)
+        candidates = [voter for voter in candidates if not voter.ticket.is_silent]
+        if self._placement.traffic.is_heavy():
+            candidates = batch_slow_voters(candidates, now_s, self._placement.is_surging())
+        self._start_clusters(candidates, SeatingPolicy(size, reserve_count))
+
+    def seat_everyone(self, now_s: float, excluded: Collection[WaitingVoter] = ()) -> None:
+        """Form rosters that leave no candidate over, except those in `excluded`."""
+        is_grace = self._clock.period is Period.GRACE
+        can_retry = not is_grace or self._clock.get_remaining_grace_s() >= ROOT_TURN_S
+        can_retry &= self._clusters.reported_abort_count < MAX_GRACE_DISSOLVE_COUNT
+        candidates = self._list_candidates(now_s, max_report_count=int(can_retry))
+        policy = SeatingPolicy(
+            MIN_SET_SIZE,
+            seats_everyone=True,
+            max_reported_count=MAX_CLUSTER_SIZE if is_grace else 1,
+        )
+        self._start_clusters([voter for voter in candidates if voter not in excluded], policy)
+
+    def _list_candidates(self, now_s: float, max_report_count: int) -> list[WaitingVoter]:
+        """Return the voters whose backoff has passed, or in the grace those with few reports."""
+        voters = self._pool.voters.values()
+        if self._clock.period is Period.GRACE:
+            return [voter for voter in voters if voter.report_count <= max_report_count]
+        return [voter for voter in voters if now_s - voter.arrived_s >= voter.backoff_s]
+
+    def _start_clusters(self, candidates: list[WaitingVoter], policy: SeatingPolicy) -> None:
+        for roster in select_rosters(self._manifest, candidates, policy):
+            for voter in roster:
+                self._pool.remove_seated_voter(voter.ticket.voter_index)
+            self._sender.send_roster(roster, is_last=policy.seats_everyone)
