@@ -122,12 +122,17 @@ def test_lobby_that_is_not_yet_the_root_keeps_the_companions(election, monkeypat
     assert list_roster_sizes(election) == []
 
 
-@pytest.mark.parametrize(("has_fault", "expected"), [(True, [20]), (False, [20, 20, 20])])
-def test_companions_outlast_a_stalled_cluster_after_a_server_fault(election, has_fault, expected):
+@pytest.mark.parametrize(
+    ("has_fault", "delay_s", "expected"),
+    [(True, 3, [20]), (False, 3, [20, 20, 20]), (True, 10, [20, 20, 20])],
+)
+def test_companions_outlast_a_cluster_that_a_server_fault_stalled(
+    election, has_fault, delay_s, expected
+):
     election.schedule_close(delay_s=40)
     if has_fault:
         election.crash_server(min(set(range(5)) - {get_root(election), election.find_leader()}))
-    election.world.run_for(3)
+    election.world.run_for(delay_s)
     end_s = election.world.now_s + 8
     record_messages(election, StoreEvidence, lambda _: election.world.now_s < end_s)
     election.add_devices(32, rtt_ms=70)

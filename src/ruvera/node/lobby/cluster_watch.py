@@ -14,6 +14,7 @@ from ruvera.node.lobby.rule import ROSTER_SIZE
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.timing import (
     ARRIVAL_SPREAD_S,
+    DEVICE_TIMEOUT_S,
     PEER_TIMEOUT_S,
     PROBE_DELAY_S,
     QUIET_PERIOD_S,
@@ -59,9 +60,9 @@ class ClusterWatch:
         # clusters with one of these are recorded, with the time from which they count as stalled.
         self._open: dict[bytes, _Cluster] = {}
         self._adoption_times_s: dict[bytes, float] = {}
-        self._aborted: list[_Cluster] = []
+        # Clusters that have ended, with the time until which they still count as stalled.
+        self._ended: list[_Cluster] = []
         self._last_open_s = -inf
-        self._peak_stalled_count = 0
         # The clusters that were aborted in the grace with a report.
         self.reported_abort_count = 0
         self.last_lost_roster_s = -inf
@@ -113,14 +114,9 @@ class ClusterWatch:
         return now_s - self._last_open_s < PEER_TIMEOUT_S
 
     def count_stalled_voters(self, now_s: float) -> int:
-        """Return how many voters may return exposed, from a slow or a just aborted cluster.
-
-        After a server fault the count does not fall for ROUND_TIMEOUT_S. Otherwise the root would
-        seat its companions while the clusters that form in the aftermath can still fail.
-        """
+        """Return how many voters may return exposed, from a stalled or recently ended cluster."""
         stalled = [item for item in self._open.values() if now_s >= item.time_s]
-        voter_count = sum(cluster.voter_count for cluster in (*stalled, *self._aborted))
-        return max(voter_count, self._peak_stalled_count)
+        return sum(cluster.voter_count for cluster in (*stalled, *self._ended))
 
     def check_timers(self, now_s: float) -> None:
         """Probe the coordinator of a late roster, and give up a lost one. Call it on every tick."""
@@ -130,13 +126,11 @@ class ClusterWatch:
             elif adopted_s < self._faults.last_fault_s + QUIET_PERIOD_S:
                 # A roster that reached only some members before a fault may not even dissolve.
                 self._open[cluster_id] = _Cluster(adopted_s, ROSTER_SIZE)
-        is_after_fault = now_s - self._faults.last_departure_s < ROUND_TIMEOUT_S
-        self._peak_stalled_count = self.count_stalled_voters(now_s) if is_after_fault else 0
         if self._seats or self._open:
             self._last_open_s = now_s
         for cluster_id in self._open.keys() - self._context.state.open_clusters.keys():
-            del self._open[cluster_id]
-        self._aborted = [item for item in self._aborted if now_s - item.time_s < ARRIVAL_SPREAD_S]
+            self._end_cluster(cluster_id, is_exposed=False)
+        self._ended = [item for item in self._ended if now_s < item.time_s]
         for voter_index, seat in list(self._seats.items()):
             if now_s - seat.seated_s >= ROSTER_TIMEOUT_S or not self.find_seat(voter_index):
                 del self._seats[voter_index]
@@ -144,6 +138,19 @@ class ClusterWatch:
                 self._on_failure()
             elif now_s - seat.seated_s >= PROBE_DELAY_S:
                 self._context.liveness.probe_server(seat.coordinator)
+
+    def _end_cluster(self, cluster_id: bytes, is_exposed: bool) -> None:
+        """Keep counting the cluster until its exposed members have returned.
+
+        If a server fault stalled it, its companions stay for the next clusters, which may fail too.
+        """
+        stalled_s, voter_count = self._open.pop(cluster_id)
+        now_s, fault_s = self._context.runtime.get_monotonic_s(), self._faults.last_departure_s
+        until_s = now_s + ARRIVAL_SPREAD_S if is_exposed else now_s
+        if stalled_s <= min(now_s, fault_s + DEVICE_TIMEOUT_S):
+            until_s = max(until_s, fault_s + ROUND_TIMEOUT_S)
+        if until_s > now_s:
+            self._ended.append(_Cluster(until_s, voter_count))
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterOpened):
@@ -159,10 +166,8 @@ class ClusterWatch:
             if entry.cluster_id not in self._open:
                 self._adoption_times_s[entry.cluster_id] = self._context.runtime.get_monotonic_s()
         elif isinstance(entry, ClusterAborted) and verdict.is_accepted:
-            if cluster := self._open.pop(entry.cluster_id, None):
-                if not verdict.is_dissolved:
-                    now_s = self._context.runtime.get_monotonic_s()
-                    self._aborted.append(_Cluster(now_s, cluster.voter_count))
+            if entry.cluster_id in self._open:
+                self._end_cluster(entry.cluster_id, is_exposed=not verdict.is_dissolved)
                 self._on_failure()
             is_grace = self._context.state.grace_started_index is not None
             self.reported_abort_count += bool(is_grace and entry.reported_voters)
