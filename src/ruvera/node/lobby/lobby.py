@@ -154,9 +154,9 @@ class Lobby:
         if self._clock.period is Period.CLOSED:
             return
         self._driver.update_close_times(now_s)
-        size = self._trigger_count = self._placement.get_roster_size()
+        size, reserve_count = self._placement.get_roster_size(), 0
         if self._is_root():
-            self._trigger_count = self._apply_rule(now_s, size)
+            reserve_count = self._apply_rule(now_s, size)
         elif self._was_root:
             self._hand_over_voters(list(self._pool.voters.values()), now_s)
         elif self._placement.traffic.is_heavy():
@@ -164,23 +164,24 @@ class Lobby:
         else:
             # The root may have no reserve for this lobby's remainder. These voters may also be
             # that reserve, from a root that began the next turn a moment sooner.
-            self._trigger_count = self._driver.seat_surplus(now_s, size)
+            reserve_count = self._driver.seat_surplus(now_s, size)
+        self._trigger_count = size + reserve_count
         if self.voter_count >= 2 * self._trigger_count:
             # Most of these voters cannot be seated, and each new ticket would scan them all.
             self._trigger_count += self.voter_count
 
     def _apply_rule(self, now_s: float, size: int) -> int:
-        """Seat the root's voters, and return how many must wait for the next roster."""
+        """Seat the root's voters, and return the size of its reserve."""
         driver = self._driver
         if now_s - self._last_non_root_s < timing.HANDOVER_DELAY_S:
             # Until the previous root's handover has arrived, its tickets seem to be new or absent.
             return driver.seat_surplus(now_s, size)
         driver.record_newest_ticket()
-        trigger_count = driver.seat_surplus(now_s, size)
+        reserve_count = driver.seat_surplus(now_s, size)
         if reason := driver.seat_after_hold(now_s):
             driver.seat_overdue_voters(now_s)
         self._wait_reason = reason or LobbyWaitReason.TOO_FEW_UNEXPOSED
-        return trigger_count
+        return reserve_count
 
     def _list_due_voters(self, now_s: float) -> list[WaitingVoter]:
         """Return all voters if this lobby is too slow to seat them, and otherwise the slow ones."""

@@ -10,16 +10,12 @@ from ruvera.node.timing import (
     CAST_DEADLINE_S,
     CLOSING_PERIOD_S,
     MAX_HOLD_AGE_S,
-    PEER_TIMEOUT_S,
     QUIET_PERIOD_S,
     ROSTER_TIMEOUT_S,
 )
 
 # Sizes that are divisible by 4 need the smallest share of confirmations.
 ROSTER_SIZE = 20
-# After this wait for a full roster, a smaller one is seated. See journal/lobby-targets.md.
-FULL_ROSTER_WAIT_S = 1.5 * PEER_TIMEOUT_S
-SMALL_ROSTER_SIZE = 16
 SPARE_COUNT = 2
 RESERVE_COUNT = MIN_SET_SIZE + SPARE_COUNT
 HOLD_FACTOR = 2
@@ -61,11 +57,6 @@ class SeatingRule:
         # Before the close, later arrivals are the companions. A new root may not know the hold yet.
         is_last = max(self.hold_until_s, now_s + CLOSING_PERIOD_S) >= self.closes_at_s
         return max(RESERVE_COUNT, companion_count if is_last else 0)
-
-    def compute_roster_size(self, full_size: int, voter_count: int, longest_wait_s: float) -> int:
-        """Line 1: return how many voters to seat, which is fewer if a full roster is slow."""
-        is_slow = voter_count < ROSTER_SIZE + RESERVE_COUNT and longest_wait_s >= FULL_ROSTER_WAIT_S
-        return SMALL_ROSTER_SIZE if is_slow else full_size
 
     def record_ticket(self, arrived_s: float, longest_wait_s: float) -> None:
         """Line 2: a new ticket raises the hold, and by more if the voters arrive slowly."""

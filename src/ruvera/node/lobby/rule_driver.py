@@ -41,14 +41,11 @@ class RuleDriver:
         grace_ends_at_s = max(now_s, closes_at_s) + self.clock.get_remaining_grace_s()
         self.rule.set_close_times(now_s, closes_at_s, grace_ends_at_s)
 
-    def seat_surplus(self, now_s: float, full_size: int) -> int:
-        """Line 1: seat the oldest voters, and return how many must wait for the next roster."""
-        voters = self._list_reliable_voters()
-        longest_wait_s = now_s - self._find_first_arrival_s(voters)
-        size = self.rule.compute_roster_size(full_size, len(voters), longest_wait_s)
+    def seat_surplus(self, now_s: float, size: int) -> int:
+        """Line 1: seat the oldest voters beyond the reserve, and return the reserve's size."""
         reserve_count = self.rule.compute_reserve_count(now_s, self._count_companions(now_s))
         self.rosters.seat_oldest(now_s, size, reserve_count)
-        return size + reserve_count
+        return reserve_count
 
     def record_newest_ticket(self) -> None:
         """Line 2: raise the hold for the voter who arrived last."""
