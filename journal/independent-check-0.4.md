@@ -2,7 +2,7 @@
 
 A model that wrote none of the product brought the [independent check](independent-check-harness.md) up to the
 promises of 0.4.0 and ran it. It is no expert audit. Each figure is from one run on a shared 32-core machine, at
-a load average of 25 to 45. No run broke a promise. The [last repetition](#repeated-after-the-last-fixes) has one failed scenario. Two fault scenarios [missed their limits](#the-first-cluster-after-a-long-outage), and now pass.
+a load average of 25 to 45. No run broke a promise. The [last repetition](#repeated-after-the-last-fixes) had one failed scenario, since replaced. Two fault scenarios [missed their limits](#the-first-cluster-after-a-long-outage), and now pass.
 
 ## What is promised, and what checks it
 
@@ -141,12 +141,21 @@ The second run followed further changes to the lobby and to the transfer of lock
 Every check of the history passed, so the count and the receipts were right. That subtotal's holders were servers 0, 2, 3, 4
 and 5, exactly the five whose disks the scenario rolls back. The threat model states this limit of five copies. The scenario
 therefore requires more than is promised, and fails whenever one of about nine later clusters draws those holders. We neither
-changed nor repeated it. A replacement should require lost evidence for exactly the subtotals whose holders were all rolled back.
+changed nor repeated it.
+
+**The replacement** has the same faults, load and timing. It reads every disk before and after the rollback. The new check
+`evidence` requires that the record lacks exactly the subtotals whose last copy the rollback deleted, and that none of their named
+holders was intact. `ruvera verify` must exit with 3 then, and otherwise with 0. Comparing only the named holders would be wrong, because
+the backup in a third region may keep a copy. A sixth copy would survive this scenario, but no fixed number survives the rollback of a
+quorum of 200, so the product is unchanged.
+
+The checks `key_proofs` and `decryption` now verify the formulas that `docs/formats.md` gives for the key generation and the
+counts. The model that wrote these three checks had read the product's code, and changed parts of it.
 
 ## Not covered
 
 - A recovery that drops receipts or amendments runs only in `tests/admin` and in the simulation.
-- The checks do not verify ballot proofs, decryption proofs or the chain of rejoin nonces.
+- The checks do not verify ballot proofs, complaints or the chain of rejoin nonces.
 - Invented clusters reserve the first free voters of the roll, and this harness's voters come from its end. Only
   the simulation has them block waiting voters.
 - No scenario has endorsers beside a malicious server: they need `Q >= 3 (f + 1)`, and 17 servers have `Q = 11`.

@@ -8,6 +8,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.independent.cluster_checks import CLUSTER_CHECKS, list_released_clusters
+from tests.independent.key_checks import KEY_CHECKS
 from tests.independent.public_record import (
     MIN_SET_SIZE,
     POINT_SIZE,
@@ -366,6 +367,7 @@ CHECKS = (
     check_recovery,
     check_resumption,
     *CLUSTER_CHECKS,
+    *KEY_CHECKS,
 )
 
 

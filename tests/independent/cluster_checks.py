@@ -138,6 +138,18 @@ def check_holders(_history, record):
             yield f"the holders of entry {entry.index} are in one region"
 
 
+def check_evidence(history, record):
+    """The record lacks exactly the evidence that no disk has, and only if no holder's survived."""
+    for entry in record.list_accepted("subtotal_committed"):
+        cluster_id, holders = entry.fields[0][0], set(entry.fields[1])
+        is_lost = cluster_id in history.lost_evidence
+        is_destroyed = cluster_id in history.destroyed_evidence
+        if is_lost != is_destroyed:
+            yield f"evidence of entry {entry.index} is lost: {is_lost}, destroyed: {is_destroyed}"
+        if is_destroyed and (intact := holders.difference(history.destroyed_evidence[cluster_id])):
+            yield f"the intact holders {sorted(intact)} lack the evidence of entry {entry.index}"
+
+
 CLUSTER_CHECKS = (
     check_equivocation,
     check_balance,
@@ -145,4 +157,5 @@ CLUSTER_CHECKS = (
     check_aborts,
     check_reservations,
     check_holders,
+    check_evidence,
 )

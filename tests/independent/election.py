@@ -1,6 +1,7 @@
 """Runs one election on real processes under load, and records its History."""
 
 import asyncio
+import json
 import shutil
 import ssl
 import sys
@@ -29,6 +30,7 @@ REQUEST_TIMEOUT_S = 3
 LEDGER_TIMEOUT_S = 10
 SCENARIO_TIMEOUT_S = 330
 SAMPLED_DEAL_COUNT = 50
+LOST_EVIDENCE_EXIT_STATUS = 3
 
 
 def list_files_with_shares(history, directory):
@@ -190,7 +192,7 @@ class Election:
         await self._start_observed(duplicate)
         return duplicate
 
-    async def run_command(self, *arguments):
+    async def run_command(self, *arguments, expected_status=0):
         """Run `ruvera` in `directory`, and return its output."""
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "ruvera", *arguments),
@@ -199,7 +201,10 @@ class Election:
             stderr=asyncio.subprocess.STDOUT,
         )
         output = (await process.communicate())[0].decode()
-        self.expect_condition(process.returncode == 0, f"ruvera {arguments[0]} failed: {output}")
+        self.expect_condition(
+            process.returncode == expected_status,
+            f"ruvera {arguments[0]} exited with {process.returncode}: {output}",
+        )
         return output
 
     async def run_operator_command(self, server, *arguments):
@@ -260,7 +265,16 @@ class Election:
         for task in self._observer_tasks:
             task.cancel()
         await self.run_command("export", "--election", "election", "--output", "record")
-        self.history.verify_output = await self.run_command("verify", "record")
+        lines = (self.directory / "record" / "evidence.jsonl").read_bytes().splitlines()
+        self.history.lost_evidence = {
+            bytes.fromhex(item["cluster_id"])
+            for item in map(json.loads, lines)
+            if not item["evidence"]
+        }
+        status = LOST_EVIDENCE_EXIT_STATUS if self.history.lost_evidence else 0
+        self.history.verify_output = await self.run_command(
+            "verify", "record", expected_status=status
+        )
 
     def _list_honest_servers(self):
         malicious = self.history.malicious_servers

@@ -57,7 +57,11 @@ class DiskSample(Struct):
 
 
 class History(Struct):
-    """The input of every check. `ledgers` holds each honest server's (payload, verdict) pairs."""
+    """The input of every check. `ledgers` holds each honest server's (payload, verdict) pairs.
+
+    `destroyed_evidence` has the rolled-back servers for each cluster ID of which they had the only
+    copies. `lost_evidence` has the cluster IDs whose evidence the exported record lacks.
+    """
 
     manifest_json: bytes
     casts: list[Cast] = []
@@ -70,5 +74,7 @@ class History(Struct):
     restored_servers: set[int] = set()
     malicious_servers: set[int] = set()
     faults: list[tuple[float, str]] = []
+    destroyed_evidence: dict[bytes, list[int]] = {}
+    lost_evidence: set[bytes] = set()
     verify_output: str = ""
     failures: list[str] = []

@@ -114,17 +114,19 @@ class PublicRecord:
                 digest = hash_fields("amendments", digest, self.rows[entry.index][0][1:])
         return hash_fields("ledger-prefix", self.get_election_key(), digest)
 
-    def compute_closing_root(self):
+    def compute_total(self):
         vectors = [entry.fields[0][3] for entry in self.list_accepted("subtotal_committed")]
-        total = b"".join(
+        return b"".join(
             PublicKey.combine_keys(
                 [PublicKey(vector[start : start + POINT_SIZE]) for vector in vectors]
             ).format(compressed=False)
             for start in range(0, len(vectors[0]), POINT_SIZE)
         )
+
+    def compute_closing_root(self):
         kinds = [entry.fields[1] for entry in self.list_accepted("amended")]
         member_count = self.manifest["roll_size"] + kinds.count("add") - kinds.count("remove")
-        fields = (self.get_election_key(), total, len(self.ballots), member_count)
+        fields = (self.get_election_key(), self.compute_total(), len(self.ballots), member_count)
         return hash_fields("closing-root", *fields)
 
     def is_signed_by_officer(self, entry, domain):

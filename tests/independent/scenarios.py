@@ -342,6 +342,10 @@ async def recover_bare_majority_after_close(election):
     await lose_majority_and_recover(election, 50, returning_count=0)
 
 
+def list_stored_evidence(election):
+    return set().union(*(server.list_evidence_clusters() for server in election.servers))
+
+
 @register_scenario(server_count=8, close_s=30, grace_s=30)
 async def recover_old_disks_after_result(election):
     """A quorum that has kept its keys consents to a log from the middle of the vote."""
@@ -351,9 +355,14 @@ async def recover_old_disks_after_result(election):
     for server in election.servers:
         await election.wait_for_json(server, "/v1/result")
     await election.kill_all_servers()
+    stored_evidence = list_stored_evidence(election)
     for server in restored:
         shutil.rmtree(server.data_directory)
         server.data_directory.with_suffix(".backup").rename(server.data_directory)
+    election.history.destroyed_evidence = {
+        cluster_id: [server.index for server in restored]
+        for cluster_id in stored_evidence - list_stored_evidence(election)
+    }
     await recover_servers(election, restored)
     await asyncio.sleep(30)
     for server in restored:

@@ -92,19 +92,30 @@ class Server:
             shutil.copytree(directory.with_suffix(".backup"), directory)
 
     def read_log_rows(self):
-        """Return the stored ledger rows. It opens a copy, since SQLite would recover the WAL."""
-        if not self.data_directory.exists():
-            return b""
-        copy = shutil.copytree(self.data_directory, self.directory / "sample")
-        with closing(sqlite3.connect(copy / "tally.sqlite")) as database:
-            rows = b"".join(value for (value,) in database.execute("SELECT value FROM log"))
-        shutil.rmtree(copy)
-        return rows
+        return b"".join(self._query_database("SELECT value FROM log"))
+
+    def list_evidence_clusters(self):
+        """Return the IDs of the clusters whose draft and completion are both stored."""
+        prefixes = self._query_database("SELECT substr(key, 1, 34) FROM evidence")
+        drafts, completions = (
+            {key[:32] for key in prefixes if key.endswith(suffix)} for suffix in (b"/1", b"/2")
+        )
+        return drafts & completions
 
     def read_closing_records(self):
         return [
             json.loads(path.read_bytes()) for path in self.key_directory.glob("election-*.json")
         ]
+
+    def _query_database(self, query):
+        """Return the one column of `query`. It opens a copy, since SQLite would recover the WAL."""
+        if not self.data_directory.exists():
+            return []
+        copy = shutil.copytree(self.data_directory, self.directory / "sample")
+        with closing(sqlite3.connect(copy / "tally.sqlite")) as database:
+            values = [value for (value,) in database.execute(query)]
+        shutil.rmtree(copy)
+        return values
 
     def _record_fault(self, description):
         self._history.faults.append((time.time(), f"{self.directory.name}: {description}"))

@@ -135,6 +135,23 @@ def generate_corruptions(history):
     one_holder = replace_entry("subtotal_committed", lambda item, _, *rest: (item, [0], *rest))
     yield "holders", "only 1 holders", one_holder
     yield "holders", "one region", one_holder
+    cluster_id = record.list_accepted("subtotal_committed")[0].fields[0][0]
+    yield "evidence", "lost: True, destroyed: False", replace(history, lost_evidence={cluster_id})
+    destroyed = replace(history, destroyed_evidence={cluster_id: []})
+    yield "evidence", "lost: False, destroyed: True", destroyed
+    yield "evidence", "intact holders", replace(destroyed, lost_evidence={cluster_id})
+    other_server = replace_entry("key_share_confirmed", lambda server, proof: (server + 1, proof))
+    yield "key_proofs", "key-share-proof", other_server
+    other_dealer = replace_entry("key_dealt", lambda dealer, *rest: (dealer + 1, *rest))
+    yield "key_proofs", "dealing-proof", other_dealer
+    yield (
+        "key_proofs",
+        "election key",
+        append_row(record.rows[record.list_accepted("key_dealt")[0].index]),
+    )
+    other_share = replace_entry("decryption_shared", lambda _, share: (record.server_count, share))
+    yield "key_proofs", "decryption-proof", other_share
+    yield "decryption", "does not decrypt", other_share
 
 
 def test_short_scenario_passes_and_each_check_detects_a_corrupted_history(tmp_path):
