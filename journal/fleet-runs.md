@@ -84,7 +84,10 @@ opening and took 270,000. Its p99 of 3.7 s suggests that 300,000 would also have
 In run A the slow devices came 20 s after a kill and mostly in the last minute, when the reserve keeps companions. A fifth of those casts took
 over 1.9 s. Run D repeats that traffic without either.
 
-Two warnings of run B are not traced: a message with an invalid signature, and evidence for a set that its cluster did not reserve. Each came
-once in over 23,000 clusters, after the kill. The first fits a confirmation of a predecessor's set that reached a successor.
+Run B logged two warnings after the kill, each once in over 23,000 clusters. We traced them in the code, without the run's logs, and
+`tests/simulation/test_late_messages.py` reproduced both texts. Neither lost anything, and both messages are now ignored.
+
+- **An invalid signature:** a member's confirmation of a predecessor's set reached a successor that had proposed another.
+- **A set that its cluster does not reserve:** a holder's acknowledgement came between the cluster's end and the tick that drops its round.
 
 The 1,000 machines took 10 minutes to start and 2 to copy to, and used 314 core-hours. With one device at a time on each host, a device took 33 ms.

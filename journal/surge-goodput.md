@@ -18,7 +18,7 @@ both accept everyone and keep its goodput.
 | Accept everyone (0.3.0, `d4c5509`) | Exact order while the handshakes keep up, and pages load. Goodput halves. |
 | Park connections before TLS, in order | Not built. It needs clients that wait minutes for a handshake, and browsers give up much sooner. |
 | Reset the surplus | Thousands of waiting devices retry every 5 s, and each retry costs an accept. |
-| **Accept 1.5 connections for each admission, with a small listen backlog** | Chosen. The kernel ignores the other SYNs. |
+| **Accept 1.5 connections for each admission, with a small listen backlog** | Chosen, [until readers needed a way in](#readers-and-pages). The kernel ignores the other SYNs. |
 
 ## Measurements
 
@@ -102,3 +102,48 @@ We first suspected the three device workers, which reached a full core each. Wit
 The target of 80% is met. Against the steady rate of seconds 20 to 60 at 55 a second, the last row is 83 / 86 / 93%. Against its own
 rate over the whole queue it is only 63 / 69 / 72%, since **the first receipt takes 9 to 13 s**. In those runs **50 to 53% of the status requests** and
 53 to 56% of the page loads failed or took over 10 s. Their device workers also peaked at a full core, and started casts up to 0.8 s late at p99.
+
+## Readers and pages
+
+The small backlog caused those failures: the kernel dropped a reader's SYN among those of thousands of waiting devices. The driver did not.
+Its probes have their own process, and with the same driver and only the server changed, no status request fails.
+
+| Option | Assessment |
+| --- | --- |
+| A second port for readers | Not built. It would cost no goodput, but changes manifests, firewalls and both clients. |
+| **Accept every connection, classify its ClientHello, and reset the surplus of its kind** | Chosen. Browsers' requests and other readers each get a quarter of the devices' rate. |
+| The same with 1.15 connections for each admission, instead of 1.5 | 2,613 and 2,633 receipts against 2,500 and 2,667: no clear gain. |
+| A longer backoff after a reset | Not built. The last lobby's hold assumes 5 s. |
+
+A page's WebSocket looks like a cast's, and a handshake for each is what the limit prevents. So **the page shows the ballot after 4 s
+without a Welcome**, if its clock is in the voting period. A later Welcome, or the cast, still reports a refusal or an earlier receipt.
+
+Seeds 9521 / 9522 / 9523, with three device workers, two runs at a time on a 32-core AMD EPYC virtual machine at a load of 13 to 31.
+The old build is 8310d69. Every connected voter got a receipt.
+
+| At 250 casts a second | Small backlog | Limit for each kind |
+| --- | --- | --- |
+| Status requests that failed or took over 10 s | 308 of 739 / 266 of 754 / 287 of 748 | **0** of 741 / 740 / 750; slowest 3.5 s |
+| Welcomes that did | 332 / 285 / 320 | 332 / 305 / 271 |
+| Receipts in the first 60 s | 3,120 / 3,527 / 3,294 | 2,217 / 2,500 / 2,667 |
+| Share of those at 55 a second (2,556 / 2,560 / 2,712) | 122 / 138 / 121% | 87 / 98 / 98% |
+| Receipts a second, whole queue | 60 / 59 / 61 | 52 / 55 / 57 |
+| First sixth of the casts: p50 and p95 of the answer, s | 30, 181 / 26, 146 / 32, 174 | 39, 207 / 33, 191 / 32, 182 |
+| Last sixth: p50, s | 231 / 218 / 223 | 264 / 247 / 237 |
+
+**The change costs 19 to 29% of the receipts during the surge.** A server reset about 500 connections a second, which took a tenth of its
+profile; the rest is not attributed. The first figure at 55 a second is the old build's. A later run of the new one had 3,122, against which
+the first share is 71%. Order is still exact only among accepted devices.
+
+Beside 16,000 status pages (`benchmarks/api_readers.py`), voters' p99 was 0.92 / 0.94 / 0.89 s before and 0.99 / 0.94 / 0.93 s after.
+
+We also opened the built pages in Chromium during the first trace's surge, once for each row:
+
+| Build | Ballots not shown within 10 s | Status pages |
+| --- | --- | --- |
+| Old | 13 of 15 | 7 of 15 |
+| New | 1 of 15, opened around the closing time | 0 of 15 |
+| New, more pages a second | 8 of 20 | 4 of 20 |
+| The same, but Chromium does not share the device workers' three cores | 0 of 20; slowest 4.9 s | 0 of 20; slowest 3.6 s |
+
+Firefox's requests count as devices, so its status page still competes with them.

@@ -42,5 +42,8 @@ exposed voter now makes its gateway send four more there. The reserve for the cl
 
 - A cancelled roster first raised the hold by 20 s, like a failed cluster. The root then moved before its second cancellation, and
   gateways that never answered caused six. The hold is now 5 s.
-- A gateway that coordinates its own cluster can still die after only some members got the roster. One run had nine exposed that way.
+- A gateway that coordinates its own cluster can die after only some members got the roster. One run had nine exposed that way.
+  In simulation, that exposed them only if the `ClusterOpened` was lost too, which in a surge waits for the next acknowledgement.
+  The standby now submits it as well. Sending it at once would cost the leader a message for each cluster; neither ran on machines.
+  Members can still be exposed if the standby or the leader fails too, or if the others deal elsewhere before that commit.
 - A coordinator that stalls for longer than the lock can still send a stale roster.
