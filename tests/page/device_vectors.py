@@ -204,6 +204,7 @@ def record_welcomes(recorder: Recorder) -> None:
     recorder.add_valid("proven refusal", refusal, refusal, choice=1)
     too_few_voters = replace(refusal, reason=frames.RefusalReason.TOO_FEW_VOTERS)
     recorder.add_valid("too few voters after the grace", too_few_voters, choice=1)
+    recorder.add_valid("too few voters, confirmed as closed", too_few_voters, refusal, choice=1)
 
 
 def record_grants(recorder: Recorder) -> None:

@@ -107,7 +107,7 @@ def test_gateways_must_agree_on_the_entry_of_a_receipt():
 
 
 @pytest.mark.parametrize(
-    ("wait_s", "is_grace_ended", "required_count"), [(264, False, 3), (265, False, 1), (0, True, 1)]
+    ("wait_s", "is_grace_ended", "required_count"), [(264, False, 3), (265, False, 1), (0, True, 3)]
 )
 def test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed(
     wait_s, is_grace_ended, required_count

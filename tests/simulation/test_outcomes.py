@@ -55,6 +55,31 @@ def test_counted_voters_get_their_receipts_although_their_gateway_cites_the_clos
     finish_election(election)
 
 
+@pytest.mark.parametrize("grace_s", [10])
+def test_gateway_cannot_refuse_a_reserved_voter_by_citing_the_end_of_the_grace(
+    election, monkeypatch
+):
+    host, send_to_device, sockets = select_follower(election), DeviceSocket.send_to_device, []
+
+    def withhold_roster(socket, data):
+        if socket.host is host and isinstance(frames.decode_server_frame(data), frames.Roster):
+            sockets.append(socket)
+        else:
+            send_to_device(socket, data)
+
+    monkeypatch.setattr(DeviceSocket, "send_to_device", withhold_roster)
+    election.schedule_close()
+    election.world.run_for(6)
+    devices = election.add_devices(1, region=host.region, rtt_ms=70, clock_offset_s=-60)
+    devices += election.add_devices(14, region=1, rtt_ms=70, clock_offset_s=-60)
+    context = host.program.context
+    election.wait_until(lambda: context.state.grace_ended_index, 30, "end of the grace")
+    assert context.state.get_reserving_cluster(devices[0].row.voter_index)
+    entry = context.replica.prove_entry(context.state.grace_ended_index)
+    send_to_device(sockets[0], encode(frames.Refused(RefusalReason.TOO_FEW_VOTERS, entry)))
+    wait_for_receipts(election, devices)
+
+
 def test_second_device_after_the_close_is_not_told_not_saved_while_the_first_waits(election):
     election.schedule_close(delay_s=5)
     first_devices = election.add_devices(9, rtt_ms=70)

@@ -471,10 +471,17 @@ class Device:
         is_closed = verify_period(self._manifest, frame.entry, self._closes_at_s) is Period.CLOSED
         if frame.reason is RefusalReason.CLOSED and not is_closed:
             raise VerificationError("unproven refusal: no ledger entry ends the grace")
-        # No other gateway could seat this join any more, so a false refusal would cost nothing.
-        is_expired = is_closed or self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
-        if frame.reason is RefusalReason.TOO_FEW_VOTERS and is_expired and self.can_build_hello:
+        too_few_voters, closed = RefusalReason.TOO_FEW_VOTERS, RefusalReason.CLOSED
+        # The cast has no time left for a wait on another gateway.
+        is_expired = self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
+        if frame.reason is too_few_voters and is_expired and self.can_build_hello:
             return self._refuse(frame.reason)
+        if is_closed and frame.reason in (too_few_voters, closed) and self.can_build_hello:
+            # Both now state that no cluster reserves the voter, which the entry does not prove.
+            self._count_agreement(frame.reason)
+            if self._confirm_refusal(closed):
+                has_waited = too_few_voters in self._agreeing_servers
+                return self._refuse(too_few_voters if has_waited else closed)
         return self._refuse_if_confirmed(frame.reason)
 
     def _refuse_if_confirmed(self, reason: RefusalReason, period: Period | None = None) -> Step:

@@ -472,10 +472,18 @@ export class Device {
     if (reason === "closed" && !isClosed) {
       throw new VerificationError("unproven refusal: no ledger entry ends the grace");
     }
-    // No other gateway could seat this join any more, so a false refusal would cost nothing.
-    const isExpired = isClosed || this.getCastDurationMs() >= MIN_EXPIRED_CAST_MS;
+    // The cast has no time left for a wait on another gateway.
+    const isExpired = this.getCastDurationMs() >= MIN_EXPIRED_CAST_MS;
     if (reason === "too_few_voters" && isExpired && this.canBuildHello) {
       return this.#refuse(reason, null);
+    }
+    if (isClosed && (reason === "too_few_voters" || reason === "closed") && this.canBuildHello) {
+      // Both now state that no cluster reserves the voter, which the entry does not prove.
+      this.#countAgreement(reason);
+      if (this.#confirmRefusal("closed")) {
+        const hasWaited = this.#agreeingServers.has("too_few_voters");
+        return this.#refuse(hasWaited ? "too_few_voters" : "closed", null);
+      }
     }
     return this.#refuseIfConfirmed(reason, null);
   }
