@@ -479,9 +479,9 @@ class Device:
         if is_closed and frame.reason in (too_few_voters, closed) and self.can_build_hello:
             # Both now state that no cluster reserves the voter, which the entry does not prove.
             self._count_agreement(frame.reason)
-            if self._confirm_refusal(closed):
-                has_waited = too_few_voters in self._agreeing_servers
-                return self._refuse(too_few_voters if has_waited else closed)
+            is_agreed = self._count_agreement(closed) > self._manifest.fault_limit
+            if is_agreed and too_few_voters in self._agreeing_servers:
+                return self._refuse(too_few_voters)
         return self._refuse_if_confirmed(frame.reason)
 
     def _refuse_if_confirmed(self, reason: RefusalReason, period: Period | None = None) -> Step:

@@ -480,9 +480,9 @@ export class Device {
     if (isClosed && (reason === "too_few_voters" || reason === "closed") && this.canBuildHello) {
       // Both now state that no cluster reserves the voter, which the entry does not prove.
       this.#countAgreement(reason);
-      if (this.#confirmRefusal("closed")) {
-        const hasWaited = this.#agreeingServers.has("too_few_voters");
-        return this.#refuse(hasWaited ? "too_few_voters" : "closed", null);
+      const isAgreed = this.#countAgreement("closed") > this.manifest.faultLimit;
+      if (isAgreed && this.#agreeingServers.has("too_few_voters")) {
+        return this.#refuse("too_few_voters", null);
       }
     }
     return this.#refuseIfConfirmed(reason, null);
