@@ -89,3 +89,17 @@ def test_only_repeated_takeovers_from_several_coordinators_depose_the_leader(
     election.world.run_for(1.5 * INTERVAL_S)
     assert election.get_state().abort_count == len(voters)
     assert (election.find_leader() != FIRST_LEADER) == is_deposed
+
+
+def test_server_restores_a_snapshot_with_the_abort_request_of_an_ended_cluster(monkeypatch):
+    monkeypatch.setattr("ruvera.consensus.log.SNAPSHOT_INTERVAL_ENTRIES", 1)
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        for create_entry in (create_empty_opening, create_abort_request):
+            election.context.replica.submit(encode_signed_entry(election, create_entry(bytes(32))))
+        election.wait_until(lambda: election.get_state().abort_count, 60, "abort")
+        election.world.run_for(10)
+        election.crash_server(2)
+        election.world.hosts[2].start()
+        election.wait_until_open()
+        assert election.world.hosts[2].program.context.state.abort_count == 1

@@ -44,7 +44,9 @@ class TakeoverLog:
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if not isinstance(entry, ClusterReassigned | AbortRequested) or not verdict.is_accepted:
             return
-        opening = self._context.state.open_clusters[entry.cluster_id].opening
+        # A snapshot's entries are replayed on its final state, in which the cluster may have ended.
+        cluster = self._context.state.open_clusters.get(entry.cluster_id)
+        opening = cluster.opening if cluster else None
         if opening is not None and (
             isinstance(entry, ClusterReassigned) or entry.requester != opening.coordinator
         ):
