@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from ruvera.consensus.messages import Submit
 from ruvera.election.entries import SubtotalCommitted, try_decode_entry
 from ruvera.node.evidence import repair
+from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import (
     AttestationCopy,
     EvidenceRequest,
@@ -105,7 +106,7 @@ def test_evidence_survives_the_loss_of_both_of_its_holders_regions(election):
 
 def wait_for_backups(election):
     hosts, entries = election.world.hosts, election.ledger.subtotals
-    find_backup = hosts[0].program.evidence.find_backup
+    find_backup = HolderDirectory(hosts[0].program.context.manifest).find_backup
     election.wait_until(
         lambda: all(has_valid_copy(hosts[find_backup(item)], item) for item in entries),
         repair.RESCAN_DELAY_S + 5,

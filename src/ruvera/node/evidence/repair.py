@@ -2,10 +2,11 @@
 
 import logging
 
-from ruvera.election.entries import SubtotalCommitted, decode_entry
+from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
-from ruvera.node.evidence.fetcher import EvidenceFetcher, find_substitutes
+from ruvera.node.evidence.fetcher import EvidenceFetcher
+from ruvera.node.evidence.holders import HolderDirectory, find_substitutes
 from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import ROUND_TIMEOUT_S, TICK_INTERVAL_S
@@ -34,6 +35,7 @@ class EvidenceRepair:
         self.missing_clusters: set[bytes] = set()
         self._context = context
         self._fetcher = fetcher
+        self._holders = HolderDirectory(context.manifest)
         self._clock = LiveClock(context)
         self._live_servers: tuple[int, ...] = ()
         self._down_since_s: dict[int, float] = {}
@@ -46,6 +48,7 @@ class EvidenceRepair:
         # On the runtime's clock, and None while the ledger is live.
         self._outage_scan_s: float | None = None
         context.runtime.subscribe(EvidenceMissing, self._handle_missing_evidence)
+        context.machine.subscribe(self._handle_entry, SubtotalCommitted)
 
     def start(self) -> None:
         """Start the timer."""
@@ -92,6 +95,21 @@ class EvidenceRepair:
             self._outage_scan_s = now_s + RESCAN_DELAY_S
             self._unscanned = range(len(context.state.subtotal_indexes))
 
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        """Have a holder check its copy, since only an attestation shows that it was sent one.
+
+        The first scan covers the entries of a replay.
+        """
+        runtime = self._context.runtime
+        if (
+            isinstance(entry, SubtotalCommitted)
+            and verdict.is_accepted
+            and self._context.replica.is_ready
+            and runtime.server_index in self._holders.list_holders(entry)
+            and all(item.server_index != runtime.server_index for item in entry.attestations)
+        ):
+            runtime.send(runtime.server_index, EvidenceMissing(entry.subtotal.cluster_id))
+
     def _handle_missing_evidence(self, sender: int, message: EvidenceMissing) -> None:
         context = self._context
         index = context.state.get_cluster_end_index(message.cluster_id)
@@ -129,7 +147,7 @@ class EvidenceRepair:
         entry = decode_entry(context.replica.read_entries(index, 1)[0][0])
         if not isinstance(entry, SubtotalCommitted):
             return
-        holders = self._fetcher.list_holders(entry)
+        holders = self._holders.list_holders(entry)
         substitutes = find_substitutes(holders, live_servers, context.manifest.server_count)
         responsible_servers = [
             substitutes.get(holder) if holder in self._lost_servers else holder
