@@ -113,6 +113,24 @@ def test_late_answer_to_the_hello_doubles_the_slack_only_on_a_fast_link(
     assert network.connections[2].start_s == pytest.approx(5 + ROUND_TRIP_S + 0.1 + 1 + slack_s)
 
 
+@pytest.mark.parametrize(
+    ("round_trip_s", "busy_next_frame_ms", "expected_s"),
+    [(0.24, 0, 0.15), (0.26, 0, 0), (0.26, 2600, 2.75)],
+)
+def test_slack_is_omitted_only_for_an_immediate_answer_on_a_slow_link(
+    network, create_gateway, round_trip_s, busy_next_frame_ms, expected_s
+):
+    replies = iter([[], [(0, network.counted)]])
+
+    def create_connection(_server):
+        gateway = create_gateway(next(replies), busy_next_frame_ms=busy_next_frame_ms)
+        gateway.round_trip_s = round_trip_s
+        return gateway
+
+    assert cast_after_reading(network, create_connection, 5)[0].receipt
+    assert network.connections[1].start_s == pytest.approx(5 + expected_s)
+
+
 def test_busy_gateway_need_not_answer_the_hello_at_once(network, create_gateway):
     replies = [(2.5, network.counted)]
     cast_after_reading(network, lambda _: create_gateway(replies, busy_next_frame_ms=2600), 5)

@@ -19,6 +19,9 @@ CONNECT_TIMEOUT_S = 20.0
 # The next connection's handshakes add two round trips. See journal/gateway-failover.md.
 FRAME_SLACK_S = 0.15
 MAX_FRAME_SLACK_S = 12.0
+# Slower devices set the p99 when a gateway is paused. They are 7% of all, so they can afford a
+# spare handshake at each cast, and give an immediate answer no slack.
+SLOW_ROUND_TRIP_S = 0.25
 # Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 PROGRESS_TIMEOUT_S = 45.0
 # Under overload, each change costs a handshake.
@@ -76,7 +79,8 @@ class GatewayLink:
             self._progress_deadline_s = self._progress_s + timeout_s
             # On a slow link, even an immediate answer takes longer than the slack.
             self._is_timeout_routine = delay_s == 0 and self.gateway.round_trip_s > FRAME_SLACK_S
-            delay_s += self._frame_slack_s
+            if delay_s > 0 or self.gateway.round_trip_s <= SLOW_ROUND_TRIP_S:
+                delay_s += self._frame_slack_s
             self._connect_at_s = min(self._loop.time() + delay_s, self._progress_deadline_s)
 
     def interrupt(self) -> None:

@@ -11,6 +11,9 @@ const CONNECT_HEDGE_DELAY_MS = 2000;
 // The next connection's handshakes add three round trips. See journal/gateway-failover.md.
 const FRAME_SLACK_MS = 150;
 const MAX_FRAME_SLACK_MS = 12_000;
+// Slower devices set the p99 when a gateway is paused. They are 7% of all, so they can afford a
+// spare handshake at each cast, and give an immediate answer no slack.
+const SLOW_ROUND_TRIP_MS = 250;
 // Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 const PROGRESS_TIMEOUT_MS = 45_000;
 // Under overload, each change costs a handshake.
@@ -56,9 +59,11 @@ export class GatewayLink {
   /** Starts a failover unless the gateway sends a frame within `delayMs`. */
   expectFrame(delayMs: number, isQueued = false): void {
     this.#wasQueued ||= isQueued;
+    const roundTripMs = this.connection?.roundTripMs ?? 0;
     // On a slow link, even an immediate answer takes longer than the slack.
-    this.#isTimeoutRoutine = delayMs === 0 && (this.connection?.roundTripMs ?? 0) > FRAME_SLACK_MS;
-    this.#scheduleConnect(Math.min(delayMs + this.#frameSlackMs, this.#getTimeUntilStallMs()));
+    this.#isTimeoutRoutine = delayMs === 0 && roundTripMs > FRAME_SLACK_MS;
+    const slackMs = delayMs === 0 && roundTripMs > SLOW_ROUND_TRIP_MS ? 0 : this.#frameSlackMs;
+    this.#scheduleConnect(Math.min(delayMs + slackMs, this.#getTimeUntilStallMs()));
   }
 
   /** Makes `receive` return, and forgets the delays that earlier failures caused. */

@@ -139,6 +139,24 @@ describe("GatewayLink", () => {
     },
   );
 
+  test.each([
+    [240, 0, 150],
+    [260, 0, 0],
+    [260, 100, 250],
+  ])(
+    "omits the slack only for an immediate answer on a slow link (%i ms, due in %i ms)",
+    async (roundTripMs, delayMs, expectedMs) => {
+      const { link, open } = await createLink();
+      Object.assign(link.connection ?? {}, { roundTripMs });
+      link.expectFrame(delayMs);
+      let elapsedMs = 0;
+      await vi.advanceTimersByTimeAsync(1);
+      for (; open.mock.calls.length < 2; elapsedMs += 50) await vi.advanceTimersByTimeAsync(50);
+      expect(elapsedMs).toBe(expectedMs);
+      link.close();
+    },
+  );
+
   test("follows only every second referral", async () => {
     const { link, open } = await createLink();
     const referredServer = { name: "referred" } as Server;
