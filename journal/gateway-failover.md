@@ -57,6 +57,8 @@ gateway announces 2.6 s instead. A device with a round trip over 0.15 s starts a
 abandons it before TLS. What remains of the p99 is 0.15 s and three round trips of a slow device, before a
 normal cast; only a second open connection would remove two of them.
 
+Devices over 0.25 s later lost that slack too; see [latency-floors.md](latency-floors.md#a-paused-region).
+
 Abandoned connections advance the order of servers too. In one run that led a device with a round trip of
 1.3 s from a cut-off gateway to another of the same region, so the Python client now skips that region. The
 page's order had the same fault with an odd number of regions, and skips it too.
