@@ -32,6 +32,17 @@ class Voter(NamedTuple):
     frame_count: int
 
 
+class Steps(NamedTuple):
+    """The parts of one cast's latency. The join takes one round trip of the device."""
+
+    join_s: float
+    lobby_s: float
+    deal_s: float
+    confirm_s: float
+    release_s: float
+    servers_s: float
+
+
 @dataclass(frozen=True)
 class Policy:
     """From `medium_s`, devices wait up to `medium_hold_s` for a roster with others like them."""
@@ -40,6 +51,9 @@ class Policy:
     opening_s: float = 0.27
     slow_s: float = 1.0
     slow_hold_s: float = 5.0
+    is_hold_from_cast: bool = False
+    slow_batch_size: int = ROSTER_SIZE
+    server_time_s: float = SERVER_TIME_S
     medium_s: float = inf
     medium_hold_s: float = 0.3
 
@@ -51,6 +65,11 @@ POLICIES = {
     "slow from 0.8 s": Policy(slow_s=0.8),
     "slow from 0.6 s": Policy(slow_s=0.6),
     "slow hold 3 s": Policy(slow_hold_s=3),
+    "slow hold from the cast": Policy(is_hold_from_cast=True),
+    "slow from 0.7 s, hold from the cast": Policy(slow_s=0.7, is_hold_from_cast=True),
+    "slow batches of 8": Policy(slow_batch_size=8),
+    "no slow batches": Policy(slow_s=inf),
+    "no server time": Policy(opening_s=0, server_time_s=0),
     "timeout 0.2 s": Policy(base_timeout_s=0.2),
     "no wait for the opening": Policy(opening_s=0),
     "medium from 0.3 s": Policy(medium_s=0.3),
@@ -70,8 +89,8 @@ def generate_voters(duration_s: int, slow_share: float) -> list[Voter]:
     return sorted(voter for voter in voters if voter.frame_count >= JOIN_FRAMES)
 
 
-def compute_round_s(policy: Policy, members: list[Voter]) -> float:
-    """Return the time from the roster of `members` to their receipts."""
+def compute_round_steps_s(policy: Policy, members: list[Voter]) -> tuple[float, ...]:
+    """Return the durations of the Steps that follow the roster of `members`."""
 
     def get_reply_s(frame_count: int, rank: int) -> float:
         times_s = sorted(item.round_trip_s for item in members if item.frame_count >= frame_count)
@@ -82,7 +101,7 @@ def compute_round_s(policy: Policy, members: list[Voter]) -> float:
         timeout_s = policy.base_timeout_s + 1.5 * (dropout.round_trip_s + DEAL_COMPUTE_TIME_S)
         deal_s = max(deal_s, timeout_s, 2 * get_reply_s(DEAL_FRAMES, THRESHOLD))
     confirm_s = get_reply_s(CONFIRM_FRAMES, CONFIRMATION_QUORUM)
-    return deal_s + confirm_s + get_reply_s(RELEASE_FRAMES, THRESHOLD) + SERVER_TIME_S
+    return deal_s, confirm_s, get_reply_s(RELEASE_FRAMES, THRESHOLD), policy.server_time_s
 
 
 def select_roster(policy: Policy, voters: list[Voter], now_s: float) -> list[Voter]:
@@ -90,7 +109,8 @@ def select_roster(policy: Policy, voters: list[Voter], now_s: float) -> list[Vot
     slow = [item for item in voters if item.round_trip_s + DEAL_COMPUTE_TIME_S >= policy.slow_s]
     medium = [item for item in voters if item.round_trip_s >= policy.medium_s and item not in slow]
     fast = [item for item in voters if item not in slow and item not in medium]
-    if slow and len(slow) < ROSTER_SIZE and now_s - slow[0].arrival_s < policy.slow_hold_s:
+    starts_s = (item.arrival_s - policy.is_hold_from_cast * item.round_trip_s for item in slow)
+    if 0 < len(slow) < policy.slow_batch_size and now_s - min(starts_s) < policy.slow_hold_s:
         slow = []
     # More medium devices than the quorum can spare would delay the confirmations too.
     is_full = len(medium) >= ROSTER_SIZE - CONFIRMATION_QUORUM
@@ -99,8 +119,8 @@ def select_roster(policy: Policy, voters: list[Voter], now_s: float) -> list[Vot
     return [*slow, *medium, *fast][:ROSTER_SIZE]
 
 
-def compute_latencies_s(policy: Policy, voters: list[Voter]) -> list[tuple[float, float]]:
-    """Return the latency and the round trip of each connected voter, in ascending order."""
+def compute_steps(policy: Policy, voters: list[Voter]) -> list[Steps]:
+    """Return the steps of each connected voter, in ascending order of latency."""
     lobbies: list[list[Voter]] = [[], [], [], []]
     results = []
     for voter in voters:
@@ -110,13 +130,13 @@ def compute_latencies_s(policy: Policy, voters: list[Voter]) -> list[tuple[float
         members = select_roster(policy, lobby, voter.arrival_s) if len(lobby) >= ROSTER_SIZE else []
         if len(members) == ROSTER_SIZE:
             lobby[:] = [item for item in lobby if item not in members]
-            end_s = voter.arrival_s + compute_round_s(policy, members)
+            round_steps_s = compute_round_steps_s(policy, members)
             results += [
-                (end_s - item.arrival_s + item.round_trip_s, item.round_trip_s)
+                Steps(item.round_trip_s, voter.arrival_s - item.arrival_s, *round_steps_s)
                 for item in members
                 if item.frame_count == ALL_FRAMES
             ]
-    return sorted(results)
+    return sorted(results, key=sum)
 
 
 @click.command(help=__doc__)
@@ -124,15 +144,18 @@ def compute_latencies_s(policy: Policy, voters: list[Voter]) -> list[tuple[float
 @click.option("--slow-share", default=0.0, help="Share of devices with a round trip of 1 to 3 s.")
 def main(duration_s: int, slow_share: float) -> None:
     voters = generate_voters(duration_s, slow_share)
-    click.echo("policy;mean_s;p50_s;p99_s;p999_s;slow_p50_s")
+    step_columns = ";".join(f"slow_mean_{step}" for step in Steps._fields)
+    click.echo(f"policy;mean_s;p50_s;p99_s;p999_s;slow_p50_s;{step_columns}")
     for name, policy in POLICIES.items():
-        results = compute_latencies_s(policy, voters)
-        values_s = [latency_s for latency_s, _ in results]
-        slow_values_s = [item[0] for item in results if 1000 * item[1] >= MIN_SLOW_RTT_MS] or [0]
+        results = compute_steps(policy, voters)
+        values_s = list(map(sum, results))
+        slow_results = [item for item in results if 1000 * item.join_s >= MIN_SLOW_RTT_MS]
+        slow_values_s = list(map(sum, slow_results)) or [0]
         figures_s = [
             sum(values_s) / len(values_s),
             *(values_s[ceil(len(values_s) * share) - 1] for share in (0.5, 0.99, 0.999)),
             slow_values_s[len(slow_values_s) // 2],
+            *(sum(column) / len(column) for column in zip(*slow_results, strict=True)),
         ]
         click.echo(";".join([name, *(f"{value_s:.3f}" for value_s in figures_s)]))
 

@@ -79,6 +79,7 @@ class Scenario:
     loss_share: float
     jitter_ms: float
     mean_stall_ms: float
+    region_delay_factor: float
 
 
 @dataclass(frozen=True)
@@ -153,7 +154,8 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
     rng = Random(f"devices/{run.seed}")
     devices = [create_device(row, scenario, rng) for row in read_trace(run.trace_path).values()]
     roll_size = 1 + max(device.row.voter_index for device in devices)
-    replay = Replay(run.seed, scenario.server_count, roll_size, TRACE_START_S + scenario.close_s)
+    close_s, delay_factor = TRACE_START_S + scenario.close_s, scenario.region_delay_factor
+    replay = Replay(run.seed, scenario.server_count, roll_size, close_s, delay_factor)
     replay.open_election(run.leader_region)
     if (early_s := replay.now_s - min(device.cast_s for device in devices)) > 0:
         raise click.ClickException(f"a device casts {early_s:.1f} s before the election opens")
@@ -215,6 +217,7 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
 @click.option("--loss-share", default=0.0, help="Share of peer messages that TCP must resend.")
 @click.option("--jitter-ms", default=0.0, help="Largest random extra delay between regions.")
 @click.option("--mean-stall-ms", default=0.0, help="Stall each server about once a second.")
+@click.option("--region-delay-factor", default=1.0, help="Scale the round trips between regions.")
 @click.option("--processes", "process_count", default=4, show_default=True)
 def main(
     traces: tuple[Path, ...],

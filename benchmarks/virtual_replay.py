@@ -99,8 +99,14 @@ class Replay(World[TallyNode]):
     """One election in four regions, without the simulation tests' expensive monitors."""
 
     def __init__(
-        self, seed: int, server_count: int, roll_size: int, close_s: float = VOTING_PERIOD_S
+        self,
+        seed: int,
+        server_count: int,
+        roll_size: int,
+        close_s: float = VOTING_PERIOD_S,
+        region_delay_factor: float = 1.0,
     ) -> None:
+        self._region_delay_factor = region_delay_factor
         self.election = create_test_election(
             server_count,
             roll_size,
@@ -128,7 +134,8 @@ class Replay(World[TallyNode]):
             (self.hosts[sender].region, self.hosts[receiver].region),
             self.disturbance,
         )
-        round_trip_s = max(REGION_ROUND_TRIPS_MS[regions[0]][regions[1]], 1) / 1000
+        round_trip_ms = self._region_delay_factor * REGION_ROUND_TRIPS_MS[regions[0]][regions[1]]
+        round_trip_s = max(round_trip_ms, 1) / 1000
         delay_s = round_trip_s / 2
         if disturbance.jitter_ms and regions[0] != regions[1]:
             delay_s += self.rng.uniform(0, disturbance.jitter_ms / 1000)

@@ -1,6 +1,6 @@
 """Retrieval of a cluster's evidence from whichever server has a copy."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from ruvera.election.entries import SubtotalCommitted
