@@ -2,6 +2,7 @@
 
 from ruvera.election import entries
 from ruvera.node.lifecycle.leader_monitor import INTERVAL_S, MAX_PAUSE_COUNT
+from ruvera.node.lifecycle.majority_time import TimeReply
 from ruvera.node.submission import sign_entry
 from ruvera.runtime import call_periodically
 from tests.simulation.test_malicious_servers import FIRST_LEADER, GRACE_S
@@ -64,3 +65,25 @@ def test_leader_that_keeps_pausing_the_grace_is_deposed():
         report_downtime(election, start_s, lambda _: 3_600_000)
         wait_until_grace_ends(election, GRACE_S + (MAX_PAUSE_COUNT + 2) * INTERVAL_S)
         assert election.get_state().outages and election.find_leader() != FIRST_LEADER
+
+
+def test_clock_of_one_server_makes_no_restarted_server_report_a_downtime():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        world = election.world
+        start_s = world.hosts[FIRST_LEADER].get_wall_time_s()
+        election.schedule_close(30)
+        world.hosts[FIRST_LEADER].clock_offset_s = 86_400
+        report_downtime(election, start_s, lambda _: 86_400_000)
+
+        def filter_honest_replies(sender, _receiver, message):
+            return sender == FIRST_LEADER or not isinstance(message, TimeReply)
+
+        world.message_filters.append(filter_honest_replies)
+        for index in election.peers[:2]:
+            election.crash_server(index)
+            world.hosts[index].start()
+            world.run_for(5)
+        world.message_filters.remove(filter_honest_replies)
+        wait_until_grace_ends(election, 25 + GRACE_S)
+        assert not election.get_state().outages

@@ -3,6 +3,7 @@
 import pytest
 
 from ruvera.election import entries
+from ruvera.ledger.rules import judge_entry
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.lifecycle.leader_monitor import INTERVAL_S
 from tests.simulation.final_checks import wait_for_receipts
@@ -103,3 +104,13 @@ def test_server_restores_a_snapshot_with_the_abort_request_of_an_ended_cluster(m
         election.world.hosts[2].start()
         election.wait_until_open()
         assert election.world.hosts[2].program.context.state.abort_count == 1
+
+
+def test_preempted_openings_count_on_servers_that_fetched_their_verdicts(election, monkeypatch):
+    def judge_as_fetched(*arguments):
+        return entries.decode_verdict(entries.encode_verdict(judge_entry(*arguments)))
+
+    monkeypatch.setattr("ruvera.ledger.machine.judge_entry", judge_as_fetched)
+    test_only_repeated_takeovers_from_several_coordinators_depose_the_leader(
+        election, create_empty_opening, (2, 3, 2), (0, 0, 0), is_deposed=True
+    )

@@ -55,7 +55,7 @@ class LeaderMonitor:
                 self._adoptions[entry.cluster_id] = self._interval_index
         elif isinstance(entry, ClusterOpened) and verdict.is_accepted:
             self._first_coordinators[entry.cluster_id] = entry.coordinator
-        elif isinstance(entry, ClusterOpened) and verdict.rejection is Rejection.DUPLICATE:
+        elif isinstance(entry, ClusterOpened) and verdict.rejection == Rejection.DUPLICATE:
             if entry.cluster_id in self._adoptions:
                 self._preempted_clusters.add(entry.cluster_id)
                 self._preempted_coordinators[self._context.state.leader].add(entry.coordinator)

@@ -77,7 +77,7 @@ class MajorityTime:
         call_periodically(self._runtime, POLL_INTERVAL_S, self._poll_peers)
 
     def get_time_s(self) -> float:
-        """Return the median of the known clocks."""
+        """Return the median of all clocks. An unread one counts as equal to this server's."""
         return self._runtime.get_monotonic_s() + self._median_offset_s
 
     def is_majority_before(self, time_s: float) -> bool:
@@ -132,8 +132,11 @@ class MajorityTime:
 
     def _update_median(self, server: int, max_offset_s: float) -> None:
         self._max_offsets_s[server] = max_offset_s
-        offsets_s = sorted(self._max_offsets_s.values())
-        # An even count has no median. The peers decide, as when only the leader is reachable.
+        own_offset_s = self._max_offsets_s[self._runtime.server_index]
+        # Otherwise the first peer to reply after a start would set the time alone.
+        unread_count = self._context.manifest.server_count - len(self._max_offsets_s)
+        offsets_s = sorted([*self._max_offsets_s.values(), *[own_offset_s] * unread_count])
+        # An even count has no median, so the peers decide.
         if len(offsets_s) % 2 == 0:
-            offsets_s.remove(self._max_offsets_s[self._runtime.server_index])
+            offsets_s.remove(own_offset_s)
         self._median_offset_s = offsets_s[len(offsets_s) // 2]
