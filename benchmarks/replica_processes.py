@@ -27,6 +27,7 @@ from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.sockets import create_listening_socket
 from ruvera.server.storage import GroupCommitStorage
 from ruvera.server.tls import create_peer_contexts
+from tests.support.closing import MemoryClosingStore
 from tests.support.elections import HOST, TestElection
 
 ROUND_TRIPS_S = (
@@ -74,7 +75,15 @@ class Worker:
             closing(GroupCommitStorage(database)) as storage,
             closing(DelayedRuntime(self.transport)) as runtime,
         ):
-            replica = Replica(runtime, storage, manifest, signing_key, machine, relay_group_size)
+            replica = Replica(
+                runtime,
+                storage,
+                manifest,
+                signing_key,
+                machine,
+                MemoryClosingStore(),
+                relay_group_size,
+            )
             self.runtime = runtime
             replica.start()
             yield replica

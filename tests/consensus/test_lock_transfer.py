@@ -13,15 +13,12 @@ from ruvera.consensus.lock_transfer import (
     MAX_REQUEST_COUNT,
     MAX_TRANSFERS_PER_PEER,
     POLL_INTERVAL_S,
-    _is_valid_offer,
 )
 from ruvera.consensus.messages import (
     Append,
     FetchReply,
     FetchRequest,
-    IncludedEntry,
     LockOffer,
-    LockRequest,
     LogRecord,
     PreVoteRequest,
     RelayRequest,
@@ -248,12 +245,12 @@ def test_dropped_commit_halts_a_consenting_server_on_the_proofs_of_f_plus_one(ha
     assert host.is_running != has_consent
 
 
-def recover_from_backups(is_dropped_term_higher):
+def recover_from_backups(has_later_terms):
     """Return a recovered cluster, in which only the stopped LOST[-1] has the dropped branch."""
     cluster, survivors = start_cluster(8), list(range(LOST[-1]))
     backups = {index: cluster.hosts[index].disk.create_snapshot() for index in survivors[:5]}
     size = len(cluster.committed)
-    for _ in range(4 * is_dropped_term_higher):
+    for _ in range(4 * has_later_terms):
         leader = cluster.find_leader()
         cluster.crash_servers([leader])
         cluster.world.run_for(4)
@@ -276,33 +273,14 @@ def recover_from_backups(is_dropped_term_higher):
     cluster.commit_payloads(3)
     cluster.wait_until_converged()
     cluster.world.run_for(1)
-    assert (dropped_term > cluster.get_replica(HOLDER).term) == is_dropped_term_higher
+    assert dropped_term < cluster.get_replica(HOLDER).term
     return cluster
 
 
-def forge_recoveries(log, forgery, recoveries):
-    """Return proofs that would make the dropped `log` outrank the one with `recoveries`."""
-    if forgery == "copied":
-        return recoveries
-    proven_entries = [log.prove_entry(index) for index in range(2 if forgery else 0)]
-    return tuple(
-        IncludedEntry(item.index, item.payload, item.verdict, item.proof) for item in proven_entries
-    )
-
-
-@pytest.mark.parametrize(
-    ("is_dropped_term_higher", "forgery"),
-    [(False, None), (True, None), (True, "copied"), (True, "other_entries")],
-)
-def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(
-    is_dropped_term_higher, forgery
-):
-    cluster, attacker = recover_from_backups(is_dropped_term_higher), LOST[-1]
+@pytest.mark.parametrize("has_later_terms", [False, True])
+def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(has_later_terms):
+    cluster, attacker = recover_from_backups(has_later_terms), LOST[-1]
     size, survivors = len(cluster.committed), list(range(attacker))
-    offers = cluster.record_messages(LockOffer)
-    cluster.deliver_message(EMPTY[0], HOLDER, LockRequest(0, 0, 0))
-    recoveries = offers[0][2].recoveries
-    assert len(recoveries) == 1
     cluster.crash_servers(survivors)
     for index in survivors[1:]:
         cluster.hosts[index].wipe_disk()
@@ -313,7 +291,7 @@ def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(
     cluster.recover_servers([HOLDER])
     cluster.world.run_for(1)
     log = cluster.get_context(attacker).log
-    offer = LockOffer(log.checkpoint, True, forge_recoveries(log, forgery, recoveries))
+    offer = LockOffer(log.checkpoint, True)
     cluster.recover_servers(survivors[1:])
     for _ in range(1000):
         cluster.world.run_for(POLL_INTERVAL_S / 100)
@@ -322,12 +300,3 @@ def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(
     cluster.crash_servers([attacker])
     cluster.wait_until_converged(timeout_s=MAX_TRANSFER_DELAY_S)
     assert list_recoveries(cluster)[-1][0] == size + 1
-
-
-def test_offer_cannot_list_a_recovery_twice():
-    cluster = recover_from_backups(is_dropped_term_higher=False)
-    offers = cluster.record_messages(LockOffer)
-    cluster.deliver_message(EMPTY[0], HOLDER, LockRequest(0, 0, 0))
-    [(_, _, offer)] = offers
-    assert _is_valid_offer(cluster.manifest, offer)
-    assert not _is_valid_offer(cluster.manifest, replace(offer, recoveries=offer.recoveries * 2))

@@ -5,13 +5,14 @@ from msgspec.structs import replace
 
 from ruvera.consensus.errors import CorruptLedgerError, ForkError
 from ruvera.consensus.log import NO_VERDICT
-from ruvera.consensus.messages import LockOffer, LogRecord, VoteReply
+from ruvera.consensus.messages import FetchReply, LockOffer, LogRecord, VoteReply
 from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.recovery import verify_stored_log
 from ruvera.consensus.store import LedgerStore
 from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, verify_server_signatures
+from ruvera.election.closing_record import ClosingRecord
 from ruvera.election.entries import Recovered, compute_recovery_digest
 from tests.consensus.test_forks import list_commit_proofs
 from tests.consensus.test_store import write_record
@@ -179,6 +180,7 @@ def test_dropped_commit_of_a_later_term_does_not_halt_the_recovered_servers():
     cluster.crash_servers(cluster.indexes)
     del cluster.committed[size:]
     for index, backup in zip(survivors, backups, strict=True):
+        cluster.closing_stores[index].record = ClosingRecord()  # So that terms are reused.
         cluster.hosts[index].restore_disk(backup)
     cluster.recover_servers(survivors)
     cluster.wait_until_converged(timeout_s=20)
@@ -187,6 +189,59 @@ def test_dropped_commit_of_a_later_term_does_not_halt_the_recovered_servers():
         for sender in lost:
             cluster.deliver_message(sender, index, proof)
     cluster.commit_payloads()
+
+
+@pytest.mark.parametrize("is_first_a_recovery", [False, True])
+def test_recovery_does_not_resume_a_log_that_restored_backups_dropped(is_first_a_recovery):
+    """Both logs have equally many recoveries, so only their terms can order them."""
+    cluster, attacker, honest_servers = start_cluster(8), 7, list(range(7))
+    size = len(cluster.committed)
+    backups = [cluster.hosts[index].disk.create_snapshot() for index in honest_servers]
+
+    def resume_ledger(servers):
+        if is_first_a_recovery:
+            for index in honest_servers[3:]:
+                cluster.hosts[index].wipe_disk()
+        (cluster.recover_servers if is_first_a_recovery else cluster.restart_servers)(servers)
+        cluster.wait_until_converged(timeout_s=40)
+
+    resume_ledger(cluster.indexes)
+    cluster.get_context(cluster.find_leader()).enter_term(100)
+    cluster.world.run_for(10)
+    cluster.crash_servers(cluster.indexes)
+    del cluster.committed[size:]
+    cluster.dropped_branch_servers = {attacker}
+    for index, backup in enumerate(backups):
+        cluster.hosts[index].restore_disk(backup)
+    resume_ledger(honest_servers)
+    cluster.commit_payloads(3)
+    cluster.world.run_for(5)
+    size = len(cluster.committed)
+    for index in honest_servers[1:]:
+        cluster.hosts[index].wipe_disk()
+    cluster.world.message_filters.append(
+        lambda sender, _, item: sender != attacker or isinstance(item, LockOffer | FetchReply)
+    )
+    cluster.start_servers([attacker])
+    cluster.recover_servers(honest_servers)
+    cluster.world.run_until(lambda: len(cluster.committed) > size, 60)
+    assert list_recoveries(cluster)[-1][0] == size + 1
+
+
+def test_recovery_finishes_after_its_leader_locked_a_base_without_a_needed_commit():
+    cluster, survivors, (holder, *_), checkpoint = drop_commit()
+    cluster.recover_servers(survivors)
+
+    def count_recovery_locks():
+        certificates = [replica._context.base.certificate for replica in cluster.list_replicas()]
+        return sum(item.kind is QuorumKind.RECOVERY for item in certificates if item)
+
+    cluster.world.run_until(lambda: count_recovery_locks() == len(survivors), 30, 0.001)
+    cluster.crash_servers([cluster.find_leader()])
+    assert not list_recoveries(cluster)
+    cluster.recover_servers([holder])
+    cluster.wait_until_converged(timeout_s=90)
+    assert list_recoveries(cluster)[0][0] > checkpoint.size
 
 
 def test_lock_on_a_dropped_branch_yields_to_a_fetched_commit():
@@ -216,10 +271,10 @@ def test_lock_on_a_dropped_branch_yields_to_a_fetched_commit():
 def test_server_that_signed_a_close_consents_only_to_a_log_with_it(is_signed_by_another_process):
     cluster, survivors, _, checkpoint = drop_commit()
     if not is_signed_by_another_process:
-        cluster.required_checkpoints[survivors[-1]] = checkpoint
+        cluster.closing_stores[survivors[-1]].record = ClosingRecord(certificate=checkpoint)
     cluster.recover_servers(survivors)
     cluster.world.run_for(1)
-    cluster.required_checkpoints[survivors[-1]] = checkpoint
+    cluster.closing_stores[survivors[-1]].record = ClosingRecord(certificate=checkpoint)
     replica = cluster.get_replica(survivors[-1])
     cluster.world.run_until(lambda: "lacks the close" in replica.describe_blocker(), 60)
     cluster.world.run_for(120)

@@ -29,9 +29,7 @@ class CeremonyServer:
             manifest,
             identity.signing_key,
             machine,
-            read_required_checkpoint=lambda: (
-                ceremony.closing_stores[runtime.server_index].read_record().certificate
-            ),
+            ceremony.closing_stores[runtime.server_index],
         )
         self.context = NodeContext(
             runtime,

@@ -15,6 +15,7 @@ from ruvera.election.checkpoint import Checkpoint, is_valid_checkpoint, unpack_s
 from ruvera.runtime import Runtime, Storage
 from ruvera.serialization import Record, encode
 from tests.simulation.world import World
+from tests.support.closing import MemoryClosingStore
 from tests.support.elections import TestElection, create_test_election
 from tests.support.malicious_replica import Attack, MaliciousRuntime
 
@@ -45,8 +46,8 @@ class Server:
             cluster.manifest,
             cluster.signing_keys[self.index],
             self,
+            cluster.closing_stores[self.index],
             cluster.relay_group_size,
-            lambda: cluster.required_checkpoints.get(self.index),
         )
         if isinstance(runtime, MaliciousRuntime):
             runtime.attach_replica(self.replica)
@@ -120,7 +121,7 @@ class ReplicaCluster:
         self.checkpoints: dict[Checkpoint, set[int]] = {}  # with their signers
         self.attacks: dict[int, set[Attack]] = {}  # by malicious server; set before it starts
         self.dropped_branch_servers: set[int] = set()
-        self.required_checkpoints: dict[int, Checkpoint] = {}
+        self.closing_stores = [MemoryClosingStore() for _ in self.indexes]
         self.voters_by_term: defaultdict[int, set[int]] = defaultdict(set)
         self.world: World[Server] = World(
             seed,

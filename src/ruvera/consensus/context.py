@@ -25,6 +25,7 @@ from ruvera.consensus.store import LedgerStore, Metadata
 from ruvera.consensus.suspicion import Suspicions
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, compute_checkpoint_digest
+from ruvera.election.closing_record import ClosingStore
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import Runtime, Storage
 
@@ -45,7 +46,7 @@ class ReplicaContext:
         manifest: Manifest,
         signing_key: SigningKey,
         machine: StateMachine,
-        read_required_checkpoint: Callable[[], Checkpoint | None],
+        closing_store: ClosingStore,
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
@@ -65,14 +66,14 @@ class ReplicaContext:
             manifest,
             self.server_index,
             self.nonce,
-            term=metadata.term,
+            term=max(metadata.term, closing_store.read_record().voted_term),
             lock=self.log.lock,
             has_data=metadata.has_data,
             has_recovery_consent=metadata.has_recovery_consent,
         )
-        self._read_required_checkpoint = read_required_checkpoint
+        self._closing_store = closing_store
         self._update_required_prefix()
-        self.term = metadata.term
+        self.term = self.safety.term
         # False until the stored log is loaded.
         self.is_running = False
         # Whether this process is a member, and has stored and applied the commit that says so.
@@ -127,6 +128,11 @@ class ReplicaContext:
         if vote is None:
             return None
         self._store_changes()
+        # Release 0.3.0 may still resume an upgrading ledger, and cannot read a rewritten record.
+        if not self.safety.is_upgrading and not self._closing_store.update_record(
+            lambda record: record.cast_vote(term)
+        ):
+            return None
         digest = compute_vote_digest(self.manifest, term, kind, vote)
         return replace(vote, signature=self.signing_key.sign(digest))
 
@@ -188,7 +194,7 @@ class ReplicaContext:
 
     def _update_required_prefix(self) -> None:
         """Another process with the same key directory may have signed a close since the start."""
-        if (checkpoint := self._read_required_checkpoint()) is not None:
+        if (checkpoint := self._closing_store.read_record().certificate) is not None:
             self.safety.required_prefix = Prefix(checkpoint.size, checkpoint.root)
 
     def _become_ready(self) -> None:

@@ -21,7 +21,7 @@ def handle_proof_request(context: ReplicaContext, sender: int, request: CommitPr
 class ForkDetector:
     """Halts only on a quorum's proofs.
 
-    A recovery from backups can reuse terms, so a dropped commit may have the later term. Neither
+    Restored key directories can reuse terms, so a dropped commit may have the later term. Neither
     the servers that still hold it nor the malicious ones may halt the recovered ledger. A server
     that still consents is no part of that ledger, so one honest server's proof suffices for it.
     """

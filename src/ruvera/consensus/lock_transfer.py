@@ -4,8 +4,7 @@ A candidate chooses the votes that it shows. In a recovery, a quorum of them can
 empty disks, so a malicious candidate could drop commits that a reachable server still holds. A vote
 that ranks as high as every reachable lock forces those commits into the base.
 
-A recovery from backups can reuse terms, so the branch that it dropped may have the higher lock.
-The log with the most recoveries is therefore fetched first, and its commits exclude that branch.
+Key directories keep each last vote's term, so a dropped branch has the lower lock.
 """
 
 import logging
@@ -13,23 +12,16 @@ from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from ruvera.consensus.catch_up import is_full_slice, list_trusted_records, verify_slice
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import (
     FetchReply,
     FetchRequest,
-    IncludedEntry,
     Lock,
     LockOffer,
     LockRequest,
 )
-from ruvera.consensus.payloads import decode_consensus_entry
-from ruvera.consensus.rejoin import is_signed_recovery
-from ruvera.crypto.merkle import verify_multiproof
-from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
-from ruvera.election.manifest import Manifest
+from ruvera.election.checkpoint import is_valid_checkpoint, verify_checkpoint
 from ruvera.errors import VerificationError
 from ruvera.runtime import ConditionalTimer
 
@@ -109,8 +101,7 @@ class LockTransfer:
             offer = LockOffer(certificate, has_prepared)
             target = _select_target(offer, request)
             if target is not None and log.is_stored(target.size, target.root):
-                recoveries = self._prove_recoveries(certificate.size)
-                context.runtime.send(sender, replace(offer, recoveries=recoveries))
+                context.runtime.send(sender, offer)
                 return
 
     def handle_lock_offer(self, sender: int, offer: LockOffer) -> None:
@@ -155,15 +146,6 @@ class LockTransfer:
         if end_index < target.size:
             self._request_slice(sender, target, end_index)
 
-    def _prove_recoveries(self, size: int) -> tuple[IncludedEntry, ...]:
-        log = self._context.log
-        return tuple(
-            IncludedEntry(index, item.payload, item.verdict, log.tree.prove_inclusion(index, size))
-            for index in log.recovery_indexes
-            if index < size
-            for item in log.read_records(index, index + 1)
-        )
-
     def _build_lock_request(self) -> LockRequest:
         return LockRequest(*self._context.base.rank, self._context.log.committed_size)
 
@@ -176,11 +158,11 @@ class LockTransfer:
         """Fetch the best offer, from a random one of the servers that have made it."""
         context, targets = self._context, self._list_targets()
         sources = context.runtime.rng.sample(sorted(targets), len(targets))
-        sources.sort(key=lambda item: (len(self._offers[item].recoveries), targets[item].rank))
+        sources.sort(key=lambda item: targets[item].rank)
         for source in reversed(sources):
             target, offer = targets[source], self._offers.pop(source)
             self._transfer_counts[source] += 1
-            if _is_valid_offer(context.manifest, offer):
+            if is_valid_checkpoint(context.manifest, offer.certificate):
                 logger.info("fetching %d entries from server %d", target.size, source)
                 context.enter_term(target.term)
                 self._request_slice(
@@ -194,23 +176,6 @@ class LockTransfer:
         self._transfer = _Transfer(source, target, request, context.log.get_root(first_index))
         self._request_count = 1
         context.runtime.send(source, request)
-
-
-def _is_valid_offer(manifest: Manifest, offer: LockOffer) -> bool:
-    certificate, recoveries = offer.certificate, offer.recoveries
-    if len({item.index for item in recoveries}) < len(recoveries):
-        return False
-    try:
-        verify_checkpoint(manifest, certificate)
-        for item in recoveries:
-            leaves = {item.index: hash_ledger_leaf(item.payload, item.verdict)}
-            verify_multiproof(leaves, certificate.size, item.proof, certificate.root)
-    except VerificationError:
-        return False
-    return all(
-        is_signed_recovery(manifest, decode_consensus_entry(item.payload), item.index)
-        for item in recoveries
-    )
 
 
 def _select_target(offer: LockOffer, own: LockRequest) -> Lock | None:

@@ -79,7 +79,6 @@ class Log:
         self.checkpoint: Checkpoint | None = None
         self.committed_size = 0
         self.incarnations = Incarnations(manifest)
-        self.recovery_indexes: list[int] = []
         self.tree = LogTree()
         self._manifest = manifest
         self._store = store
@@ -242,7 +241,6 @@ class Log:
         del self._terms[size:]
         self.tree.truncate(size)
         self.incarnations.truncate(size)
-        self.recovery_indexes = [index for index in self.recovery_indexes if index < size]
         self._machine.truncate(size)
         self._store.truncate_records(size)
 
@@ -296,8 +294,6 @@ class Log:
             if has_consensus_tag(record.payload):
                 entry = try_decode_entry(record.payload)
                 self.incarnations.record_entry(index, entry)
-                if is_signed_recovery(self._manifest, entry, index):
-                    self.recovery_indexes.append(index)
         self.tree.extend([hash_ledger_leaf(record.payload, record.verdict) for record in records])
         self._terms.extend([record.term for record in records])
 

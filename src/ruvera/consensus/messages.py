@@ -280,24 +280,11 @@ class LockRequest(Record, frozen=True, tag="ledger.lock_request"):
     committed_size: Index
 
 
-class IncludedEntry(Record, frozen=True):
-    """An entry and its verdict, with their proof under a root that the receiver knows."""
-
-    index: Index
-    payload: bytes
-    verdict: bytes
-    proof: bytes
-
-
 class LockOffer(Record, frozen=True, tag="ledger.lock_offer"):
-    """The sender serves the entries that `certificate` commits, and maybe those it prepares.
-
-    `recoveries` are the Recovered entries that it commits.
-    """
+    """The sender serves the entries that `certificate` commits, and maybe those it prepares."""
 
     certificate: Checkpoint
     has_prepared_entries: bool
-    recoveries: tuple[IncludedEntry, ...] = ()
 
 
 class CommitProofRequest(Record, frozen=True, tag="ledger.commit_proof_request"):

@@ -50,6 +50,7 @@ from ruvera.consensus.submissions import Submissions
 from ruvera.consensus.view_change import ViewChange
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry
+from ruvera.election.closing_record import ClosingStore
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import MessageT, Runtime, Storage, call_periodically
 
@@ -66,8 +67,8 @@ class Replica:
     """Replicates the log, and applies it to `machine`. See docs/ledger.md.
 
     `machine.commit(size)` is called only once `checkpoint` covers `size`, so its listeners may
-    call `prove_entry`, `read_entries` and `submit`. The server signs no log that lacks the entries
-    under the result of `read_required_checkpoint`.
+    call `prove_entry`, `read_entries` and `submit`. `closing_store` keeps the last vote's term and
+    the signed close, even if `storage` is lost.
     """
 
     def __init__(
@@ -77,11 +78,11 @@ class Replica:
         manifest: Manifest,
         signing_key: SigningKey,
         machine: StateMachine,
+        closing_store: ClosingStore,
         relay_group_size: int = RELAY_GROUP_SIZE,
-        read_required_checkpoint: Callable[[], Checkpoint | None] = lambda: None,
     ) -> None:
         self._context = context = ReplicaContext(
-            runtime, storage, manifest, signing_key, machine, read_required_checkpoint
+            runtime, storage, manifest, signing_key, machine, closing_store
         )
         self._relay_group_size = relay_group_size
         self._leader: Leader | None = None

@@ -1,4 +1,4 @@
-"""What one server has signed and decrypted while closing, kept in its key directory.
+"""One server's last vote, and what it has signed and decrypted at close, kept in its key directory.
 
 A data directory may be lost or restored from a backup, so these promises are stored with the keys.
 """
@@ -19,7 +19,7 @@ from ruvera.election.files import (
     replace_file,
 )
 from ruvera.errors import InputError
-from ruvera.serialization import Bytes32
+from ruvera.serialization import Bytes32, Term
 
 CLOSING_RECORD_VERSION = 2
 _FILE_PREFIX = "election-"
@@ -29,13 +29,19 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Each method returns the record to store before the action, or None if it is forbidden.
 
     `root` is the only closing root that the server signs. `certificate` commits a ledger in which
-    that root is final, and the server signs no log without it.
+    that root is final, and the server signs no log without it. It never votes in a term up to
+    `voted_term` again, so no recovery reuses a term.
     """
 
     version: int = CLOSING_RECORD_VERSION
     root: Bytes32 | None = None
     certificate: Checkpoint | None = None
     decrypted_root: Bytes32 | None = None
+    voted_term: Term = 0
+
+    def cast_vote(self, term: int) -> "ClosingRecord | None":
+        """Vote in `term`, unless any process of this server has voted in it or in a later one."""
+        return replace(self, voted_term=term) if term > self.voted_term else None
 
     def sign_root(self, root: bytes, certificate: Checkpoint) -> "ClosingRecord | None":
         """Sign `root`, and never another one. The first `certificate` is kept."""
@@ -101,6 +107,7 @@ class FileClosingStore:
             root=stored.root if is_binding else None,
             certificate=stored.certificate,
             decrypted_root=stored.decrypted_root,
+            voted_term=stored.voted_term,
         )
 
     def update_record(self, update: RecordUpdate) -> bool:

@@ -39,14 +39,7 @@ class TallyNode:
         closing_store: ClosingStore,
     ) -> None:
         machine = ElectionMachine(manifest, snapshot_secret=identity.signing_key.seed)
-        replica = Replica(
-            runtime,
-            storage,
-            manifest,
-            identity.signing_key,
-            machine,
-            read_required_checkpoint=lambda: closing_store.read_record().certificate,
-        )
+        replica = Replica(runtime, storage, manifest, identity.signing_key, machine, closing_store)
         liveness = LivenessMonitor(runtime, manifest, replica)
         connectivity = ConnectivityMonitor(runtime, manifest, replica, machine)
         runtime = RoutingRuntime(runtime, manifest, identity.signing_key, replica, liveness)
