@@ -18,6 +18,8 @@ Only the last was built.
 
 This deletes the proofs of recoveries in lock offers. `safety.py` is unchanged.
 
+The change also exposed a race: the 60 s wait for a higher lock could end just after its holder had consented. It now starts again, once, at that consent.
+
 ## Cost and limits
 
 - Each vote replaces one file in the key directory, on the event loop. Its effect on a failover was not measured.

@@ -200,7 +200,7 @@ def test_recovery_does_not_resume_a_log_that_restored_backups_dropped(is_first_a
 
     def resume_ledger(servers):
         if is_first_a_recovery:
-            for index in honest_servers[3:]:
+            for index in honest_servers[2:]:
                 cluster.hosts[index].wipe_disk()
         (cluster.recover_servers if is_first_a_recovery else cluster.restart_servers)(servers)
         cluster.wait_until_converged(timeout_s=40)

@@ -66,7 +66,7 @@ class ViewChange:
         self._supported_candidates: set[int] = set()
         self._failed_kind: QuorumKind | None = None
         self._has_abandoned_campaign = False
-        self._higher_lock_times_s: dict[int, float] = {}
+        self._higher_lock_times_s: dict[tuple[int, bool], float] = {}
 
     def start(self) -> None:
         """Record that this server is reachable from now on."""
@@ -210,8 +210,12 @@ class ViewChange:
 
     def _should_wait_for_higher_lock(self, pre_vote: Campaign) -> bool:
         now_s = self._context.clock.get_time_s()
+        # A server can win a recovery only once it consents, so its timeout then starts again.
+        has_consent = pre_vote.status.has_recovery_consent
         first_times_s = [
-            self._higher_lock_times_s.setdefault(server, now_s)
+            self._higher_lock_times_s.setdefault(
+                (server, has_consent and reply.status.has_recovery_consent), now_s
+            )
             for server, reply in pre_vote.replies.items()
             if reply.status.rank > pre_vote.status.rank
         ]
