@@ -11,6 +11,7 @@ from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import QuorumKind
+from ruvera.election.closing_record import ClosingRecord
 from ruvera.election.credentials import generate_credential
 from ruvera.node.submission import sign_entry
 from ruvera.protocol import frames
@@ -337,8 +338,9 @@ def test_dropped_commit_of_a_higher_term_halts_no_recovered_server():
         proposer = election.run_steps(election.leader.start_term(election.branches[-1]))
         assert all(election.run_round(proposer) for _ in range(2))
         dropped = election.branches[-1]
-        # The restored servers have forgotten those terms, and the recovery uses a lower one.
+        # Restored disks and key directories lack those terms, so the recovery uses a lower one.
         for host, snapshot in snapshots.items():
+            election.closing_stores[host.index].record = ClosingRecord()
             host.restore_disk(snapshot)
         election.crash_server(FIRST_LEADER)
         operators.recover_ledger()
