@@ -2,11 +2,14 @@
 
 from contextlib import suppress
 
+import pytest
 from msgspec.structs import replace
 
 from ruvera.consensus import messages
 from ruvera.consensus.authentication import sign_append
+from ruvera.consensus.lock_transfer import INITIAL_POLL_COUNT, POLL_INTERVAL_S
 from ruvera.consensus.quorum import COLD_START_DELAY_S
+from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election import entries
 from ruvera.election.checkpoint import QuorumKind
 from ruvera.serialization import encode
@@ -113,7 +116,9 @@ def test_former_leader_cannot_hide_a_lock_by_replacing_its_entries():
         for host, snapshot in snapshots.items():
             host.restore_disk(snapshot)
         operators.recover_ledger()
-        world.run_for(0.3)
+        # `holder` follows a leader only after these polls, and no peer may have its lock by then.
+        world.message_filters.append(lambda _, __, item: type(item) is not messages.LockRequest)
+        world.run_for((INITIAL_POLL_COUNT + 1) * POLL_INTERVAL_S + 0.3)
         # The restart has lost the last commit, so the subtotal is only locked.
         log = holder.program.context.replica._context.log
         size, root = log.committed_size, log.get_root(log.committed_size)
@@ -121,6 +126,7 @@ def test_former_leader_cannot_hide_a_lock_by_replacing_its_entries():
         leader._send_append(append, [holder.index])
         world.run_for(0.1)
         assert not log.has_prefix(log.lock.size, log.lock.root)
+        world.message_filters.pop()
         world.message_filters.append(lambda _, __, item: type(item) is not messages.PreVoteRequest)
         world.run_for(COLD_START_DELAY_S + 1)
         base = next(item for item in reversed(election.branches) if item.lock.size <= size)
@@ -128,5 +134,74 @@ def test_former_leader_cannot_hide_a_lock_by_replacing_its_entries():
         assert not election.run_round(proposer)
         world.message_filters.pop()
         election.crash_server(FIRST_LEADER)
+        election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
+        assert election.get_state().ballot_count == len(devices)
+
+
+@pytest.mark.parametrize("source", ["fetch", "backup"])
+def test_former_leader_cannot_resume_a_dropped_log(source):
+    with ScriptedElection() as election:
+        operators, world = Operators(election), election.world
+        election.wait_until_open()
+        world.run_for(1)
+        hosts = election.list_honest_hosts()[1:]
+        snapshots = {host: host.disk.create_snapshot() for host in world.hosts}
+        wait_for_receipts(election, election.add_devices(20, region=3))
+        world.run_for(5)
+        election.leader.archive_lock()
+        dropped = election.branches[-1]
+        dropped_snapshots = {host: host.disk.create_snapshot() for host in hosts}
+        candidates = {FIRST_LEADER}
+        world.message_filters.append(
+            lambda sender, _, item: (
+                sender in candidates or not isinstance(item, messages.PreVoteRequest)
+            )
+        )
+        for host, snapshot in snapshots.items():
+            host.restore_disk(snapshot)
+        record_recovery_consent(world.hosts[FIRST_LEADER].disk, election.manifest)
+        world.hosts[FIRST_LEADER].start()
+        operators.recover_ledger()
+        election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
+        devices = election.add_devices(24, region=3)
+        wait_for_receipts(election, devices)
+        world.run_for(5)
+        assert election.get_state().ballot_count == len(devices)
+
+        leader = election.leader = election.attackers[FIRST_LEADER].leader
+        view, size = leader.take_over().view, dropped.certificate.size
+        candidates.clear()
+        for host in hosts:
+            host.restore_disk((snapshots if source == "fetch" else dropped_snapshots)[host])
+        operators.recover_ledger()
+
+        def serve_dropped_log(sender, _receiver, request):
+            """Answer any peer's request, which the leader's heartbeat determines."""
+            if not isinstance(request, messages.FetchRequest) or request.end_root != root:
+                return True
+            pairs = dropped.branch.pairs[request.first_index : size]
+            records = tuple(messages.LogRecord(0, *pair) for pair in pairs)
+            proof = dropped.prove_slice(request.first_index, size)
+            verdict_proof = messages.VerdictProof(dropped.certificate, proof)
+            reply = messages.FetchReply(request, records, proof, verdict_proof)
+            leader._runtime.send(sender, replace(reply, checkpoint=dropped.certificate))
+            return True
+
+        world.message_filters.insert(0, serve_dropped_log)
+        root = dropped.certificate.root
+        heartbeat = messages.Append(view.term, 0, size, root, (), 0, size, (), (), view)
+        for _ in range(50):
+            leader._send_append(heartbeat, [host.index for host in hosts])
+            world.run_for(0.1)
+        world.run_for(4 * COLD_START_DELAY_S)
+        proposer = election.run_steps(leader.start_term(dropped, QuorumKind.RECOVERY))
+        assert not election.run_round(proposer)
+        world.message_filters.pop()
+        election.crash_server(FIRST_LEADER)
+        if source == "backup":
+            for host in hosts:
+                assert "later commit contradicts" in host.program.context.replica.describe_blocker()
+                host.wipe_disk()
+            operators.recover_ledger()
         election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
         assert election.get_state().ballot_count == len(devices)

@@ -4,7 +4,8 @@ A candidate chooses the votes that it shows. In a recovery, a quorum of them can
 empty disks, so a malicious candidate could drop commits that a reachable server still holds. A vote
 that ranks as high as every reachable lock forces those commits into the base.
 
-Key directories keep each last vote's term, so a dropped branch has the lower lock.
+Key directories keep each last vote's term, so a dropped branch has the lower lock. A commit is
+never replaced, so a server must neither get that branch from a leader first, nor vote with it.
 """
 
 import logging
@@ -14,7 +15,9 @@ from typing import NamedTuple
 
 from ruvera.consensus.catch_up import is_full_slice, list_trusted_records, verify_slice
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.forks import ForkDetector
 from ruvera.consensus.messages import (
+    CommitProofRequest,
     FetchReply,
     FetchRequest,
     Lock,
@@ -51,8 +54,12 @@ class _Transfer(NamedTuple):
 class LockTransfer:
     """Both sides of the transfer. `on_log_changed` is called before each merge."""
 
-    def __init__(self, context: ReplicaContext, on_log_changed: Callable[[], None]) -> None:
+    def __init__(
+        self, context: ReplicaContext, forks: ForkDetector, on_log_changed: Callable[[], None]
+    ) -> None:
         self._context = context
+        self._forks = forks
+        self._has_latest_branch = False
         self._on_log_changed = on_log_changed
         self._offers: dict[int, LockOffer] = {}
         self._transfer_counts: Counter[int] = Counter()
@@ -63,7 +70,20 @@ class LockTransfer:
     def is_pending(self) -> bool:
         """Whether this server consents to a recovery, and has yet to fetch what a peer offers."""
         has_consent = self._context.safety.has_recovery_consent
-        return has_consent and bool(self._transfer or self._list_targets())
+        return has_consent and bool(
+            self._transfer or self._list_targets() or self._forks.list_provers()
+        )
+
+    def may_follow_leader(self) -> bool:
+        """Return False until a consenting server has first fetched the latest offered term."""
+        context = self._context
+        if self._has_latest_branch or not context.safety.has_recovery_consent:
+            return True
+        terms = [target.term for target in self._list_targets().values()]
+        terms.append(self._transfer.target.term if self._transfer else 0)
+        own_term = context.log.checkpoint.term if context.log.checkpoint else 0
+        self._has_latest_branch = self._poll_count > INITIAL_POLL_COUNT and max(terms) <= own_term
+        return self._has_latest_branch
 
     def start(self) -> None:
         """Poll the peers for as long as this server consents to a recovery."""
@@ -165,6 +185,7 @@ class LockTransfer:
             if is_valid_checkpoint(context.manifest, offer.certificate):
                 logger.info("fetching %d entries from server %d", target.size, source)
                 context.enter_term(target.term)
+                context.runtime.send(source, CommitProofRequest(context.log.committed_size))
                 self._request_slice(
                     source, target, min(context.log.committed_size, target.size - 1)
                 )

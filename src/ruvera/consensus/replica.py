@@ -90,10 +90,10 @@ class Replica:
         self._submissions = Submissions(context)
         self._relay = Relay(context)
         self._catch_up = CatchUp(context, self._follower)
-        self._view_change = ViewChange(context, self._become_leader)
+        self._fork_detector = ForkDetector(context)
+        self._view_change = ViewChange(context, self._fork_detector, self._become_leader)
         self._barrier = ReadBarrier(context)
         endorser = Endorser(context)
-        self._fork_detector = ForkDetector(context)
         context.term_listeners += [
             self._step_down,
             self._follower.reset_term_state,
@@ -357,8 +357,9 @@ class Replica:
         self._follow_leader(sender, append, self._follower.verify_message(append))
 
     def _follow_leader(self, sender: int, append: Append, content_digest: bytes) -> None:
-        self._follower.handle_append(sender, append, content_digest)
-        self._catch_up.schedule_gap_check()
+        if self._view_change.lock_transfer.may_follow_leader():
+            self._follower.handle_append(sender, append, content_digest)
+            self._catch_up.schedule_gap_check()
 
     def _handle_relay_request(self, sender: int, request: RelayRequest) -> None:
         context, append = self._context, request.message

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus.campaign import Campaign, Mandate
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.forks import ForkDetector
 from ruvera.consensus.lock_transfer import LockTransfer
 from ruvera.consensus.messages import (
     PreVoteRequest,
@@ -45,13 +46,15 @@ HIGHER_LOCK_WAIT_S = 60.0
 class ViewChange:
     """Decides when this server campaigns. `on_elected` is called when it wins the current term."""
 
-    def __init__(self, context: ReplicaContext, on_elected: Callable[[Mandate], None]) -> None:
+    def __init__(
+        self, context: ReplicaContext, forks: ForkDetector, on_elected: Callable[[Mandate], None]
+    ) -> None:
         # The latest replies to pre-votes, by server, until a leader has a checkpoint.
         self.last_voters: dict[int, VoterStatus] = {}
         self._context = context
         self._on_elected = on_elected
         self._terms = ReportedTerms(context)
-        self.lock_transfer = LockTransfer(context, self.cancel_campaign)
+        self.lock_transfer = LockTransfer(context, forks, self.cancel_campaign)
         self._policy = VotePolicy(context, self._terms, self.lock_transfer)
         self._campaign: Campaign | None = None
         self._won_pre_vote_id: int | None = None
