@@ -8,6 +8,7 @@ from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.election.entries import GraceEnded, GraceStarted
 from ruvera.errors import VerificationError
+from ruvera.ledger.outages import Outage
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.clock import Period
 from ruvera.node.lifecycle.downtime import DowntimeReporter
@@ -244,6 +245,22 @@ def test_grace_stays_paused_while_the_last_report_is_delayed(ceremony, monkeypat
     monkeypatch.undo()
     ceremony.world.run_for(2)
     assert ceremony.get_distinct_periods() == {Period.GRACE}
+
+
+def test_one_servers_report_does_not_shorten_the_downtime_of_an_empty_disk():
+    ceremony = Ceremony(8, open_s=OPEN_S, close_s=CLOSE_S, grace_s=GRACE_S)
+    ceremony.run_until_time(CLOSE_S - 20)
+    _, liar, host, *_ = ceremony.list_hosts_from_leader()
+    start_s = START_WALL_TIME_S + ceremony.world.now_s - 3
+    report = liar.program.clock._downtime._create_report(Outage(start_s, start_s + 2))
+    ceremony.commit_entries(report)
+    host.crash()
+    host.wipe_disk()
+    ceremony.world.run_for(5)
+    host.start()
+    ceremony.world.run_for(5)
+    [own] = [item for item in ceremony.list_entries(type(report)) if item.server == host.index]
+    assert own.started_at_ms / 1000 - START_WALL_TIME_S == pytest.approx(OPEN_S, abs=1)
 
 
 @pytest.mark.parametrize("empty_count", [1, 2])

@@ -26,7 +26,7 @@ class DowntimeReporter:
     """Stores the time up to which it has nothing to report, so a restart loses no downtime.
 
     A server with an empty disk uses the ledger's last evidence of progress instead: the opening
-    time, or the end of the latest reported downtime before this process started.
+    time, or the latest time before this process started by which f + 1 servers ended a downtime.
     """
 
     def __init__(self, context: NodeContext, time: MajorityTime) -> None:
@@ -37,7 +37,9 @@ class DowntimeReporter:
             context.storage.get(Table.METADATA, STORAGE_KEY) or b""
         )
         self._start_monotonic_s = context.runtime.get_monotonic_s()
-        self._progress_time_s = context.manifest.opens_at_s
+        self._progress_times_s = [float(context.manifest.opens_at_s)] * len(
+            context.manifest.servers
+        )
         self._live_monotonic_s: float | None = None
         self._downtime: Outage | None = None
         self._is_reported = False
@@ -65,7 +67,8 @@ class DowntimeReporter:
         if self._stored_time_s:
             return self._stored_time_s
         is_first_start = self._context.state.phase is Phase.KEY_GENERATION
-        return now_s if is_first_start else self._progress_time_s
+        times_s = sorted(self._progress_times_s, reverse=True)
+        return now_s if is_first_start else times_s[self._context.manifest.fault_limit]
 
     def _convert_to_unix_time_s(self, monotonic_s: float) -> float:
         return self._time.get_time_s() - (self._context.runtime.get_monotonic_s() - monotonic_s)
@@ -116,7 +119,8 @@ class DowntimeReporter:
     def _handle_report(self, report: DowntimeReported) -> None:
         ended_at_s = report.ended_at_ms / 1000
         if ended_at_s < self._convert_to_unix_time_s(self._start_monotonic_s):
-            self._progress_time_s = max(self._progress_time_s, ended_at_s)
+            times_s = self._progress_times_s
+            times_s[report.server] = max(times_s[report.server], ended_at_s)
         if (
             self._downtime is not None
             and report.server == self._context.runtime.server_index
