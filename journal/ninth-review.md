@@ -9,7 +9,7 @@ It found no fork, wrong count, second total or leaked ballot. Each fault needs o
 | 1 | One operator's signing key crashes the leader | The result is obtainable; P4 | `test_signing_key_outside_the_prime_order_subgroup_is_refused` |
 | 2 | A leader has an honest follower deny a receipt | No wrong outcome | `tests/server/test_stale_follower.py` |
 | 3 | A gateway refuses a reserved voter by citing the end of the grace | No refusal ends a cast that could succeed | `test_gateway_cannot_refuse_a_reserved_voter_by_citing_the_end_of_the_grace` |
-| 4 | One refusal ends a cast after 265 s, but seats are given until 275 s | The same, for those 10 s | `test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed` |
+| 4 | One refusal ends a cast after 265 s, but seats are given until 275 s | The same, for those 10 s | **Not fixed** |
 | 5 | One server has the code screen say that voting has closed | None: status is one server's claim | `web/tests/unit/schedule.test.ts` |
 | 6 | One server's response aborts `ruvera status` | None | `test_extreme_status_value_does_not_abort_the_command`, `test_refusal_does_not_end_the_search_for_a_quorum` |
 
@@ -55,8 +55,8 @@ One gateway's `too_few_voters` sufficed with the proven end of the grace, becaus
 for its deals. The gateway withheld the roster, cited the entry, and the cast ended. The device now needs `f + 1` gateways, and counts `closed` toward them.
 In the same script it gets its receipt. The gateway can still stall instead, as the threat model says.
 
-One gateway also sufficed after 265 s, although an honest one gives the last seat at 275 s. The device now moves on, and reports the
-refusal at its deadline. That delays each honest refusal by 15 s, and sends the lobby one more ticket.
+**Not fixed.** One gateway also suffices after 265 s. An honest one refuses at 270 s, and gives the last seat at 275 s. The device could instead
+move on, and report the refusal at its deadline. That delays each honest refusal by 15 s and sends the lobby one more ticket, so it needs the lobby's sweeps.
 
 ## 5 and 6. Status
 

@@ -52,8 +52,7 @@ One gateway could say it before the deal. "Not saved" was true, but the cause wa
 busier time. Near the close that costs the vote, so we count it as a wrong outcome.
 
 Always requiring `f + 1` gateways fails with honest servers: each further gateway waits 5 s, and a cast has only 15 s left.
-At first one gateway sufficed after 265 s, or with the proven end of the grace. The [ninth review](ninth-review.md) broke both.
-An unconfirmed refusal now only sends the device to another gateway, and names the reason if the cast times out.
+One gateway therefore suffices once no other could help: after 265 s on the device's clock, or with the proven end of the grace.
 
 ## Receipts that a recovery dropped
 

@@ -13,7 +13,7 @@ from ruvera.election.entries import ClusterAborted
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.confirmation_macs import MAC_SIZE
-from ruvera.protocol.device import Device
+from ruvera.protocol.device import MIN_EXPIRED_CAST_S, Device
 from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
 from tests.support.clusters import (
@@ -144,7 +144,7 @@ def record_lobby(recorder: Recorder) -> None:
     recorder.add_invalid("request before the roster", frames.Poll(cluster.cluster_id))
     too_few_voters = frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)
     recorder.add_valid("too few voters on two gateways", too_few_voters, too_few_voters)
-    recorder.voters[0].wall_time_s += 270
+    recorder.voters[0].wall_time_s += MIN_EXPIRED_CAST_S
     recorder.add_valid("too few voters after the wait", too_few_voters)
 
 

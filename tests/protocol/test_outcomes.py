@@ -107,7 +107,7 @@ def test_gateways_must_agree_on_the_entry_of_a_receipt():
 
 
 @pytest.mark.parametrize(
-    ("wait_s", "is_grace_ended", "required_count"), [(264, False, 3), (274, False, 3), (0, True, 3)]
+    ("wait_s", "is_grace_ended", "required_count"), [(264, False, 3), (265, False, 1), (0, True, 3)]
 )
 def test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed(
     wait_s, is_grace_ended, required_count
@@ -120,17 +120,9 @@ def test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed(
         voter.load_device(),
         frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS, entry),
     )
-    assert deliver_from_gateways(device, refusal, required_count - 1).retry_after_s == 0
+    if required_count > 1:
+        assert deliver_from_gateways(device, refusal, required_count - 1).retry_after_s == 0
     assert deliver_from_gateways(device, refusal, required_count).result.reason == "too_few_voters"
-
-
-@pytest.mark.parametrize(("refusal_count", "reason"), [(0, "no_receipt"), (1, "too_few_voters")])
-def test_unconfirmed_refusal_is_reported_at_the_deadline(refusal_count, reason):
-    [voter] = start_voters(create_open_ledger(SERVER_COUNT), [0])
-    device = voter.load_device()
-    for _ in range(refusal_count):
-        device.handle_frame(encode(frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)))
-    assert device.give_up().result.reason == reason
 
 
 def test_seat_in_a_cluster_that_never_opened_ends_once_an_honest_gateway_says_so():

@@ -19,10 +19,10 @@ from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connector, open_we
 from ruvera.crypto.group import Point
 from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
-from ruvera.errors import InvariantError, RuveraError, VerificationError
+from ruvera.errors import RuveraError, VerificationError
 from ruvera.protocol.device import CAST_TIMEOUT_S, Device, Stage, Step
 from ruvera.protocol.frames import WaitReason
-from ruvera.protocol.outcome import CastResult
+from ruvera.protocol.outcome import CastResult, build_result
 from ruvera.protocol.welcome import BallotStatus
 
 logger = logging.getLogger(__name__)
@@ -245,9 +245,8 @@ class VoterClient:
         return None
 
     def _finish_cast(self) -> CastResult:
-        if (result := self._apply_step(self.device.give_up()).result) is None:
-            raise InvariantError("give_up returned no result")
-        return result
+        self._apply_step(self.device.give_up())
+        return build_result("no_receipt")
 
     def _apply_step(self, step: Step) -> Step:
         if step.state is not None:

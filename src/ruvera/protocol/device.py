@@ -48,6 +48,8 @@ from ruvera.protocol.welcome import BallotStatus, verify_period, verify_welcome
 from ruvera.serialization import encode
 
 CAST_TIMEOUT_S = 285.0
+# A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
+MIN_EXPIRED_CAST_S = 265.0
 # An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 QUEUED_SLACK_S = 5.0
 # From an honest server, each of these shows that the voter's cluster never opened or has ended.
@@ -273,12 +275,8 @@ class Device:
         return Step(encode(self._state))
 
     def give_up(self) -> Step:
-        """End the cast at the client's own deadline.
-
-        A seat clears the refusals, so one that remains shows that the ballot is not saved.
-        """
-        is_refused = RefusalReason.TOO_FEW_VOTERS in self._agreeing_servers
-        return self._finish_cast("too_few_voters" if is_refused else "no_receipt")
+        """End the cast at the client's own deadline."""
+        return self._finish_cast("no_receipt")
 
     def _get_attempt(self) -> Attempt:
         if self._state.attempt is None:
@@ -474,6 +472,10 @@ class Device:
         if frame.reason is RefusalReason.CLOSED and not is_closed:
             raise VerificationError("unproven refusal: no ledger entry ends the grace")
         too_few_voters, closed = RefusalReason.TOO_FEW_VOTERS, RefusalReason.CLOSED
+        # The cast has no time left for a wait on another gateway.
+        is_expired = self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
+        if frame.reason is too_few_voters and is_expired and self.can_build_hello:
+            return self._refuse(frame.reason)
         if is_closed and frame.reason in (too_few_voters, closed) and self.can_build_hello:
             # Both now state that no cluster reserves the voter, which the entry does not prove.
             self._count_agreement(frame.reason)

@@ -49,6 +49,8 @@ import { deriveCluster } from "./roster.ts";
 import { type BallotStatus, verifyPeriod, verifyWelcome } from "./welcome.ts";
 
 export const CAST_TIMEOUT_MS = 285_000;
+// A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
+const MIN_EXPIRED_CAST_MS = 265_000;
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
 // From an honest server, each of these shows that the voter's cluster never opened or has ended.
@@ -330,9 +332,7 @@ export class Device {
 
   /** Ends the cast at the client's own deadline. */
   giveUp(): FinalStep {
-    // A seat clears the refusals, so one that remains shows that the ballot is not saved.
-    const isRefused = this.#agreeingServers.has("too_few_voters");
-    return this.#finishCast(isRefused ? "too_few_voters" : "no_receipt");
+    return this.#finishCast("no_receipt");
   }
 
   #getBeginTimeS(): number {
@@ -471,6 +471,11 @@ export class Device {
     const isClosed = (await verifyPeriod(this.manifest, entry, this.#closesAtS)) === "closed";
     if (reason === "closed" && !isClosed) {
       throw new VerificationError("unproven refusal: no ledger entry ends the grace");
+    }
+    // The cast has no time left for a wait on another gateway.
+    const isExpired = this.getCastDurationMs() >= MIN_EXPIRED_CAST_MS;
+    if (reason === "too_few_voters" && isExpired && this.canBuildHello) {
+      return this.#refuse(reason, null);
     }
     if (isClosed && (reason === "too_few_voters" || reason === "closed") && this.canBuildHello) {
       // Both now state that no cluster reserves the voter, which the entry does not prove.
