@@ -91,22 +91,3 @@ and each cluster in which the voter dealt had ended without counting it. With on
 | Let a member without the roster sign `Dissolve` | By reading, it would have dissolved the two clusters that had reservations. It changes both devices and needs a review of the dissolve proof. |
 
 Invalid dealers dissolved four of the later rosters. That used up no companions, who were all seated again.
-
-## Exposure by invented clusters
-
-Seeds 24621 and 25903, of 6,000, left a voter without a receipt for 900 s. Aborts of invented clusters had marked voters who never dealt,
-and each then needed four companions. The mark protects second devices, so it must stay wherever honest servers may have released a sum.
-
-| Option | Assessment, by reading |
-| --- | --- |
-| Mark only if the abort shows a member's signature | Unsound: crashes can lose every such signature after a release. |
-| Exempt the join that the opening names | It enlarges every opening, and the coordinator can name other joins. |
-| Let the requester state that nothing was released | The requester can be the malicious server. |
-| All servers but one state that they have no draft | Built, as `has_no_draft`. Two servers store the draft before any release. |
-
-A server makes that statement only if its process was ready before the opening, so a lost or old disk cannot falsify it. It then refuses
-the cluster's drafts, and endorses a plain abort 1 s later. Removing any of these rules fails `test_draftless_aborts.py`.
-Both seeds pass on their original code with only this change.
-
-The marks remain if two servers are down, have restarted since the opening or withhold the statement, or if a malicious leader prefers the
-plain abort. A coordinator can also store an invalid draft on two servers. The budget and the threat model's limit therefore stay.

@@ -11,12 +11,10 @@ from ruvera.election.entries import (
     ClusterReassigned,
     Rejection,
     TermStarted,
-    encode_entry,
-    try_decode_entry,
 )
 from ruvera.election.limits import compute_dissolve_quorum
 from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder, add_statements, open_ledger
+from tests.support.ledgers import LedgerBuilder, open_ledger
 
 OPENS_AT_S = 1_000_000
 ELECTION = create_test_election(5, 60, opens_at_s=OPENS_AT_S, closes_at_s=OPENS_AT_S + 86_400)
@@ -234,22 +232,6 @@ def test_attestations_cover_the_completion_digest(ledger):
     entry = ledger.create_subtotal_entry(ledger.open_cluster(range(10)), range(10))
     verdict = ledger.append_entry(replace(entry, completion_digest=b"\1" * 32))
     assert verdict.rejection == Rejection.VERIFICATION_FAILED
-
-
-def test_abort_without_a_draft_needs_all_servers_but_one_and_exposes_no_voter(ledger):
-    abort = ClusterAborted(ledger.open_cluster(range(10)), None, (), (), has_no_draft=True)
-    assert ledger.append_joint_entry(abort, range(3)).rejection == Rejection.NO_QUORUM
-    plain_abort = add_statements(ELECTION, replace(abort, has_no_draft=False), range(4))
-    verdict = ledger.append_entry(replace(plain_abort, has_no_draft=True))
-    assert verdict.rejection == Rejection.VERIFICATION_FAILED
-    assert ledger.append_joint_entry(abort, range(4)).is_accepted
-    assert ledger.state.is_free(0) and ledger.state.get_exposure_count(0, 0) == 0
-
-
-@pytest.mark.parametrize("version", [1, 2])
-def test_older_abort_with_has_no_draft_is_malformed(version):
-    payload = encode_entry(ClusterAborted(CLUSTER_ID, None, (), (), has_no_draft=True))
-    assert try_decode_entry(bytes([version]) + payload[1:]) is None
 
 
 def test_abort_needs_a_dissolve_proof_or_the_statement_of_an_honest_server(ledger):

@@ -7,7 +7,6 @@ from ruvera.election.entries import ClusterOpened, decode_entry, encode_entry
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.context import NodeContext
-from ruvera.node.evidence.store import EvidenceStore
 from ruvera.node.lifecycle.services import Lifecycle
 from ruvera.node.liveness import LivenessMonitor
 from tests.simulation.world import START_WALL_TIME_S, World
@@ -43,9 +42,7 @@ class CeremonyServer:
             LivenessMonitor(runtime, manifest, self.replica),
             ConnectivityMonitor(runtime, manifest, self.replica, machine),
         )
-        self.lifecycle = Lifecycle(
-            self.context, ceremony.closing_stores[runtime.server_index], EvidenceStore(self.context)
-        )
+        self.lifecycle = Lifecycle(self.context, ceremony.closing_stores[runtime.server_index])
         self.clock, self.key_generation = self.lifecycle.clock, self.lifecycle.key_generation
         self.replica.start()
         self.lifecycle.start()

@@ -157,8 +157,7 @@ class AbortRequested(Record, frozen=True, tag="abort_requested"):
 class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
     """Frees a cluster's voters.
 
-    Without a valid `dissolve_proof` it needs `statements` that it has stalled. With
-    `has_no_draft`, the signers also state that they never stored a draft of it, and never will.
+    Without a valid `dissolve_proof` it needs `statements` that it has stalled.
     """
 
     cluster_id: Bytes32
@@ -166,7 +165,6 @@ class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
     absent_voters: VoterIndexes
     reported_voters: VoterIndexes
     statements: Statements = ()
-    has_no_draft: bool = False
 
 
 class DowntimeReported(Record, frozen=True, tag="downtime_reported"):
@@ -311,7 +309,7 @@ _FIELD_COUNTS: dict[int, dict[type[Entry], int]] = {
         ClusterAborted: 4,
         ElectionClosed: 1,
     },
-    2: {SubtotalCommitted: 5, ClusterAborted: 5, Recovered: 3},
+    2: {SubtotalCommitted: 5, Recovered: 3},
     3: {},
 }
 _ENTRY_DECODERS: dict[int, Decoder[Entry]] = {
@@ -341,11 +339,8 @@ def encode_entry(entry: Entry, version: int | None = None) -> bytes:
         has_nonce = isinstance(entry, Recovered) and bool(entry.nonce)
         is_version_2 = isinstance(entry, ConsensusEntry) and not has_nonce
         version = CONSENSUS_ENTRY_VERSION if is_version_2 else ENTRY_VERSION
-    return bytes([version]) + _encode_fields(entry, version)
-
-
-def _encode_fields(entry: Entry, version: int) -> bytes:
-    return encode([entry.__struct_config__.tag, *get_entry_fields(entry, version).values()])
+    values = get_entry_fields(entry, version).values()
+    return bytes([version]) + encode([entry.__struct_config__.tag, *values])
 
 
 def decode_entry(payload: bytes) -> Entry:
@@ -365,10 +360,10 @@ def _verify_encoding(entry: Entry, version: int, payload: bytes) -> None:
     # Replicas recognize the entries that only a leader may create by their first bytes.
     if isinstance(entry, ConsensusEntry) and payload != encode_entry(entry, version):
         raise VerificationError(f"{type(entry).__name__} entry is not canonically encoded")
-    if version < ENTRY_VERSION and isinstance(entry, SubtotalCommitted | ClusterAborted):
+    if version < ENTRY_VERSION and isinstance(entry, SubtotalCommitted):
         _tag, *fields = _ARRAY_DECODER.decode(payload[1:])
-        if len(fields) > _FIELD_COUNTS[2][type(entry)]:
-            raise VerificationError(f"{type(entry).__name__} of version {version} has extra fields")
+        if len(fields) > _FIELD_COUNTS[2][SubtotalCommitted]:
+            raise VerificationError(f"a subtotal of version {version} has no prefix_digest")
 
 
 def try_decode_entry(payload: bytes) -> Entry | None:
@@ -439,8 +434,10 @@ def compute_statement_digest(
     manifest_digest: bytes, entry: JointEntry, version: int = ENTRY_VERSION
 ) -> bytes:
     """Return the message that each of `entry.statements` signs: all the other fields."""
-    unsigned_entry = _encode_fields(msgspec.structs.replace(entry, statements=()), version)
-    return hash_fields(_select_domain("statement", version), manifest_digest, unsigned_entry)
+    unsigned_entry = msgspec.structs.replace(entry, statements=())
+    return hash_fields(
+        _select_domain("statement", version), manifest_digest, encode(unsigned_entry)
+    )
 
 
 def _select_domain(name: str, version: int) -> str:

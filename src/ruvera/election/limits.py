@@ -54,11 +54,6 @@ def compute_holder_count(manifest: Manifest) -> int:
     return max(min(5, manifest.majority), compute_attester_count(manifest))
 
 
-def compute_draft_copy_count(manifest: Manifest) -> int:
-    """Return how many servers store a draft before its coordinator requests any release."""
-    return min(2, compute_holder_count(manifest))
-
-
 def compute_version_1_opening_quorum(manifest: Manifest) -> int:
     """Return how many confirmed key shares a version 1 ledger entry needs to open the election.
 

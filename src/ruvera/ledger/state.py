@@ -421,7 +421,7 @@ class ElectionState:
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
         cluster = self.open_clusters[entry.cluster_id]
         opening, voters = cluster.opening, set(cluster.reserved_voters)
-        if not verdict.is_dissolved and not entry.has_no_draft:
+        if not verdict.is_dissolved:
             self._expose_voters(entry.cluster_id, opening, voters)
         if opening is not None:
             servers = [opening.coordinator, opening.lobby]

@@ -48,11 +48,11 @@ class TallyNode:
         )
         rosters = RosterCache(context)
         self.context = context
-        self.evidence_store = EvidenceStore(context)
-        self.lifecycle = Lifecycle(context, closing_store, self.evidence_store)
+        self.lifecycle = Lifecycle(context, closing_store)
         self.clock = self.lifecycle.clock
         self.placement = placement = Placement(context, self.clock)
         self.evidence = EvidenceFetcher(context)
+        self.evidence_store = EvidenceStore(context)
         self.submitter = SubtotalSubmitter(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)

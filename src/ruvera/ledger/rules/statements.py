@@ -5,7 +5,6 @@ from collections.abc import Collection
 from ruvera.election import entries
 from ruvera.election.checkpoint import verify_server_signatures
 from ruvera.election.entries import JointEntry, Rejection, Verdict
-from ruvera.election.limits import compute_draft_copy_count
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.state import ElectionState
 
@@ -14,9 +13,6 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
     """Return whether statements by the distinct `signers` suffice for `entry`."""
     manifest = state.manifest
     match entry:
-        case entries.ClusterAborted(has_no_draft=True):
-            # These signers include a holder of every draft whose sum was released.
-            return len(signers) > manifest.server_count - compute_draft_copy_count(manifest)
         case entries.ElectionOpened() | entries.ClusterAborted():
             return len(signers) > manifest.fault_limit
         case entries.GraceStarted() | entries.GraceEnded():

@@ -11,11 +11,7 @@ from ruvera.election.entries import (
     compute_completion_digest,
     compute_subtotal_digest,
 )
-from ruvera.election.limits import (
-    compute_attester_count,
-    compute_draft_copy_count,
-    compute_holder_count,
-)
+from ruvera.election.limits import compute_attester_count, compute_holder_count
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.messages import AttestationCopy, EvidenceStored, StoreEvidence
 from ruvera.node.evidence.store import attest_subtotal, get_prefix_digest, verify_cluster_draft
@@ -71,8 +67,7 @@ class EvidenceReplication:
     @property
     def is_draft_replicated(self) -> bool:
         """Whether a successor could find the draft if this server's region were lost."""
-        copy_count = compute_draft_copy_count(self._context.manifest)
-        return self._has_enough_copies(self._draft_holders, copy_count)
+        return self._has_enough_copies(self._draft_holders, min(2, self._holder_count))
 
     def send_draft(self) -> None:
         """Send the draft, which attesters verify while the members confirm and release."""

@@ -88,7 +88,6 @@ class EvidenceStore:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._uploads: dict[bytes, dict[int, _Upload]] = {}
-        self._refused_clusters: set[bytes] = set()
         self._open_bytes: Counter[int] = Counter()
         self._deferred: dict[int, deque[StoreEvidence]] = defaultdict(
             lambda: deque(maxlen=MAX_DEFERRED_MESSAGE_COUNT)
@@ -97,18 +96,9 @@ class EvidenceStore:
         context.runtime.subscribe(EvidenceRequest, self._handle_request)
         context.machine.subscribe(self._handle_entry)
 
-    def refuse_drafts(self, cluster_id: bytes) -> bool:
-        """Refuse all drafts of an open cluster. Return False if this process has stored one."""
-        if cluster_id in self._uploads:
-            return False
-        self._refused_clusters.add(cluster_id)
-        return True
-
     def _handle_store(self, sender: int, message: StoreEvidence) -> None:
         context, cluster_id = self._context, message.cluster_id
         if not context.replica.is_ready or context.state.get_cluster_end_index(cluster_id):
-            return
-        if cluster_id in self._refused_clusters:
             return
         cluster = context.state.open_clusters.get(cluster_id)
         if cluster is None or cluster.coordinator != sender:
@@ -196,7 +186,6 @@ class EvidenceStore:
 
     def _end_cluster(self, cluster_id: bytes, committed_digests: tuple[bytes, ...]) -> None:
         """Delete the uploaded parts of `cluster_id` that have none of `committed_digests`."""
-        self._refused_clusters.discard(cluster_id)
         for sender, upload in self._uploads.pop(cluster_id, {}).items():
             self._open_bytes[sender] -= sum(upload.sizes.values())
             if keys := [key for key in upload.sizes if not key.endswith(committed_digests)]:

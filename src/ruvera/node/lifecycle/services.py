@@ -2,7 +2,6 @@
 
 from ruvera.election.closing_record import ClosingStore
 from ruvera.node.context import NodeContext
-from ruvera.node.evidence.store import EvidenceStore
 from ruvera.node.lifecycle.aborts import AbortConsent
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.closing import Closing
@@ -17,9 +16,7 @@ from ruvera.node.lifecycle.statements import StatementExchange
 class Lifecycle:
     """One server's election clock, key generation, closing and decryption."""
 
-    def __init__(
-        self, context: NodeContext, closing_store: ClosingStore, evidence_store: EvidenceStore
-    ) -> None:
+    def __init__(self, context: NodeContext, closing_store: ClosingStore) -> None:
         self._context = context
         self.clock = ElectionClock(context)
         self.exchange = StatementExchange(context)
@@ -28,7 +25,7 @@ class Lifecycle:
         self.officer_waiver = OfficerWaiver(context, self.clock, self.exchange)
         self.leader_monitor = LeaderMonitor(context, self.clock)
         self.outage_monitor = OutageMonitor(context)
-        self.abort_consent = AbortConsent(context, self.exchange, evidence_store)
+        self.abort_consent = AbortConsent(context, self.exchange)
         self.decryption = Decryption(context, self.key_generation, closing_store)
 
     def start(self) -> None:
