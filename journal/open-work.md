@@ -7,39 +7,41 @@ About 105 of this round's 1,400 core-hours on many machines are left. A run at p
 
 | Criterion | State |
 | --- | --- |
-| 1. No dropped receipt or wrong outcome, short of a recovery | Met in every test, seed and review. All eight attacks reproduce on 0.3.0. |
+| 1. No dropped receipt or wrong outcome, short of a recovery | No receipt was dropped. The [ninth review](ninth-review.md) found wrong denials, now fixed, and item 2 below. All eight attacks reproduce on 0.3.0. |
 | 2. One pure module, model-checked | Met. The exhaustive search reaches 6 servers, two terms and one restart. |
-| 3. A stronger adversary, and 10,000 seeds | **Missed.** [Two of 10,000 failed](stronger-adversary.md#10000-seeds-on-the-last-code), both for lack of companions. |
+| 3. A stronger adversary, and 10,000 seeds | **Missed.** Seeds 24621 and 25903 of 6,000 failed at 8310d69, and 33385 of 4,000 at fc0fed4, all in liveness. Later commits have had no large run. |
 | 4. A review that finds nothing | **Missed.** Each [review](reviews-0.4.md) found faults, though no fork, wrong count, second total or leak. |
 | 5. Availability under crashes at 4, 6 and 8 servers | Met. |
 | 6. Old files, the upgrade, the demo and the cost | Met. |
 
 Next, in this order:
 
-1. A recovery from backups reuses terms. A malicious server can therefore make a later recovery resume the dropped log.
-2. An invented cluster marks voters as exposed who never dealt (seed 8533). Seed 5892 has too few companions without malice.
-3. A malicious leader can hand one voter's clusters to an accomplice, and can pause the grace twice.
+1. Invented clusters mark voters as exposed who never dealt; all three failing seeds have them. Commit 42d1130 fixed two seeds, but not 33385.
+   We reverted it: by a review's reading, one malicious server could have a released sum aborted without marks. Commit e5a040b has its reasoning.
+2. One gateway's refusal ends a cast from 265 s, though seats are given until 275 s. Commit 3fc0df8 fixed that, but its extra ticket prolonged the
+   next cast's wait, so we reverted it. Untried: `TicketPool` forgets a first arrival only for a new cast.
+3. A twelfth review. The ninth, [tenth](tenth-review.md) and [eleventh](eleventh-review.md) each broke a claim, and list further suspicions.
 4. Claims of later terms can force an election every 3 to 10 s among 40 servers.
-5. Only `manifest create` checks that a certificate is one PEM block; servers do not.
-6. A ninth review. The seventh suspects a recovery that never finishes after its leader crashes.
+5. A leader can omit one voter's gateway from the live servers. A malicious holder of a later commit can block a recovery.
+6. In 141 of 6,000 seeds, all attacked, 3,108 timely voters stayed uncounted without a classified cause.
 
 ## Voters (issues 10 and 16)
 
 | Target | State |
 | --- | --- |
-| Nobody stranded in steady traffic from 20 a minute | Met: 0 of 363 runs. At 12 and 6 a minute, 0 and 7 of 121 (model: 0 and 4.9%). |
-| Under 1% of runs with bursty traffic | Met: 1 of 600 at 20 a minute (model: 0.42%). |
-| Under 1% with vanishing voters | **Missed narrowly**: 6 of 600 at 20 a minute. |
-| Each burst of 10 to 130 within 11 s | Met: 10.1 s. |
-| Goodput over 80% at five times capacity | Met: 103 to 112% of the receipts at capacity, though 63 to 72% of the rate at which the queue later drains. **Half of status requests and page loads fail**, which issue 10 forbids. |
+| Nobody stranded in steady traffic from 20 a minute | Met: 0 of 363 runs. At 12 and 6 a minute, 0 of 121 each (model: 0 and 4.9%). |
+| Under 1% of runs with bursty traffic or vanishing voters | Met: 4 and 1 of 600 at 20 a minute. |
+| Each burst of 10 to 130 within 11 s | Met: 9.7 s. These sweeps used seeds from 7,000, and included the reverted 3fc0df8. |
+| Goodput over 80% at five times capacity, and status answers | 87 to 98%, but **71%** of the best run at capacity. No status request fails, which cost over a quarter of the receipts. Only accepted devices are served in order. |
 | Readers do not hurt voters | Met: p99 1.0 to 1.1 s with 16,000 status pages. Firefox's priority was not timed, and Safari's not tested. |
 | Nobody lost when a region is killed at 400,000 a minute | Met in the one final run. |
 | The listed cases, the five lines, `leader-faults`, the driver's lateness | Met. `leader-faults` lost nobody in 500 seeds. |
 
 - The lobby has grown again: claims, presence proofs, barred and failing coordinators, and several cases of the reserve.
 - The longer hold doubles the last voters' wait in slow traffic.
-- One overstated wait can seat the reserve early, before the last minute.
-- A gateway that dies while it sends its own roster can expose the members.
+- The last minute after a fault was slow on 200 machines. The gain of its fix is not measured.
+- For five minutes after an outage, one overstated wait can seat the reserve early.
+- A gateway that dies while it sends its own roster can expose the members, if its standby or the leader fails too.
 
 ## Speed (issue 17)
 
@@ -56,7 +58,7 @@ Next, in this order:
 | A region killed at 400,000: nobody lost, 6 s | Nobody lost; 25 to 29 s | Met; **missed** |
 | Device CPU: 22 ms | 25 to 33 ms | **Missed** |
 | Ready after a restart, 10 s; with an empty disk, 60 s | 6.5; 15 s | Met |
-| p99 at 1,400 and 200 a minute: 3.2 and 15 s | 3.13 to 3.31; 13.4 to 14.6 s, in virtual time | **Missed** in two of three seeds; met |
+| p99 at 1,400 and 200 a minute: 3.2 and 15 s | 3.13 to 3.47; 13.4 to 14.6 s, in virtual time | **Missed** in three of four seeds; met |
 | Cold connections no worse than 3.11 s; 500 MB | 3.05 s; 375 MB | Met |
 | Chromium: 1.8 and 3.5 s | 1.34 and 3.13 s | Met |
 | CPU on 8 servers no worse | 7.5 to 8.6 ms | Met, within the noise |
@@ -64,8 +66,8 @@ Next, in this order:
 | 200 servers with 800 device hosts | Exact count, nobody lost | Met, before the last two reviews' fixes and the overload's |
 | The independent check, repeated | 23 of 23 at f37f356; 22 of 23 at e5009a7 | **One failure**, below |
 
-- `recover_old_disks_after_result` rolled back all five holders of one subtotal, whose evidence was then missing. The count and
-  receipts were right. The threat model states that limit, so the [scenario needs a reviewed replacement](independent-check-0.4.md).
+- That scenario is replaced, but the check has not been repeated. It does not know `officer_waived` entries.
+- The runs on machines predate the earlier failover of slow devices, and the file write of each vote. See also the [floors](latency-floors.md).
 - Batching devices from 1 s lowered p99, but raised p99.9 on 8 servers from 2.9 s to between 5.5 and 6.4 s.
 - The peak figures have the leader in its best region, which the order of the inventory decides.
 - In the last minute after a fault, the reserve's companions delay a fifth of the casts beyond 1.9 s.
@@ -77,16 +79,15 @@ Next, in this order:
 The listed cases are built, and these issues end last. Among 2,000,000 members a search takes 0.66 to 0.81 s, once 1.17 s (target 1 s).
 The manual is back under its 17,300 words.
 
-- After a recovery, a lost officer's key blocks voting. `recover` warns of that.
-- docs/formats.md omits the manifest's base fields and the hashes of the key generation's proofs.
-- `verify` prints "1 subtotals", and `helpdesk non-voters` "1 non-voters".
+- Issue 12 needs the independent check on the final commit.
+- `recover --without-officer` is tested, but not modelled.
+- While a recovery elects its leader, status names too many required servers. `result.json` can say "1 votes".
 
 ## Simplifications not made
 
-- `EvidenceFetcher` also decides who holds evidence (`find_backup`, `list_holders`), which is a second job. Every server computes that for every subtotal.
+- Every server computes the holders of every subtotal.
 - A coordinator sends a `StandbyRoster` for every cluster, and its receiver scans all that it keeps.
 - The coordinator and the lobby each get the gateway's `is_overloaded` as a callback, for a special case each.
-- `RosterSender` asks for a claim by sending a `sent_at_s` of 0. A field would say so.
 
 ## Noticed and left
 
@@ -94,6 +95,6 @@ The manual is back under its 17,300 words.
 - With three servers, one that lies and one that is down block a receipt's look-up.
 - A step of the clocks takes up to four seconds for each server to be noticed.
 - `test_leader_that_spoils_clusters_is_deposed` and two other tests are [weaker than before](changed-tests-0.4.md).
-- The last changes of tests, by the test review, the seventh review and the independent check, have had no independent review.
-- Two [warnings of a surge](fleet-runs.md#the-final-runs-of-040) are not traced.
+- Changed tests up to 4e9fda1 were reviewed only by reading. The monitor of c0afb9b also excuses an outage that began after the cast ended,
+  and the scenario of f94fa74 should require copies in three regions before its rollback. Later changes, those of the recovery's tests included, are not reviewed.
 - Safari and phones are untested. All reviews were made by models, and are no expert audit.
