@@ -18,6 +18,7 @@ from ruvera.consensus.messages import (
     Lock,
     View,
     Vote,
+    WritePending,
 )
 from ruvera.consensus.rejoin import compute_rejoin_digest
 from ruvera.consensus.safety import Prefix, Safety
@@ -59,7 +60,9 @@ class ReplicaContext:
         self.store = LedgerStore(storage)
         self._metadata = metadata = self.store.read_metadata(manifest)
         self.log = Log(manifest, self.store, machine)
-        self.disk_monitor = DiskMonitor(self.store, self.clock, self._write_probe)
+        self.disk_monitor = DiskMonitor(
+            self.store, self.clock, self._write_probe, self._announce_pending_write
+        )
         self.suspicions = Suspicions(self.clock, manifest.fault_limit)
         self.nonce = runtime.rng.randbytes(NONCE_SIZE)
         self.safety = Safety(
@@ -123,18 +126,37 @@ class ReplicaContext:
         self._store_changes()
 
     def cast_vote(self, term: int, kind: QuorumKind) -> Vote | None:
-        """Enter `term` and sign a vote, which must be sent only after `call_when_durable`."""
+        """Enter `term` and sign a vote, which must be sent only after `persist_vote`."""
         vote = self.safety.cast_vote(term, kind, self.log.get_end())
         if vote is None:
             return None
         self._store_changes()
-        # Release 0.3.0 may still resume an upgrading ledger, and cannot read a rewritten record.
-        if not self.safety.is_upgrading and not self._closing_store.update_record(
-            lambda record: record.cast_vote(term)
-        ):
-            return None
         digest = compute_vote_digest(self.manifest, term, kind, vote)
         return replace(vote, signature=self.signing_key.sign(digest))
+
+    def persist_vote(self, on_durable: Callable[[], None]) -> None:
+        """Store the vote just cast in both directories at once, and then call `on_durable`.
+
+        It is not called if the term has changed, or if another process has voted in it.
+        """
+        term, finish_write = self.term, self.disk_monitor.start_vote_write()
+        results: list[bool] = []
+
+        def record_result(is_stored: bool) -> None:
+            results.append(is_stored)
+            if len(results) == 2:
+                finish_write()
+                if all(results) and self.term == term:
+                    on_durable()
+
+        # Release 0.3.0 may still resume an upgrading ledger, and cannot read a rewritten record.
+        if self.safety.is_upgrading:
+            record_result(True)
+        else:
+            self._closing_store.update_record_later(
+                lambda record: record.cast_vote(term), record_result
+            )
+        self.store.call_when_durable(lambda: record_result(True))
 
     def accept_view(self, view: View) -> bool:
         """Return whether to follow the leader of `view`, whose signatures are verified."""
@@ -233,6 +255,10 @@ class ReplicaContext:
             self.matched_size = self.log.committed_size
             for listener in self.term_listeners:
                 listener()
+
+    def _announce_pending_write(self) -> None:
+        if self.has_leader:
+            self.runtime.send(self.term_owner, WritePending(self.term, self.nonce, self.is_ready))
 
     def _write_probe(self) -> None:
         self.store.write_metadata(self._metadata)

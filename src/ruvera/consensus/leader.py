@@ -17,9 +17,16 @@ from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.campaign import Mandate
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.endorsement import PREVIEW_SHARE, EndorsementCollector, uses_endorsers
-from ruvera.consensus.liveness import QUORUM_TIMEOUT_S, FailureDetector
+from ruvera.consensus.liveness import MAX_WRITE_WAIT_S, QUORUM_TIMEOUT_S, FailureDetector
 from ruvera.consensus.log import NO_VERDICT
-from ruvera.consensus.messages import Acknowledgement, Append, LogRecord, RejoinRequest, View
+from ruvera.consensus.messages import (
+    Acknowledgement,
+    Append,
+    LogRecord,
+    RejoinRequest,
+    View,
+    WritePending,
+)
 from ruvera.consensus.payloads import is_submittable
 from ruvera.consensus.relay import FanOut
 from ruvera.consensus.safety import Prefix, build_statement
@@ -114,7 +121,29 @@ class Leader:
     def has_quorum(self) -> bool:
         """Return whether a quorum still acknowledges this leader and signs its rounds."""
         now_s = self._context.clock.get_time_s()
-        return self._detector.has_quorum(now_s) and now_s < self._certificate_deadline_s
+        return self._detector.has_quorum(now_s) and (
+            now_s < self._certificate_deadline_s or self._is_waiting_for_writes(now_s)
+        )
+
+    def _is_waiting_for_writes(self, now_s: float) -> bool:
+        """Return whether an overdue round lacks only the signatures of servers in an fsync."""
+        if now_s >= self._certificate_deadline_s - CERTIFICATE_TIMEOUT_S + MAX_WRITE_WAIT_S:
+            return False
+        writing_servers = self._detector.list_writing_servers(now_s)
+        return any(
+            len(writing_servers.union(pending.signatures))
+            >= count_required_signers(self._context.manifest, pending.statement.kind)
+            for pending in self._rounds.values()
+        )
+
+    def handle_write_pending(self, sender: int, message: WritePending) -> None:
+        """Record that `sender` waits for its disk."""
+        if (
+            self._context.log.incarnations.is_current(sender, message.nonce)
+            and self._invalid_signer_nonces.get(sender) != message.nonce
+        ):
+            now_s = self._context.clock.get_time_s()
+            self._detector.record_pending_write(sender, message.is_ready, now_s)
 
     def send_view(self, receiver: int) -> None:
         """Send `receiver` a heartbeat with the votes that elected this leader."""

@@ -11,6 +11,9 @@ LIVE_TIMEOUT_S = 1.5
 QUORUM_TIMEOUT_S = 2.5
 # A server that acknowledges rounds older than this is behind, and so not live.
 MAX_LAG_S = 3.0
+# The same limit for a server that the quorum needs, while it announces a pending write. An
+# acknowledgement may wait for two consecutive fsyncs.
+MAX_WRITE_WAIT_S = 8.0
 # Above any round trip between regions. Later acknowledgements have waited in a queue.
 CONGESTED_LAG_S = 0.7
 # How long a report of a slow disk is listed without a further acknowledgement.
@@ -43,6 +46,9 @@ class FailureDetector:
         # Until a server acknowledges, it is neither among the fastest nor lagging.
         self._lag_s = [CONGESTED_LAG_S] * server_count
         self._slow_disk_servers: set[int] = set()
+        # The expiry of each server's last announcement of a pending write, and if it is caught up.
+        self._pending_writes: dict[int, tuple[float, bool]] = {}
+        self._acknowledging_servers: set[int] = set()
         for server in context.live_servers:
             timeout_s = LIVE_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
             self._live_until_s[server] = now_s + timeout_s
@@ -50,6 +56,7 @@ class FailureDetector:
     def record_acknowledgement(self, item: Acknowledgement, now_s: float) -> None:
         """Record that `item` arrived at `now_s`."""
         self._last_contact_s[item.server] = now_s
+        self._acknowledging_servers.add(item.server)
         if item.sent_at_s > self._last_round_s[item.server]:
             self._last_round_s[item.server] = self.relay_ranks_s[item.server] = item.sent_at_s
             self._lag_s[item.server] = now_s - item.sent_at_s
@@ -63,9 +70,19 @@ class FailureDetector:
         if item.is_ready and now_s - item.sent_at_s < MAX_LAG_S:
             self._live_until_s[item.server] = now_s + LIVE_TIMEOUT_S
 
+    def record_pending_write(self, server: int, is_ready: bool, now_s: float) -> None:
+        """Record that `server` waits for an fsync at `now_s`."""
+        expiry_s = min(now_s + LIVE_TIMEOUT_S, self._last_round_s[server] + MAX_WRITE_WAIT_S)
+        self._pending_writes[server] = expiry_s, is_ready and server in self._acknowledging_servers
+
+    def list_writing_servers(self, now_s: float) -> set[int]:
+        """Return the servers that run, and whose acknowledgement waits for an fsync."""
+        return {i for i, (expiry_s, _) in self._pending_writes.items() if now_s < expiry_s}
+
     def evict_server(self, server: int) -> None:
         """Remove `server` from the live servers."""
         self._live_until_s[server] = -inf
+        self._pending_writes.pop(server, None)
 
     def list_live_servers(self, now_s: float) -> tuple[int, ...]:
         """Return the members that are caught up and acknowledged recently, in order.
@@ -75,8 +92,10 @@ class FailureDetector:
         """
         servers = [index for index, end_s in enumerate(self._live_until_s) if now_s < end_s]
         fast_servers = [index for index in servers if index not in self._slow_disk_servers]
-        has_enough = len(fast_servers) >= self._context.manifest.quorum
-        return tuple(fast_servers if has_enough else servers)
+        if len(fast_servers) >= self._context.manifest.quorum:
+            return tuple(fast_servers)
+        servers += [i for i in self.list_writing_servers(now_s) if self._pending_writes[i][1]]
+        return tuple(sorted(set(servers)))
 
     def list_lagging_servers(self, live_servers: Collection[int], now_s: float) -> tuple[int, ...]:
         """Return the servers with a slow disk, and the live ones that acknowledge late."""
@@ -107,7 +126,9 @@ class FailureDetector:
     def has_quorum(self, now_s: float) -> bool:
         """Return whether a quorum, this server included, acknowledged recently."""
         oldest_s = now_s - QUORUM_TIMEOUT_S
-        if self._last_contact_s[self._context.server_index] <= oldest_s:
+        contacts = self.list_writing_servers(now_s)
+        contacts.update(i for i, time_s in enumerate(self._last_contact_s) if time_s > oldest_s)
+        if self._context.server_index not in contacts:
             return False  # The leader's own disk has stalled, so it is not live for its duties.
         live_servers = self._context.live_servers
         if (
@@ -116,9 +137,4 @@ class FailureDetector:
             and len(live_servers) >= self._context.manifest.quorum
         ):
             return False
-        # An acknowledgement may wait for two consecutive fsyncs.
-        contact_count = sum(
-            contact_s > oldest_s - QUORUM_TIMEOUT_S * (server in self._slow_disk_servers)
-            for server, contact_s in enumerate(self._last_contact_s)
-        )
-        return contact_count >= self._context.manifest.quorum
+        return len(contacts) >= self._context.manifest.quorum

@@ -73,6 +73,8 @@ class VoterStatus(Record, frozen=True):
     has_cold_start_delay_elapsed: bool
     has_recovery_consent: bool
     has_slow_disk: bool = False
+    # An election that needs this server's vote is in progress, and a new one would only restart it.
+    is_storing_vote: bool = False
 
     @property
     def rank(self) -> tuple[int, int]:
@@ -222,6 +224,14 @@ class AcknowledgementBatch(Record, frozen=True, tag="ledger.acknowledge"):
     term: Term
     items: tuple[Acknowledgement, ...]
     payloads: tuple[bytes, ...] = ()
+
+
+class WritePending(Record, frozen=True, tag="ledger.write_pending"):
+    """Tells the leader of `term` that the sender runs, and that its next reply waits for fsync."""
+
+    term: Term
+    nonce: Nonce
+    is_ready: bool
 
 
 class RelayGroup(Record, frozen=True):

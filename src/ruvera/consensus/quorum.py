@@ -18,12 +18,13 @@ def can_win(
     supporters = [
         voter
         for voter in voters
-        if not (voter.has_leader or voter.is_collecting_locks) and voter.rank <= candidate.rank
+        if not (voter.has_leader or voter.is_collecting_locks or voter.is_storing_vote)
+        and voter.rank <= candidate.rank
     ]
     is_unanimous = len(supporters) == manifest.server_count
     delayed = [voter for voter in supporters if voter.has_cold_start_delay_elapsed]
     match kind:
-        case _ if candidate.is_collecting_locks:
+        case _ if candidate.is_collecting_locks or candidate.is_storing_vote:
             return False
         case QuorumKind.MEMBERS if candidate.is_member:
             vote_count = sum(voter.is_member for voter in supporters)

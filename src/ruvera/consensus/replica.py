@@ -36,6 +36,7 @@ from ruvera.consensus.messages import (
     ViewRequest,
     VoteReply,
     VoteRequest,
+    WritePending,
 )
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES, verify_submission
 from ruvera.consensus.quorum import (
@@ -109,6 +110,7 @@ class Replica:
         self._subscribe(IgnoredEntry, self._handle_complaint)
         self._subscribe(ViewRequest, self._handle_view_request)
         self._subscribe(RejoinRequest, self._handle_rejoin_request)
+        self._subscribe(WritePending, self._handle_write_pending)
         self._subscribe(Append, self._handle_append)
         self._subscribe(SignaturePreview, endorser.handle_preview)
         self._subscribe(EndorsementRequest, endorser.handle_request)
@@ -348,6 +350,10 @@ class Replica:
     def _handle_rejoin_request(self, sender: int, request: RejoinRequest) -> None:
         if self._leader is not None:
             self._leader.handle_rejoin_request(sender, request)
+
+    def _handle_write_pending(self, sender: int, message: WritePending) -> None:
+        if self._leader is not None and message.term == self.term:
+            self._leader.handle_write_pending(sender, message)
 
     def _handle_endorsement(self, sender: int, message: Endorsement) -> None:
         if self._leader is not None:

@@ -26,7 +26,7 @@ from ruvera.election.checkpoint import QuorumKind
 # A candidate waits for longer than a lease, so that the leases of its voters have expired too.
 CANDIDACY_LEASE_COUNT = 1.5
 REPLY_TIMEOUT_S = 1.0
-# The vote waits for two consecutive fsyncs, the candidate's and the voter's.
+# The candidate then tries another pre-vote. Votes from slow disks count until the term changes.
 VOTE_TIMEOUT_S = 2.5
 # The number of candidates doubles with each step, so that few run at once and yet a long
 # sequence of failed servers is skipped quickly.
@@ -57,6 +57,7 @@ class ViewChange:
         self.lock_transfer = LockTransfer(context, forks, self.cancel_campaign)
         self._policy = VotePolicy(context, self._terms, self.lock_transfer)
         self._campaign: Campaign | None = None
+        self._overdue_vote: Campaign | None = None
         self._won_pre_vote_id: int | None = None
         self._next_campaign_s: float | None = None
         self._deferred_until_s = 0.0
@@ -98,7 +99,7 @@ class ViewChange:
     def record_leader(self) -> None:
         """Record that the current term has a leader, which may be this server."""
         context, checkpoint = self._context, self._context.log.checkpoint
-        self._campaign = self._next_campaign_s = None
+        self._campaign = self._overdue_vote = self._next_campaign_s = None
         if checkpoint is not None and checkpoint.term == context.term:
             self.last_voters = {}
             self._policy.last_progress_s = context.last_append_s
@@ -108,7 +109,7 @@ class ViewChange:
 
     def cancel_campaign(self) -> None:
         """Ignore further replies to the current campaign."""
-        self._campaign = None
+        self._campaign = self._overdue_vote = None
 
     def accept_later_term(self, sender: int, term: int) -> bool:
         """Return whether this leader must be elected again, so that `sender` can follow it."""
@@ -175,6 +176,8 @@ class ViewChange:
     def handle_vote_reply(self, sender: int, reply: VoteReply) -> None:
         """Count a reply, and advance the campaign if it completes a quorum."""
         context, campaign = self._context, self._campaign
+        if self._overdue_vote is not None and reply.request_id == self._overdue_vote.request_id:
+            campaign = self._overdue_vote
         has_leader = self._policy.has_recent_leader()
         if reply.request_id == self._won_pre_vote_id and self.last_voters:
             self.last_voters[sender] = reply.status
@@ -189,7 +192,7 @@ class ViewChange:
         if campaign.kind is None:
             self._try_vote(campaign, is_complete)
         else:
-            self._try_view(campaign, campaign.kind, is_complete)
+            self._try_view(campaign, campaign.kind, is_complete or campaign is self._overdue_vote)
 
     def _demote_superseded(
         self, server: int, status: VoterStatus, candidate: VoterStatus
@@ -202,7 +205,7 @@ class ViewChange:
         return replace(status, is_member=False)
 
     def _should_defer(self, sender: int, other: VoterStatus, own: VoterStatus) -> bool:
-        if other.rank < own.rank or own.is_member > other.is_member:
+        if other.rank < own.rank or own.is_member > other.is_member or other.is_storing_vote:
             return False
         if self._campaign is None:
             return True
@@ -242,6 +245,7 @@ class ViewChange:
             self.last_voters = campaign.get_voters()
             self._try_vote(campaign, is_complete=True)
         else:
+            self._overdue_vote = campaign
             self._try_view(campaign, campaign.kind, is_complete=True)
 
     def _try_vote(self, pre_vote: Campaign, is_complete: bool) -> None:
@@ -284,7 +288,7 @@ class ViewChange:
             own_reply = self._policy.build_reply(build_request(context.server_index), own_vote)
             self.handle_vote_reply(context.server_index, own_reply)
 
-        context.call_when_durable(send_requests)
+        context.persist_vote(send_requests)
 
     def _try_view(self, campaign: Campaign, kind: QuorumKind, is_complete: bool) -> None:
         context = self._context
@@ -295,7 +299,10 @@ class ViewChange:
             deadline_s = context.clock.get_time_s() + SPARE_VOTE_WAIT_S
             campaign.deadline_s = min(campaign.deadline_s, deadline_s)
         elif context.accept_view(mandate.view):
-            self._campaign = None
+            self.cancel_campaign()
+            # A slow disk is live again only once it acknowledges, which it may never do in time.
+            slow_servers = {i for i, voter in self.last_voters.items() if voter.has_slow_disk}
+            context.live_servers = tuple(i for i in context.live_servers if i not in slow_servers)
             self._on_elected(mandate)
 
     def _create_campaign(self, kind: QuorumKind | None, timeout_s: float) -> Campaign:

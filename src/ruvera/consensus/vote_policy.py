@@ -57,7 +57,8 @@ class VotePolicy:
             has_leader=self.has_recent_leader(),
             has_cold_start_delay_elapsed=is_overdue and not self._transfer.is_pending,
             has_recovery_consent=safety.has_recovery_consent,
-            has_slow_disk=context.disk_monitor.is_slow,
+            has_slow_disk=context.disk_monitor.is_slow or context.disk_monitor.is_vote_overdue,
+            is_storing_vote=context.disk_monitor.is_storing_vote,
         )
 
     def has_vote_budget(self, candidate: int) -> bool:
@@ -87,7 +88,7 @@ class VotePolicy:
         if (vote := context.cast_vote(term, request.kind)) is None:
             return False
         reply = self.build_reply(request, vote)
-        context.call_when_durable(lambda: context.runtime.send(sender, reply))
+        context.persist_vote(lambda: context.runtime.send(sender, reply))
         return True
 
     def build_reply(self, request: VoteRequest, vote: Vote) -> VoteReply:

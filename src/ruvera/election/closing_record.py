@@ -3,7 +3,8 @@
 A data directory may be lost or restored from a backup, so these promises are stored with the keys.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Protocol
 
@@ -74,9 +75,15 @@ class ClosingStore(Protocol):
     def update_record(self, update: RecordUpdate) -> bool:
         """Durably replace the record with the result of `update`, or return False if it is None."""
 
+    def update_record_later(self, update: RecordUpdate, on_done: Callable[[bool], None]) -> None:
+        """Pass the result of `update_record` to `on_done`, without blocking the caller.
+
+        Updates apply in call order, possibly on another thread, so `update` must be pure.
+        """
+
 
 class FileClosingStore:
-    """A ClosingStore in a key directory. Its file also marks the keys as used by the election."""
+    """A ClosingRecord's file in a key directory, which also marks the keys as used."""
 
     def __init__(self, key_directory: Path, manifest_digest: bytes) -> None:
         self._path = key_directory / f"{_FILE_PREFIX}{manifest_digest.hex()}.json"
@@ -86,15 +93,9 @@ class FileClosingStore:
 
         An existing file keeps its bytes, so the release that wrote it can still read it.
         """
-        try:
-            with lock_directory(self._path.parent):
-                data = encode_json_document(self.read_record())
-                replace_file(self._path, self._path.read_bytes() if self._path.exists() else data)
-        except OSError as error:
-            raise InputError(
-                f"cannot write {self._path}: {error.strerror}; the server needs write access to "
-                "its key directory, where it records what it signs at close"
-            ) from error
+        with self._lock_for_writing():
+            data = encode_json_document(self.read_record())
+            replace_file(self._path, self._path.read_bytes() if self._path.exists() else data)
 
     def read_record(self) -> ClosingRecord:
         """Implement ClosingStore."""
@@ -112,11 +113,31 @@ class FileClosingStore:
 
     def update_record(self, update: RecordUpdate) -> bool:
         """Implement ClosingStore, also for several processes that share the directory."""
-        with lock_directory(self._path.parent):
-            record = update(self.read_record())
-            if record is not None:
+        return self.apply_updates([update])[0]
+
+    def apply_updates(self, updates: Iterable[RecordUpdate]) -> list[bool]:
+        """Return the result of `update_record` for each of `updates`, after one write."""
+        results = []
+        with self._lock_for_writing():
+            record = self.read_record()
+            for update in updates:
+                new_record = update(record)
+                results.append(new_record is not None)
+                record = new_record or record
+            if any(results):
                 replace_file(self._path, encode_json_document(record))
-        return record is not None
+        return results
+
+    @contextmanager
+    def _lock_for_writing(self) -> Iterator[None]:
+        try:
+            with lock_directory(self._path.parent):
+                yield
+        except OSError as error:
+            raise InputError(
+                f"cannot write {self._path}: {error.strerror}; the server needs write access to "
+                "its key directory, where it records its votes and what it signs at close"
+            ) from error
 
 
 def list_registered_elections(key_directory: Path) -> set[str]:

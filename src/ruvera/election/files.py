@@ -79,7 +79,10 @@ def replace_file(path: Path, data: bytes) -> None:
     """Durably and atomically make `data` the content of `path`. Hold `lock_directory`."""
     temporary_path = path.with_suffix(".tmp")
     temporary_path.unlink(missing_ok=True)
-    write_new_file(temporary_path, data)
+    with temporary_path.open("xb") as stream:
+        stream.write(data)
+        stream.flush()
+        os.fsync(stream.fileno())
     temporary_path.replace(path)
     sync_directory(path.parent)
 

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import uvloop
 
-from ruvera.election.closing_record import FileClosingStore
 from ruvera.election.identity import (
     ServerIdentity,
     find_server_index,
@@ -25,6 +24,7 @@ from ruvera.garbage_collection import reduce_collection_pauses
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
 from ruvera.server.announcements import Announcements
+from ruvera.server.closing_store import BackgroundClosingStore
 from ruvera.server.core_dumps import disable_core_dumps
 from ruvera.server.database import Database
 from ruvera.server.fatal import call_or_abort
@@ -124,7 +124,8 @@ async def start_components(
     storage = resources.enter_context(closing(GroupCommitStorage(database)))
     transport = transport_class(manifest, server_index, peer_contexts)
     runtime = resources.enter_context(closing(LoopRuntime(transport)))
-    closing_store = FileClosingStore(options.key_directory, manifest.digest)
+    closing_store = BackgroundClosingStore(options.key_directory, manifest.digest)
+    resources.callback(closing_store.close)
     closing_store.register_election()
     node = TallyNode(
         runtime, storage, manifest, configuration.roll, configuration.identity, closing_store

@@ -1,0 +1,29 @@
+"""A server writes its closing record without blocking its event loop."""
+
+import asyncio
+import os
+import threading
+from contextlib import closing
+
+from ruvera.server.closing_store import BackgroundClosingStore
+
+
+def test_queued_updates_share_one_write_on_another_thread(tmp_path, monkeypatch):
+    fsync, fsync_threads = os.fsync, []
+
+    def record_fsync(descriptor):
+        fsync_threads.append(threading.current_thread())
+        fsync(descriptor)
+
+    async def cast_votes(terms):
+        results = asyncio.Queue()
+        with closing(BackgroundClosingStore(tmp_path, bytes(32))) as store:
+            for term in terms:
+                store.update_record_later(
+                    lambda record, term=term: record.cast_vote(term), results.put_nowait
+                )
+            return [await results.get() for _ in terms], store.read_record().voted_term
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    assert asyncio.run(cast_votes([3, 5, 5, 4, 6])) == ([True, True, False, False, True], 6)
+    assert len(fsync_threads) == 4 and threading.current_thread() not in fsync_threads
