@@ -49,7 +49,11 @@ async def ledger(tmp_path, bodies, monkeypatch):
     ledger.election.write(tmp_path / "election")
     servers = [
         await start_https_server(
-            listeners[index], identity, tmp_path, partial(handle_request, index)
+            listeners[index],
+            identity,
+            tmp_path,
+            partial(handle_request, index),
+            ledger.manifest.digest,
         )
         for index, identity in enumerate(ledger.election.identities)
     ]

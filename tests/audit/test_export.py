@@ -114,7 +114,9 @@ async def api(tmp_path, monkeypatch):
         ]
         api = MockApi([listener.getsockname()[1] for listener in listeners])
         for listener, identity in zip(listeners, api.election.identities, strict=True):
-            runner = await start_https_server(listener, identity, tmp_path, api.handle_request)
+            runner = await start_https_server(
+                listener, identity, tmp_path, api.handle_request, api.election.manifest.digest
+            )
             exit_stack.push_async_callback(runner.cleanup)
         yield api
 

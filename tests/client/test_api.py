@@ -4,20 +4,25 @@ import asyncio
 import socket
 import ssl
 from base64 import b64encode
+from datetime import UTC, datetime
 from io import BytesIO
 
 import msgspec
 import pytest
 from aiohttp import web
 from click.testing import CliRunner
+from cryptography import x509
 from msgspec.structs import replace
 
 from ruvera.cli.main import main
 from ruvera.client import api as api_module
 from ruvera.client.api import ApiClient, ApiError, UnreachableError
 from ruvera.client.transport import open_websocket
+from ruvera.election.identity import encode_host_name
 from ruvera.election.result import build_result
-from ruvera.server.api_types import ErrorResponse, LedgerEntry, LedgerPage
+from ruvera.errors import InputError
+from ruvera.server.api_types import MANIFEST_HEADER, ErrorResponse, LedgerEntry, LedgerPage
+from tests.client.test_failover import MockNetwork
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import HOST
 from tests.support.https import start_https_server
@@ -32,13 +37,15 @@ def responses():
 @pytest.fixture
 async def ledger(tmp_path, responses):
     async def handle_request(_request):
-        status, body = responses.pop(0)
-        return web.Response(status=status, body=msgspec.json.encode(body))
+        status, body, *headers = responses.pop(0)
+        return web.Response(status=status, body=msgspec.json.encode(body), headers=headers)
 
     listeners = [socket.create_server((HOST, 0)) for _ in range(3)]
     ledger = create_open_ledger(ports=[(listener.getsockname()[1], 0) for listener in listeners])
     servers = [
-        await start_https_server(listener, identity, tmp_path, handle_request)
+        await start_https_server(
+            listener, identity, tmp_path, handle_request, ledger.manifest.digest
+        )
         for listener, identity in zip(listeners, ledger.election.identities, strict=True)
     ]
     yield ledger
@@ -137,3 +144,87 @@ async def test_api_rejects_the_certificate_of_another_server(ledger):
     async with ApiClient(manifest) as api:
         with pytest.raises(UnreachableError, match="not the one in the manifest"):
             await api.get_bytes("/healthz")
+
+
+@pytest.mark.parametrize(("digest", "cause"), [("00" * 32, "another manifest"), ("", "lacks")])
+async def test_denial_for_another_election_is_ignored(ledger, responses, digest, cause):
+    ledger.count_ballots(range(10))
+    receipt = create_receipt(ledger, 3)
+    denial = (404, ErrorResponse("no_receipt", ""), (MANIFEST_HEADER, digest))
+    responses += [denial, (200, receipt), (200, "flags", (MANIFEST_HEADER, digest))]
+    async with ApiClient(ledger.manifest) as api, ApiClient(ledger.manifest, 0) as server_api:
+        assert await api.get_receipt(3) == receipt
+        with pytest.raises(UnreachableError, match=cause):
+            await server_api.get_bytes("/v1/voted")
+
+
+async def test_refused_status_request_causes_failover(ledger, responses):
+    responses += [(404, ErrorResponse("not_found", ""))] * 3
+    async with ApiClient(ledger.manifest) as api:
+        with pytest.raises(UnreachableError):
+            await api.get_status()
+    assert not responses
+
+
+@pytest.mark.parametrize("server_count", [12, 60])
+def test_look_up_finds_the_only_servers_that_answer(monkeypatch, server_count):
+    async def request_value(_api, _request, parse, server):
+        if server not in manifest.servers[-manifest.fault_limit - 1 :]:
+            await asyncio.Event().wait()
+        return parse(msgspec.json.encode(network.counted.receipt))
+
+    async def fetch_receipt():
+        async with ApiClient(manifest) as api:
+            return await api.get_receipt(0)
+
+    large_ledger = create_open_ledger(server_count)
+    large_ledger.count_ballots(range(10))
+    manifest, network = large_ledger.manifest, MockNetwork(large_ledger)
+    monkeypatch.setattr("ruvera.client.api.SystemRandom.sample", lambda _, items, _k: list(items))
+    monkeypatch.setattr(ApiClient, "_request_value", request_value)
+    assert network.run_coroutine(fetch_receipt()) == network.counted.receipt
+
+
+async def test_address_that_drops_packets_does_not_hide_the_next(ledger, monkeypatch):
+    loop, server = asyncio.get_running_loop(), ledger.manifest.servers[0]
+    connect_socket, silent_host = loop.sock_connect, "127.0.0.2"
+
+    async def resolve_host(*_arguments, **_options):
+        return [
+            (socket.AF_INET, socket.SOCK_STREAM, 6, "", (host, server.port))
+            for host in (silent_host, HOST)
+        ]
+
+    async def connect_unless_silent(client_socket, address):
+        if address[0] == silent_host:
+            await asyncio.Event().wait()
+        await connect_socket(client_socket, address)
+
+    monkeypatch.setattr(loop, "getaddrinfo", resolve_host)
+    monkeypatch.setattr(loop, "sock_connect", connect_unless_silent)
+    connection = await asyncio.wait_for(open_websocket(replace(server, host="localhost")), 20)
+    await connection.close()
+
+
+@pytest.mark.parametrize("host", ["south..localhost", "a" * 64 + ".localhost"])
+async def test_host_with_an_invalid_label_is_refused_and_skipped(ledger, host):
+    with pytest.raises(InputError, match="not a DNS name"):
+        encode_host_name(host)
+    server = replace(ledger.manifest.servers[0], host=host)
+    with pytest.raises(ConnectionError):
+        await open_websocket(server)
+    async with ApiClient(replace(ledger.manifest, servers=(server,))) as api:
+        with pytest.raises(UnreachableError):
+            await api.get_status()
+
+
+@pytest.fixture
+def future_certificates(monkeypatch):
+    set_start, start = x509.CertificateBuilder.not_valid_before, datetime(2200, 1, 1, tzinfo=UTC)
+    monkeypatch.setattr(
+        x509.CertificateBuilder, "not_valid_before", lambda builder, _: set_start(builder, start)
+    )
+
+
+async def test_pinned_certificate_is_valid_by_any_clock(future_certificates, ledger):
+    await (await open_websocket(ledger.manifest.servers[0])).close()

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import socket
 import subprocess
 import sys
@@ -200,7 +201,7 @@ def test_code_of_a_receipt_file_is_checked_against_the_roll(ledger, tmp_path):
         assert result.exit_code == expected_exit_code
         return result.stderr
 
-    assert check_receipt(own_code, 0) == ""
+    assert "Not checked: whether the ballot is still in the count" in check_receipt(own_code, 0)
     assert "receipt of voter 0, expected 1" in check_receipt(other_code, 1)
     assert "not on the roll" in check_receipt(UNKNOWN_CODE, 1)
     (tmp_path / "roll.bin").write_bytes(Roll.from_public_keys([bytes(32)] * 60).data)
@@ -213,3 +214,20 @@ def test_offline_commands_do_not_import_the_http_client():
     modules = ", ".join(f"ruvera.cli.{name}" for name in ("audit", "keys", "manifest", "roll"))
     script = f"import sys, {modules}; print('aiohttp' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"
+
+
+def test_vote_ends_while_a_write_of_its_state_stalls(ledger, tmp_path, monkeypatch):
+    has_ended = threading.Event()
+    monkeypatch.setattr("ruvera.cli.vote.STALLED_CAST_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(
+        "ruvera.client.state_store.FileStateStore.save", lambda *_: has_ended.wait(60)
+    )
+    result = run_command(tmp_path, "vote", "--code", UNKNOWN_CODE, "--choice", "option 1")
+    has_ended.set()
+    assert result.exit_code == 3 and "does not finish" in result.stderr
+
+
+def test_unwritable_output_directory_is_reported_before_the_vote(ledger, tmp_path, monkeypatch):
+    monkeypatch.setattr("os.access", lambda _path, mode: not mode & os.W_OK)
+    result = run_command(tmp_path, "vote", "--output", tmp_path / "receipt.json")
+    assert result.exit_code == 1 and "not writable; nothing was done" in result.stderr

@@ -1,5 +1,7 @@
 """`ruvera receipt`: fetch, save and check receipts."""
 
+import os
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,12 +19,15 @@ from ruvera.cli.client_support import (
 )
 from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
 from ruvera.client.api import UnreachableError
+from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S
 from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.files import write_new_file
 from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
 from ruvera.election.receipt import Receipt, encode_receipt, load_receipt, verify_receipt
 from ruvera.election.roll import ROLL_FILE, Roll, verify_membership
 from ruvera.errors import InputError, RuveraError, VerificationError
+
+_UNKNOWN_CODE_MESSAGE = "this voting code is not on the roll of this election"
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +48,8 @@ def _validate_output_path(
         raise InputError(f"output file {path} already exists; nothing was done")
     if path is not None and not path.parent.is_dir():
         raise InputError(f"output directory {path.parent} does not exist; nothing was done")
+    if path is not None and not os.access(path.parent, os.W_OK | os.X_OK):
+        raise InputError(f"output directory {path.parent} is not writable; nothing was done")
     return path
 
 
@@ -76,25 +83,36 @@ def show_receipt(
     output_path: Path | None,
     use_json: bool,
 ) -> None:
-    """Fetch and verify a voter's receipt, or check RECEIPT_FILE offline.
+    """Fetch and verify a voter's receipt, or check RECEIPT_FILE.
 
-    With both a file and a voter, the file must be that voter's receipt. A code is checked against
-    roll.bin beside the manifest or, if that does not have it, against a server's roll or --record.
+    A file is verified offline. The servers, if they answer, or --record then say whether its ballot
+    is in the count. With both a file and a voter or code, the file must be that voter's receipt.
     """
     source = open_ledger_source(manifest, record_path, server_index)
-    if receipt_file is not None:
-        if voter_index is None and code is not None:
-            voter_index = _identify_file_owner(manifest, source, parse_code(code))
-        receipt = _load_voter_receipt(receipt_file, voter_index)
-        if record_path is not None:
-            _check_receipt_is_counted(manifest, source, receipt)
-            print_line(f"The record counts the ballot of {receipt_file}.", err=True)
-    else:
-        if voter_index is None:
-            credential = parse_code(prompt_code() if code is None else code)
-            _check_credential(manifest, source, credential)
-            voter_index = credential.voter_index
-        receipt = _fetch_receipt(manifest, source, voter_index)
+    credential = None
+    if voter_index is None and (code is not None or receipt_file is None):
+        credential = parse_code(prompt_code() if code is None else code)
+        voter_index = credential.voter_index
+    is_on_local_roll = None if credential is None else _check_local_roll(manifest, credential)
+    receipt = None if receipt_file is None else _load_voter_receipt(receipt_file, voter_index)
+    try:
+        if receipt is not None:
+            source_name = "ledger" if record_path is None else "record"
+            _check_receipt_is_counted(manifest, source, source_name, receipt, credential)
+            print_line(f"The {source_name} counts the ballot of {receipt_file}.", err=True)
+        elif voter_index is not None:
+            receipt = _fetch_receipt(manifest, source, voter_index, credential)
+    except UnreachableError as error:
+        if is_on_local_roll is False:
+            raise InputError(
+                f"{_UNKNOWN_CODE_MESSAGE}, and no server answers whether the officer has issued it "
+                "since; after the count, pass --record"
+            ) from error
+        if receipt is None:
+            raise
+        _report_offline_check(manifest, credential, is_on_local_roll, error)
+    if receipt is None:
+        raise RuveraError(f"no receipt: the ledger has no saved ballot of voter {voter_index}")
     summary = summarize_receipt(manifest, receipt)
     if use_json:
         print_json(summary)
@@ -143,47 +161,57 @@ def _load_voter_receipt(path: Path, expected_voter_index: int | None) -> Receipt
     return receipt
 
 
-def _check_receipt_is_counted(manifest: Manifest, source: LedgerSource, receipt: Receipt) -> None:
+def _check_receipt_is_counted(
+    manifest: Manifest,
+    source: LedgerSource,
+    source_name: str,
+    receipt: Receipt,
+    credential: Credential | None,
+) -> None:
     summary = summarize_receipt(manifest, receipt)
-    (counted_receipt,) = source.get_receipts([receipt.voter_index])
-    if counted_receipt is None or summarize_receipt(manifest, counted_receipt) != summary:
+    counted = _fetch_receipt(manifest, source, receipt.voter_index, credential)
+    if counted is None:
+        time.sleep(BARRIER_INTERVAL_S)  # A server's denial may be that old.
+        counted = _fetch_receipt(manifest, source, receipt.voter_index, credential)
+    if counted is None or summarize_receipt(manifest, counted).commitment != summary.commitment:
+        advice = (
+            "Vote again while voting is open"
+            if counted is None
+            else "Another ballot of this voter counts"
+        )
         raise VerificationError(
-            f"the receipt is valid, but the record lacks its ledger entry {summary.ledger_index}"
+            f"this ballot is not in the count: the receipt is valid, but the {source_name} lacks "
+            f"its ledger entry {summary.ledger_index}, which a recovery has dropped. {advice}"
         )
 
 
-def _identify_file_owner(manifest: Manifest, source: LedgerSource, credential: Credential) -> int:
-    try:
-        _check_credential(manifest, source, credential)
-    except UnreachableError:
+def _report_offline_check(
+    manifest: Manifest,
+    credential: Credential | None,
+    is_on_local_roll: bool | None,
+    error: UnreachableError,
+) -> None:
+    print_line(f"Not checked: whether the ballot is still in the count, because {error}", err=True)
+    if credential is not None and is_on_local_roll is None:
         print_line(
-            f"Only the code's voter index is compared: {ROLL_FILE} is not beside the manifest, "
-            "and no server answers.",
+            f"Only the code's voter index is compared: {ROLL_FILE} is not beside the manifest.",
             err=True,
         )
-    return credential.voter_index
+    elif credential is not None and manifest.officer_key is not None:
+        print_line(
+            "Not checked: whether the ballot was cast with a code that replaced this one.", err=True
+        )
 
 
-def _check_credential(manifest: Manifest, source: LedgerSource, credential: Credential) -> None:
-    # The index in a code of another election would select a different member's receipt.
+def _check_local_roll(manifest: Manifest, credential: Credential) -> bool | None:
+    """Return whether the roll file has `credential`, or None without that file."""
     roll_path = get_election_directory() / ROLL_FILE
-    message = "this voting code is not on the roll of this election"
-    if roll_path.is_file():
-        if _is_on_local_roll(manifest, roll_path, credential):
-            return
-        if manifest.officer_key is None:
-            raise InputError(message)
-    try:
-        is_on_roll = source.is_on_roll(credential)
-    except UnreachableError as error:
-        if not roll_path.is_file():
-            raise
-        raise InputError(
-            f"{message}, and no server answers whether the officer has issued it since; after "
-            "the count, pass --record"
-        ) from error
-    if not is_on_roll:
-        raise InputError(message)
+    if not roll_path.is_file():
+        return None
+    is_on_roll = _is_on_local_roll(manifest, roll_path, credential)
+    if not is_on_roll and manifest.officer_key is None:
+        raise InputError(_UNKNOWN_CODE_MESSAGE)
+    return is_on_roll
 
 
 def _is_on_local_roll(manifest: Manifest, roll_path: Path, credential: Credential) -> bool:
@@ -198,12 +226,16 @@ def _is_on_local_roll(manifest: Manifest, roll_path: Path, credential: Credentia
     return public_key == credential.derive_signing_key().public_key
 
 
-def _fetch_receipt(manifest: Manifest, source: LedgerSource, voter_index: int) -> Receipt:
+def _fetch_receipt(
+    manifest: Manifest, source: LedgerSource, voter_index: int, credential: Credential | None
+) -> Receipt | None:
+    """Return the receipt of `voter_index`. Raise InputError unless `credential` is its code."""
     # The officer can add members after the end of the roll.
     index_count = manifest.roll_size if manifest.officer_key is None else MAX_ROLL_SIZE
-    if not 0 <= voter_index < index_count:
+    if credential is None and not 0 <= voter_index < index_count:
         raise InputError(f"voter index is {voter_index}, expected 0 to {index_count - 1}")
     (receipt,) = source.get_receipts([voter_index])
-    if receipt is None:
-        raise RuveraError(f"no receipt: the ledger has no saved ballot of voter {voter_index}")
+    # The key of a counted voter is final, so a key that is read after the receipt has cast it.
+    if credential is not None and not source.is_on_roll(credential):
+        raise InputError(f"{_UNKNOWN_CODE_MESSAGE}, or has been replaced")
     return receipt

@@ -1,10 +1,11 @@
 """`ruvera vote`: cast one ballot."""
 
 import asyncio
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Coroutine, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Thread
+from typing import Any, TypeVar
 
 import click
 
@@ -17,16 +18,23 @@ from ruvera.cli.client_support import (
     prompt_code,
 )
 from ruvera.cli.receipt import output_option, print_receipt, save_receipt, summarize_receipt
+from ruvera.client.failover import cancel_tasks
 from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.election.credentials import parse_code
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest, normalize_label
 from ruvera.errors import InputError, RuveraError
-from ruvera.protocol.device import Stage
-from ruvera.protocol.outcome import CastResult, Outcome
+from ruvera.protocol.device import CAST_TIMEOUT_S, Stage
+from ruvera.protocol.outcome import CastResult, Outcome, build_result
 from ruvera.time_format import format_time
 
+T = TypeVar("T")
+
+# A stalled write of the state blocks the event loop, and so the client's own timeout.
+STALLED_CAST_TIMEOUT_S = CAST_TIMEOUT_S + 10
+_CLOSE_TIMEOUT_S = 1.0
+_POLL_INTERVAL_S = 0.5
 EXIT_CODES = {
     Outcome.RECEIPT: 0,
     Outcome.ALREADY_VOTED: 0,
@@ -77,26 +85,26 @@ def cast_vote(
     region_index = None if region is None else _find_label(manifest.region_names, region, "region")
     credential = parse_code(prompt_code() if code is None else code)
     option_index = None if choice is None else _find_label(manifest.options, choice, "choice")
-    with (
-        open_file_store(state_directory, manifest, credential.voter_index) as store,
-        asyncio.Runner() as runner,
-    ):
+    with open_file_store(state_directory, manifest, credential.voter_index) as store:
         try:
             client = VoterClient(
                 manifest, None, credential, store, region=region_index, on_progress=_print_progress
             )
         except RuveraError as error:
             raise InputError(f"{store.path}: {error}") from error
-        if option_index is None and not resume:
-            runner.run(client.open())
-            with _run_in_background(runner.get_loop()):
+        with _start_event_loop(client) as loop:
+            if option_index is None and not resume:
+                asyncio.run_coroutine_threadsafe(client.open(), loop)
                 option_index = _prompt_choice(manifest)
-        try:
-            result = runner.run(client.cast(option_index))
-        except KeyboardInterrupt:
-            raise RuveraError(
-                "interrupted before a receipt arrived; continue with `ruvera vote --resume`"
-            ) from None
+            try:
+                result = _run_coroutine(client.cast(option_index), loop, STALLED_CAST_TIMEOUT_S)
+            except TimeoutError:
+                print_line(f"A write to {store.path} does not finish.", err=True)
+                result = build_result("no_receipt")
+            except KeyboardInterrupt:
+                raise RuveraError(
+                    "interrupted before a receipt arrived; continue with `ruvera vote --resume`"
+                ) from None
     _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
     if result.receipt is not None and output_path is not None:
         save_receipt(result.receipt, output_path)
@@ -111,15 +119,40 @@ def _find_label(labels: tuple[str, ...], text: str, description: str) -> int:
 
 
 @contextmanager
-def _run_in_background(loop: asyncio.AbstractEventLoop) -> Iterator[None]:
-    """Run `loop` in another thread. A prompt must stay in the main one, which receives Ctrl-C."""
-    thread = Thread(target=loop.run_forever)
+def _start_event_loop(client: VoterClient) -> Iterator[asyncio.AbstractEventLoop]:
+    """Yield a loop that runs in a new thread, and close `client` on exit.
+
+    A prompt must stay in the main thread, which receives Ctrl-C, and a connection in its own.
+    """
+    loop = asyncio.new_event_loop()
+    thread = Thread(target=loop.run_forever, daemon=True)
     thread.start()
     try:
-        yield
+        yield loop
     finally:
-        loop.call_soon_threadsafe(loop.stop)
-        thread.join()
+        with suppress(TimeoutError):
+            _run_coroutine(_stop_client(client), loop, _CLOSE_TIMEOUT_S)
+            loop.call_soon_threadsafe(loop.stop)
+            thread.join()
+            loop.close()
+
+
+async def _stop_client(client: VoterClient) -> None:
+    await cancel_tasks(
+        [task for task in asyncio.all_tasks() if task is not asyncio.current_task()], None
+    )
+    await client.close()
+
+
+def _run_coroutine(
+    coroutine: Coroutine[Any, Any, T], loop: asyncio.AbstractEventLoop, timeout_s: float
+) -> T:
+    """Run `coroutine` on `loop`. A pause of this process does not count toward `timeout_s`."""
+    future = asyncio.run_coroutine_threadsafe(coroutine, loop)
+    for _ in range(round(timeout_s / _POLL_INTERVAL_S)):
+        with suppress(TimeoutError):
+            return future.result(_POLL_INTERVAL_S)
+    raise TimeoutError
 
 
 def _prompt_choice(manifest: Manifest) -> int:

@@ -29,6 +29,7 @@ from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.node.evidence.copies import has_committed_digests
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.server.api_types import (
+    MANIFEST_HEADER,
     MAX_PAGE_LIMIT,
     ErrorResponse,
     LedgerEntry,
@@ -52,6 +53,9 @@ MAX_RESPONSE_BYTES = 64 * 2**20
 # No line of a record is longer.
 MAX_EVIDENCE_BYTES = 4 * 2**20
 _MAX_ERROR_BYTES = 2**16
+_STATUS_PATH = "/v1/status"
+# A query with a small response reaches 255 servers within DEFAULT_TIMEOUT_S.
+_QUERY_BATCH_FACTOR = 2
 
 
 class ApiError(RuveraError):
@@ -130,7 +134,15 @@ class ApiClient:
                 raise VerificationError("it runs an election with another manifest")
             return status
 
-        return await self._fetch_value(_Request("/v1/status"), parse_status)
+        async def request_status(server: ServerInfo) -> StatusResponse:
+            try:
+                return await self._request_value(_Request(_STATUS_PATH), parse_status, server)
+            except ApiError as error:  # No honest server refuses this request.
+                raise ConnectionError(str(error)) from error
+
+        return await self._run_request(
+            request_status, _Responders(), batch_factor=_QUERY_BATCH_FACTOR
+        )
 
     async def get_turnout(self) -> TurnoutResponse:
         """Return the number of stored ballots over time."""
@@ -333,7 +345,9 @@ class ApiClient:
         bodies: list[T] = []
         responders = _Responders()
         while True:
-            bodies.append(await self._run_request(request, responders))
+            bodies.append(
+                await self._run_request(request, responders, batch_factor=_QUERY_BATCH_FACTOR)
+            )
             if (value := find_agreed_value(bodies)) is not None:
                 return value
 
@@ -361,10 +375,13 @@ class ApiClient:
         request: Callable[[ServerInfo], Awaitable[T]],
         responders: _Responders,
         discard: Callable[[T], Awaitable[None]] | None = None,
+        batch_factor: int = 1,
     ) -> T:
         """Return the response of a server that is not among `responders`, and add it to them."""
+        queried_names: set[str] = set()
 
         async def query_server(server: ServerInfo) -> tuple[ServerInfo, T]:
+            queried_names.add(server.name)
             try:
                 return server, await request(server)
             except ApiError as error:
@@ -375,7 +392,7 @@ class ApiClient:
                 raise ConnectionError(f"server {server.name}: {error}") from error
             except aiohttp.ClientConnectorError as error:
                 raise ConnectionError(_describe_connect_error(server, error)) from error
-            except (aiohttp.ClientError, VerificationError, ConnectionError) as error:
+            except (aiohttp.ClientError, VerificationError, ConnectionError, UnicodeError) as error:
                 raise ConnectionError(f"server {server.name}: {error}") from error
 
         async def discard_response(response: tuple[ServerInfo, T]) -> None:
@@ -385,7 +402,9 @@ class ApiClient:
         servers = [server for server in self._servers if server.name not in responders.names]
         try:
             async with asyncio.timeout(self._timeout_s):
-                server, value = await run_hedged(servers, query_server, discard_response)
+                server, value = await run_hedged(
+                    servers, query_server, discard_response, batch_factor=batch_factor
+                )
         except TimeoutError:
             raise UnreachableError(f"no server answered within {self._timeout_s:g} s") from None
         except UnreachableError as error:
@@ -397,7 +416,7 @@ class ApiClient:
             ) from error
         responders.names.add(server.name)
         # Asking the same server first reuses its connection and keeps pages consistent.
-        self._servers.sort(key=lambda other: other is not server)
+        self._servers.sort(key=lambda other: (other is not server, other.name in queried_names))
         return value
 
     async def _open_response(self, request: _Request, server: ServerInfo) -> aiohttp.ClientResponse:
@@ -409,6 +428,16 @@ class ApiClient:
             method, url, data=request.body, headers=headers, ssl=context, allow_redirects=False
         )
         status = response.status
+        # A status has the digest in its body, also that of a server that awaits its upgrade.
+        digest = response.headers.get(MANIFEST_HEADER)
+        if digest != self._manifest.digest.hex() and request.path != _STATUS_PATH:
+            response.close()
+            raise VerificationError(
+                "it runs an election with another manifest"
+                if digest
+                else f"its response with status {status} lacks the header {MANIFEST_HEADER}; "
+                "it may run a release before 0.5.0"
+            )
         if status == (HTTPStatus.PARTIAL_CONTENT if request.byte_range else HTTPStatus.OK):
             return response
         body = _decode_json(await _read_body(response, _MAX_ERROR_BYTES), ErrorResponse)

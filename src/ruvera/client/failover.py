@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from itertools import count
+from itertools import count, islice
 from random import Random
 from typing import TypeVar
 
@@ -80,28 +80,32 @@ async def run_hedged(
     request: Callable[[ServerInfo], Awaitable[T]],
     discard: Callable[[T], Awaitable[None]] | None = None,
     record_error: Callable[[OSError], float] = lambda _: 0.0,
+    batch_factor: int = 1,
 ) -> T:
     """Return the first result of `request` on any of `servers`, or raise UnreachableError.
 
     The next request starts after a growing hedge delay or, if one raises OSError, after the delay
     that `record_error` returns. A slow request is not cancelled by its hedge, since the slow link
-    may be the client's own. `discard` releases each result that is not returned.
+    may be the client's own. `discard` releases each result that is not returned. Each hedge starts
+    `batch_factor` times as many requests as the previous one.
     """
     remaining_servers = iter(servers)
     tasks: list[asyncio.Future[T]] = []
     last_failure = "no server is left to try"
-    hedge_delay_s = HEDGE_DELAY_S
+    hedge_delay_s, hedge_count, batch_size = HEDGE_DELAY_S, 0, 1
     loop = asyncio.get_running_loop()
     # Requests that started before the current backoff do not add to it when they fail too.
     earlier_tasks: set[asyncio.Future[T]] = set()
     resume_s = loop.time()
     try:
-        while (server := next(remaining_servers, None)) or tasks:
-            if server is not None:
-                tasks.append(asyncio.ensure_future(request(server)))
+        while (batch := list(islice(remaining_servers, batch_size))) or tasks:
+            tasks += [asyncio.ensure_future(request(server)) for server in batch]
             await _wait_for_first(tasks, hedge_delay_s)
+            batch_size = 1
             if not any(task.done() for task in tasks):
                 hedge_delay_s = min(hedge_delay_s * HEDGE_DELAY_FACTOR, MAX_HEDGE_DELAY_S)
+                hedge_count = min(hedge_count + 1, _MAX_EXPONENT)
+                batch_size = batch_factor**hedge_count
             while finished := next((task for task in tasks if task.done()), None):
                 try:
                     result = finished.result()

@@ -6,6 +6,9 @@ from functools import lru_cache
 from ruvera.crypto.tls import KEY_EXCHANGE_CURVE, WEBSOCKET_ALPN_PROTOCOL
 from ruvera.election.manifest import MAX_SERVER_COUNT, ServerInfo
 
+# OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which `ssl` has no name.
+_VERIFY_NO_CHECK_TIME = 0x200000
+
 
 def format_authority(server: ServerInfo) -> str:
     """Return the host and port of `server` as they appear in a URL."""
@@ -26,7 +29,8 @@ def get_pinned_context(certificate: str, is_websocket: bool = False) -> ssl.SSLC
     context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
     if is_websocket:
         context.set_alpn_protocols([WEBSOCKET_ALPN_PROTOCOL])
-    # The only trusted certificate identifies the server, whatever its address.
+    # The only trusted certificate identifies the server, whatever its address or this clock.
     context.check_hostname = False
+    context.verify_flags |= _VERIFY_NO_CHECK_TIME
     context.load_verify_locations(cadata=certificate)
     return context

@@ -1,13 +1,16 @@
 """The connection between a device and its gateway."""
 
 import asyncio
+import socket
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Protocol
 
+from msgspec.structs import replace
 from picows import WSFrame, WSListener, WSMsgType, WSTransport
 
+from ruvera.client.failover import UnreachableError, run_hedged
 from ruvera.client.tls import format_authority, get_pinned_context
 from ruvera.election.manifest import ServerInfo
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
@@ -144,7 +147,7 @@ async def open_websocket(server: ServerInfo) -> Connection:
     # Not aiofastnet: it writes each verified certificate to a temporary file in order to decode it.
     loop = asyncio.get_running_loop()
     # With `ssl` here, uvloop would log the handshake's future if the connection fails before it.
-    tcp_transport, receiver = await loop.create_connection(_Receiver, server.host, server.port)
+    tcp_transport, receiver = await _connect_tcp(server)
     context, transport = get_pinned_context(server.certificate, is_websocket=True), None
     if not tcp_transport.is_closing():
         tcp_socket = tcp_transport.get_extra_info("socket")
@@ -156,3 +159,23 @@ async def open_websocket(server: ServerInfo) -> Connection:
     if transport is None:
         raise ConnectionResetError("the server closed the connection before TLS was established")
     return WebSocketConnection(server, transport, receiver)
+
+
+async def _connect_tcp(server: ServerInfo) -> tuple[asyncio.Transport, _Receiver]:
+    """Race the addresses of `server`, since one may drop packets. uvloop has no Happy Eyeballs."""
+    loop = asyncio.get_running_loop()
+
+    async def connect_address(address: ServerInfo) -> tuple[asyncio.Transport, _Receiver]:
+        return await loop.create_connection(_Receiver, address.host, address.port)
+
+    async def close_unused(connection: tuple[asyncio.Transport, _Receiver]) -> None:
+        connection[0].abort()
+
+    try:
+        records = await loop.getaddrinfo(server.host, server.port, type=socket.SOCK_STREAM)
+        addresses = [replace(server, host=str(address[0])) for *_, address in records]
+        if len(addresses) == 1:
+            return await connect_address(addresses[0])
+        return await run_hedged(addresses, connect_address, close_unused, batch_factor=2)
+    except (UnicodeError, UnreachableError) as error:
+        raise ConnectionError(f"cannot connect to host {server.host!r}: {error}") from error

@@ -37,7 +37,7 @@ CERTIFICATE_FILE = "tls-certificate.pem"
 # The manifest pins each certificate, so an expiry could only let a wrong clock block an election.
 _NOT_VALID_BEFORE = datetime(2000, 1, 1, tzinfo=UTC)
 _NOT_VALID_AFTER = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
-_HOST_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,252}")
+_HOST_NAME_PATTERN = re.compile(r"(?=[A-Za-z0-9].{0,252}\Z)([A-Za-z0-9_-]{1,63}(\.|\Z))+")
 
 
 class PublicIdentity(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

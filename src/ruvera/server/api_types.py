@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 from ruvera.election.amendments import Amended
 from ruvera.election.result import ElectionResult
 
+# A certificate may serve several elections, so each response has the hexadecimal manifest digest.
+MANIFEST_HEADER = "Ruvera-Manifest"
 DEFAULT_PAGE_LIMIT = 100
 MAX_PAGE_LIMIT = 1000
 MIN_REFRESH_INTERVAL_S = 5.0

@@ -4,6 +4,7 @@ import asyncio
 import re
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
+from functools import partial
 
 import msgspec
 from aiohttp import web
@@ -60,7 +61,9 @@ def create_application(
     handlers = _Handlers(node, reader, status_builder, metrics)
     budget = ReaderBudget(lambda: node.context.state.phase is not Phase.DECRYPTED)
     application = web.Application(middlewares=[budget.serve_request, convert_errors])
-    application.on_response_prepare.append(add_common_headers)
+    application.on_response_prepare.append(
+        partial(add_common_headers, node.context.manifest.digest)
+    )
     application.add_routes(
         [
             web.get("/healthz", handlers.get_health),
@@ -140,9 +143,10 @@ class _Handlers:
         return create_range_download(request, ROLL_FILE, _BINARY_CONTENT_TYPE, self._roll.data)
 
     async def get_roll_membership(self, request: web.Request) -> web.Response:
-        # A server that is behind could miss an amendment and deny a valid code.
         index = await self._parse_voter_index(request)
-        await self._reader.fetch_voter_state()
+        # A server that is behind could miss an amendment. The key of a counted voter is final.
+        if self._node.context.state.get_receipt_index(index) is None:
+            await self._reader.fetch_voter_state()
         electorate = self._node.context.electorate
         try:
             key = electorate.get_public_key(index)

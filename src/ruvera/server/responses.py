@@ -7,7 +7,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from ruvera.errors import RuveraError
-from ruvera.server.api_types import ErrorResponse
+from ruvera.server.api_types import MANIFEST_HEADER, ErrorResponse
 
 MAX_INDEX = 2**31 - 1
 RETRY_AFTER_S = 1
@@ -56,9 +56,13 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
     return response
 
 
-async def add_common_headers(_: web.Request, response: web.StreamResponse) -> None:
-    """Allow any origin: all data is public, and the pages come from another host."""
+async def add_common_headers(
+    manifest_digest: bytes, _: web.Request, response: web.StreamResponse
+) -> None:
+    """Name the election, and allow any origin: all data is public, and pages have another host."""
+    response.headers[MANIFEST_HEADER] = manifest_digest.hex()
     response.headers["Access-Control-Allow-Origin"] = "*"
+    response.headers["Access-Control-Expose-Headers"] = MANIFEST_HEADER
     response.headers["Cache-Control"] = "no-store"
     response.headers["X-Content-Type-Options"] = "nosniff"
     response.headers["Server"] = "ruvera"

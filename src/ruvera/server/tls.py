@@ -48,7 +48,7 @@ class BrowserCertificate:
 
     def __init__(self, files: CertificateFiles, manifest_host: str) -> None:
         self._files = files
-        self._pinned_name = manifest_host.lower()
+        self._pinned_name = manifest_host.lower().removesuffix(".")
         self.load_files()
 
     def load_files(self) -> None:
@@ -74,7 +74,7 @@ class BrowserCertificate:
         self, connection: ssl.SSLObject, name: str | None, _: ssl.SSLContext
     ) -> None:
         """Present this certificate on `connection` if it covers the server name `name`."""
-        name = (name or self._pinned_name).lower()
+        name = (name or self._pinned_name).lower().removesuffix(".")
         if name != self._pinned_name and self._names & {name, "*." + name.partition(".")[2]}:
             connection.context = self._context
 

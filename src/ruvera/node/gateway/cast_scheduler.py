@@ -191,7 +191,10 @@ class CastScheduler:
 
     def _serve_queued_cast(self, cast: Cast, now_s: float) -> None:
         expiry_s = cast.compute_expiry_s(self._availability.has_met_outage(cast), cast.arrived_s)
-        if now_s >= expiry_s and not self._has_seat(cast):
+        # `handle_cast` has not looked for a receipt if this server was not ready then.
+        if receipt := build_receipt(self._context, cast.voter_index):
+            cast.session.finish(frames.Counted(receipt))
+        elif now_s >= expiry_s and not self._has_seat(cast):
             self._evict_session(cast.session, MAX_RETRY_DELAY_S)
         else:
             self._admit_cast(cast)

@@ -1,0 +1,27 @@
+"""Casts that a gateway holds while it restarts."""
+
+from ruvera.node.gateway.admitted_casts import AdmittedCasts
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
+
+
+def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):
+    def record_cast(admitted, cast):
+        admitted_voters.append(cast.voter_index)
+        add_cast(admitted, cast)
+
+    add_cast, admitted_voters = AdmittedCasts.add_cast, []
+    with SimulatedElection(0, 3) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(60))
+        monkeypatch.setattr(AdmittedCasts, "add_cast", record_cast)
+        first_host, *other_hosts = election.world.hosts
+        for host in election.world.hosts:
+            election.crash_server(host.index)
+        first_host.start()
+        devices = [election.add_devices(1, voter_index=index)[0] for index in range(60)]
+        election.world.run_for(30)
+        for host in other_hosts:
+            host.start()
+        wait_for_receipts(election, devices)
+        assert admitted_voters == []
