@@ -25,21 +25,27 @@ class EvidenceReader:
     def __init__(self, node: TallyNode) -> None:
         self._node = node
         self._fetch_slots = asyncio.Semaphore(MAX_EVIDENCE_FETCHES)
+        # Requests for one cluster share a search, which may ask every server.
+        self._searches: dict[bytes, asyncio.Future[bytes | None]] = {}
 
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
         """Return the evidence of `entry` from this server or a holder, or raise ApiError."""
-        results: asyncio.Queue[bytes | None] = asyncio.Queue(1)
+        cluster_id = entry.subtotal.cluster_id
 
         def handle_result(evidence: bytes | None) -> None:
             # A search outlives a request that is cancelled, and keeps its slot.
             self._fetch_slots.release()
-            results.put_nowait(evidence)
+            self._searches.pop(cluster_id).set_result(evidence)
 
         await self._fetch_slots.acquire()
-        call_or_abort(self._node.evidence.fetch, entry, handle_result)
-        evidence = await results.get()
+        if search := self._searches.get(cluster_id):
+            self._fetch_slots.release()
+        else:
+            search = self._searches[cluster_id] = asyncio.get_running_loop().create_future()
+            call_or_abort(self._node.evidence.fetch, entry, handle_result)
+        evidence = await asyncio.shield(search)
         if evidence is None:
-            message = f"no holder of cluster {entry.subtotal.cluster_id.hex()} is reachable"
+            message = f"no holder of cluster {cluster_id.hex()} is reachable"
             logger.warning("%s", message)
             raise ApiError(503, "evidence_unreachable", message)
         return evidence

@@ -7,7 +7,7 @@ from ruvera.election.entries import SubtotalCommitted
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import has_committed_digests
-from ruvera.node.evidence.holders import HolderDirectory, find_substitutes
+from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
 from ruvera.node.evidence.store import verify_cluster_draft
 from ruvera.node.timing import PEER_TIMEOUT_S
@@ -19,7 +19,10 @@ MAX_SEARCH_COUNT = 4096
 
 @dataclass(slots=True, eq=False)
 class Search:
-    """Asks `candidates` one at a time, until `accept` returns True for a response."""
+    """Asks `candidates` one at a time, until `accept` returns True for a response.
+
+    After the last candidate, it asks all `fallback_servers` at once.
+    """
 
     cluster_id: bytes
     candidates: list[int]
@@ -27,7 +30,9 @@ class Search:
     on_failure: Callable[[], None]
     draft_digest: bytes | None = None
     completion_digest: bytes | None = None
-    current_server: int | None = None
+    fallback_servers: set[int] = field(default_factory=set)
+    # The search continues once each of these has answered, or after their timeout.
+    current_servers: set[int] = field(default_factory=set)
     # The servers that were asked and have not answered. Each may answer once, however late.
     pending_servers: set[int] = field(default_factory=set)
 
@@ -55,10 +60,7 @@ class EvidenceFetcher:
             return True
 
         holders = self._holders.list_holders(entry)
-        substitutes = find_substitutes(
-            holders, context.replica.live_servers, context.manifest.server_count
-        )
-        candidates = [*holders, *substitutes.values()]
+        candidates = [server for server in holders if server in context.replica.live_servers]
         search = Search(
             subtotal.cluster_id,
             candidates,
@@ -66,6 +68,8 @@ class EvidenceFetcher:
             lambda: callback(None),
             subtotal.draft_digest,
             entry.completion_digest,
+            # Any server may once have been a holder's substitute.
+            set(range(context.manifest.server_count)).difference(candidates),
         )
         self.start_search(search)
         return search
@@ -73,7 +77,8 @@ class EvidenceFetcher:
     def start_search(self, search: Search) -> None:
         """Ask this server first, then live servers, and those of this region before others."""
         context = self._context
-        if self._search_count >= MAX_SEARCH_COUNT or not search.candidates:
+        has_servers = search.candidates or search.fallback_servers
+        if self._search_count >= MAX_SEARCH_COUNT or not has_servers:
             context.runtime.call_later(0, search.on_failure)
             return
         own_index, servers = context.runtime.server_index, context.manifest.servers
@@ -100,20 +105,26 @@ class EvidenceFetcher:
             return False
 
     def _ask_next_candidate(self, search: Search) -> None:
-        if not search.candidates:
+        if search.candidates:
+            servers = {search.candidates.pop(0)}
+        elif search.fallback_servers:
+            servers, search.fallback_servers = search.fallback_servers, set()
+        else:
             self._end_search(search)
             search.on_failure()
             return
-        server = search.current_server = search.candidates.pop(0)
+        search.current_servers = servers
 
         def handle_timeout() -> None:
-            if search.current_server == server:
-                self._context.liveness.probe_server(server)
+            if search.current_servers is servers:
+                for server in sorted(servers):
+                    self._context.liveness.probe_server(server)
                 self._ask_next_candidate(search)
 
-        search.pending_servers.add(server)
+        search.pending_servers |= servers
         request = EvidenceRequest(search.cluster_id, search.draft_digest, search.completion_digest)
-        self._context.runtime.send(server, request)
+        for server in sorted(servers):
+            self._context.runtime.send(server, request)
         self._context.runtime.call_later(REQUEST_TIMEOUT_S, handle_timeout)
 
     def _handle_response(self, sender: int, response: EvidenceResponse) -> None:
@@ -123,11 +134,13 @@ class EvidenceFetcher:
             search.pending_servers.remove(sender)
             if search.accept(response):
                 self._end_search(search)
-            elif search.current_server == sender:
+            elif search.current_servers == {sender}:
                 self._ask_next_candidate(search)
+            else:
+                search.current_servers.discard(sender)
 
     def _end_search(self, search: Search) -> None:
-        search.current_server = None
+        search.current_servers = set()
         self._search_count -= 1
         self._searches[search.cluster_id].remove(search)
         if not self._searches[search.cluster_id]:

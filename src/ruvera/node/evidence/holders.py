@@ -1,6 +1,6 @@
 """Which servers must hold the evidence of a committed subtotal."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator
 
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.limits import compute_holder_count
@@ -8,22 +8,6 @@ from ruvera.election.manifest import Manifest
 
 # Evidence then survives the loss of every disk in two regions.
 MIN_REGION_COUNT = 3
-
-
-def find_substitutes(
-    holders: Sequence[int], live_servers: Collection[int], server_count: int
-) -> dict[int, int]:
-    """Return for each holder that is not live the next live server that has no copy yet."""
-    substitutes: dict[int, int] = {}
-    for holder in holders:
-        if holder in live_servers:
-            continue
-        for offset in range(1, server_count):
-            server = (holder + offset) % server_count
-            if server in live_servers and server not in (*holders, *substitutes.values()):
-                substitutes[holder] = server
-                break
-    return substitutes
 
 
 class HolderDirectory:
@@ -60,3 +44,32 @@ class HolderDirectory:
             server = (server + 1) % len(self._regions)
             holders += () if server in holders else (server,)
         return holders
+
+    def list_current_holders(
+        self, entry: SubtotalCommitted, lost_servers: Collection[int]
+    ) -> list[int]:
+        """Return the holders of `entry`, with a substitute for each one in `lost_servers`.
+
+        A substitute is in a region without a copy, until the copies span MIN_REGION_COUNT regions.
+        """
+        original_holders = self.list_holders(entry)
+        holders = [server for server in original_holders if server not in lost_servers]
+        for needs_new_region in (True, False):
+            for server in self._iterate_candidates(entry.subtotal.cluster_id):
+                if len(holders) == len(original_holders):
+                    return holders
+                if server in lost_servers or server in holders:
+                    continue
+                regions = {self._regions[holder] for holder in holders}
+                is_redundant = len(regions) < MIN_REGION_COUNT and self._regions[server] in regions
+                if not (needs_new_region and is_redundant):
+                    holders.append(server)
+        return holders
+
+    def _iterate_candidates(self, cluster_id: bytes) -> Iterator[int]:
+        """Yield every server at least once, in an order that spreads the clusters evenly."""
+        remaining_digits = int.from_bytes(cluster_id)
+        while remaining_digits:
+            remaining_digits, server = divmod(remaining_digits, len(self._regions))
+            yield server
+        yield from range(len(self._regions))

@@ -6,7 +6,7 @@ from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_en
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
 from ruvera.node.evidence.fetcher import EvidenceFetcher
-from ruvera.node.evidence.holders import HolderDirectory, find_substitutes
+from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import ROUND_TIMEOUT_S, TICK_INTERVAL_S
@@ -65,13 +65,12 @@ class EvidenceRepair:
             self._scan_subtotals()
 
     def _scan_subtotals(self) -> None:
-        context, live_servers = self._context, set(self._context.replica.live_servers)
         scan_count = SUBTOTALS_PER_TICK if self.is_restored else FIRST_SCAN_SUBTOTALS_PER_TICK
         for ordinal in self._unscanned[:scan_count]:
             if len(self._fetching_clusters) >= MAX_CONCURRENT_FETCH_COUNT:
                 return
             self._unscanned = self._unscanned[1:]
-            self._repair_subtotal(context.state.subtotal_indexes[ordinal], live_servers)
+            self._repair_subtotal(self._context.state.subtotal_indexes[ordinal])
 
     def _start_due_scan(self, now_s: float) -> None:
         self._outage_scan_s = None
@@ -105,7 +104,7 @@ class EvidenceRepair:
             isinstance(entry, SubtotalCommitted)
             and verdict.is_accepted
             and self._context.replica.is_ready
-            and runtime.server_index in self._holders.list_holders(entry)
+            and self._is_holder(entry)
             and all(item.server_index != runtime.server_index for item in entry.attestations)
         ):
             runtime.send(runtime.server_index, EvidenceMissing(entry.subtotal.cluster_id))
@@ -120,7 +119,7 @@ class EvidenceRepair:
         ):
             return
         if len(self._fetching_clusters) < MAX_CONCURRENT_FETCH_COUNT:
-            self._repair_subtotal(index, set(context.replica.live_servers))
+            self._repair_subtotal(index)
         else:
             self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
 
@@ -142,18 +141,16 @@ class EvidenceRepair:
     def _schedule_scan(self, time_s: float) -> None:
         self._scan_times_s = self._scan_times_s or [time_s]
 
-    def _repair_subtotal(self, index: int, live_servers: set[int]) -> None:
+    def _is_holder(self, entry: SubtotalCommitted) -> bool:
+        holders = self._holders.list_current_holders(entry, self._lost_servers)
+        return self._context.runtime.server_index in holders
+
+    def _repair_subtotal(self, index: int) -> None:
         context = self._context
         entry = decode_entry(context.replica.read_entries(index, 1)[0][0])
         if not isinstance(entry, SubtotalCommitted):
             return
-        holders = self._holders.list_holders(entry)
-        substitutes = find_substitutes(holders, live_servers, context.manifest.server_count)
-        responsible_servers = [
-            substitutes.get(holder) if holder in self._lost_servers else holder
-            for holder in holders
-        ]
-        if context.runtime.server_index not in responsible_servers:
+        if not self._is_holder(entry):
             self.missing_clusters.discard(entry.subtotal.cluster_id)
             return
         subtotal = entry.subtotal
@@ -183,6 +180,6 @@ class EvidenceRepair:
             logger.warning("no server sent the evidence of cluster %s", cluster_id.hex())
         self.missing_clusters.add(cluster_id)
         self._fetching_clusters.remove(cluster_id)
-        # A live server that timed out may have the last copy, so its disk must not be replaced.
-        self._is_scan_successful &= silent_servers.isdisjoint(self._context.replica.live_servers)
+        # A silent server may have the last copy, so its disk must not be replaced.
+        self._is_scan_successful &= silent_servers <= self._lost_servers
         self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)

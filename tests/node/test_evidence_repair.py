@@ -1,0 +1,75 @@
+"""Copies of evidence while holders are down or empty. Times are virtual."""
+
+import pytest
+
+from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
+from ruvera.node.lobby import placement
+from tests.node.test_evidence_store import (
+    DELETE_ALL_EVIDENCE,
+    commit_subtotal,
+    fetch_evidence,
+    has_valid_copy,
+    restart_without_evidence,
+)
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
+
+REPAIR_TIME_S = HOLDER_LOSS_TIMEOUT_S + RESCAN_DELAY_S
+
+
+@pytest.fixture
+def election():
+    with SimulatedElection(seed=0, server_count=9) as election:
+        election.wait_until_open()
+        yield election
+
+
+def list_copy_hosts(election, entry):
+    return [host for host in election.world.hosts if has_valid_copy(host, entry)]
+
+
+def test_only_copy_is_found_on_the_substitute_of_a_holder_that_has_returned(election):
+    entry = commit_subtotal(election)
+    holders = list_copy_hosts(election, entry)
+    holders[0].crash()
+    election.world.run_for(REPAIR_TIME_S)
+    assert len(list_copy_hosts(election, entry)) > len(holders)
+    holders[0].start()
+    election.world.run_for(10)
+    for host in holders:
+        host.disk.write([DELETE_ALL_EVIDENCE])
+    assert fetch_evidence(election, holders[1].index, entry) is not None
+    election.wait_until(
+        lambda: all(has_valid_copy(host, entry) for host in holders), 60, "restored copies"
+    )
+
+
+def test_readiness_waits_for_the_only_source_that_has_just_stopped(election):
+    entry = commit_subtotal(election)
+    source, *other_holders = list_copy_hosts(election, entry)
+    source.crash()
+    for host in other_holders:
+        host.disk.write([DELETE_ALL_EVIDENCE])
+    repair = restart_without_evidence(election, other_holders[0].index)
+    assert not repair.is_restored
+    source.start()
+    election.wait_until(lambda: repair.is_restored, 60, "restored evidence")
+    assert has_valid_copy(other_holders[0], entry)
+
+
+def test_copies_span_the_three_live_regions_while_the_fourth_is_down(monkeypatch):
+    monkeypatch.setattr(placement, "MIN_SURGE_REGION_SIZE", 4)
+    with SimulatedElection(seed=0, server_count=24) as election:
+        election.wait_until_open()
+        leader_region = election.world.hosts[election.find_leader()].region
+        device_region, lost_region = (leader_region + 1) % 4, (leader_region + 2) % 4
+        for host in election.world.hosts:
+            if host.region == lost_region:
+                host.crash()
+        # The first subtotals commit before the region counts as lost, and the others after.
+        for delay_s in (REPAIR_TIME_S, 5):
+            devices = election.add_devices(120, rtt_ms=70, region=device_region)
+            wait_for_receipts(election, devices, timeout_s=60)
+            election.world.run_for(delay_s)
+        for entry in election.ledger.subtotals:
+            assert len({host.region for host in list_copy_hosts(election, entry)}) == 3
