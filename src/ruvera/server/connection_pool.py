@@ -16,9 +16,10 @@ class ConnectionPool:
     def add_transport(self, transport: asyncio.Transport) -> None:
         """Add the idle `transport`, and abort another if the pool is full."""
         if len(self._transports) >= self._capacity:
-            self._transports = {
-                item: is_busy for item, is_busy in self._transports.items() if not item.is_closing()
-            }
+            # A closing transport keeps its descriptor until the client answers the TLS shutdown.
+            for closing in [item for item in self._transports if item.is_closing()]:
+                self.remove_transport(closing)
+                closing.abort()
         if len(self._transports) >= self._capacity:
             idle_transports = (item for item, is_busy in self._transports.items() if not is_busy)
             # If all are busy, the latest loses the least work.

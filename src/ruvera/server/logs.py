@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import sys
 import traceback
 from collections import Counter
 from datetime import UTC, datetime
@@ -76,6 +77,11 @@ def log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any])
         logging.getLogger("asyncio").error("unhandled error in the event loop", exc_info=exception)
 
 
+def _log_unraisable_exception(unraisable: "sys.UnraisableHookArgs") -> None:
+    """Log an exception that Python cannot raise, such as that of a non-ASCII TLS server name."""
+    logging.getLogger("python").warning("ignored exception", exc_info=unraisable.exc_value)
+
+
 def configure_logging(server_name: str, level: str) -> None:
     """Send this package's records from `level` up, and other libraries' warnings, to stderr."""
     handler = logging.StreamHandler()
@@ -84,3 +90,4 @@ def configure_logging(server_name: str, level: str) -> None:
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("ruvera").setLevel(level.upper())
     logging.captureWarnings(True)
+    sys.unraisablehook = _log_unraisable_exception

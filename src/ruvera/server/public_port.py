@@ -11,13 +11,18 @@ from typing import cast
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
-from aiohttp.typedefs import Handler
 
 from ruvera.errors import InvariantError
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.device_socket import create_device_protocol
+from ruvera.server.reader_connection import (
+    HEADER_TERMINATOR,
+    MAX_REQUEST_BYTES,
+    ReaderConnection,
+    dispatch_request,
+)
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
 from ruvera.tcp_options import coalesce_writes, defer_accept
 
@@ -25,7 +30,6 @@ IDLE_TIMEOUT_S = 30.0
 UNACKNOWLEDGED_TIMEOUT_MS = 60_000
 SHUTDOWN_TIMEOUT_S = 0.2
 REQUEST_TIMEOUT_S = 20.0
-MAX_REQUEST_BYTES = 16 * 2**10
 # Each class of connections has its own bound. The gateway bounds those of devices.
 MAX_HANDSHAKE_COUNT = 512
 MAX_UNROUTED_COUNT = 512
@@ -66,7 +70,7 @@ class RequestRouter(asyncio.Protocol):
         self._request += data
         if len(self._request) > MAX_REQUEST_BYTES:
             self._transport.abort()
-        elif b"\r\n\r\n" not in self._request:
+        elif HEADER_TERMINATOR not in self._request:
             return
         elif self._request.startswith(_VOTE_REQUEST_PREFIXES):
             device_protocol = create_device_protocol(self._gateway)
@@ -78,10 +82,9 @@ class RequestRouter(asyncio.Protocol):
                 # picows cannot encode its error response if it quotes a header that is not UTF-8.
                 self._transport.abort()
         else:
-            self._readers.add_transport(self._transport)
-            http_protocol = self._create_http_protocol()
-            self._attach_protocol(http_protocol)
-            http_protocol.data_received(self._request)
+            connection = ReaderConnection(self._create_http_protocol(), self._readers)
+            self._attach_protocol(connection)
+            connection.data_received(self._request)
 
     def _release_transport(self) -> None:
         self._request_timer.cancel()
@@ -118,13 +121,6 @@ async def serve_public_port(
     """Accept connections on `listening_socket` for the duration of the context."""
     logging.getLogger("aiohttp.server").addFilter(_is_server_fault)
     unrouted, readers = ConnectionPool(MAX_UNROUTED_COUNT), ConnectionPool(MAX_READER_COUNT)
-
-    @web.middleware
-    async def track_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-        with readers.mark_busy(request.transport):
-            return await handler(request)
-
-    application.middlewares.insert(0, track_request)
     runner = web.AppRunner(
         application,
         access_log=None,  # It would link a voter's address to the index in a receipt look-up.
@@ -133,10 +129,13 @@ async def serve_public_port(
         handler_cancellation=True,  # The connection limit then also bounds the queued requests.
         auto_decompress=False,
         lingering_time=0,  # No endpoint takes a body, so none is read.
+        max_line_size=MAX_REQUEST_BYTES,
+        max_field_size=MAX_REQUEST_BYTES,
     )
     await runner.setup()
     if runner.server is None:
         raise InvariantError("the HTTP runner has no server after setup")
+    runner.server.request_handler = partial(dispatch_request, runner.server.request_handler)
     set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
     defer_accept(listening_socket)
     create_router = partial(RequestRouter, gateway, runner.server, unrouted, readers)

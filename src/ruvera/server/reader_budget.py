@@ -23,6 +23,9 @@ MAX_UNSENT_BYTES = 24 * 2**20
 HANDSHAKE_COST_S = 1e-3
 REQUEST_COST_S = 1e-4
 SEND_COST_S_PER_BYTE = 4e-9
+HEADER_COST_S = 1e-6
+HEADER_COST_S_PER_BYTE = 1e-8
+TARGET_COST_S_PER_BYTE = 3e-7
 # Half the HTTP connections. A longer queue would soon lose connections, and each page would return
 # with another handshake, which costs more than its two responses.
 LONG_QUEUE_LENGTH = 256
@@ -58,7 +61,7 @@ class ReaderBudget:
                 await response.write_eof()
                 return response
             await self._wait_for_turn(request, route)
-            self._scheduler.charge_cpu(route, REQUEST_COST_S + handshake_cost_s)
+            self._scheduler.charge_cpu(route, _estimate_cost_s(request) + handshake_cost_s)
             response = await self._scheduler.run_metered(route, handler(request))
             await self._scheduler.run_metered(route, self._send_response(request, route, response))
         except (ApiError, ConnectionError):
@@ -104,6 +107,14 @@ class ReaderBudget:
             await write()
         finally:
             sizes.pop(transport, None)
+
+
+def _estimate_cost_s(request: web.Request) -> float:
+    header_costs_s = (
+        HEADER_COST_S + HEADER_COST_S_PER_BYTE * (len(name) + len(value))
+        for name, value in request.raw_headers
+    )
+    return REQUEST_COST_S + TARGET_COST_S_PER_BYTE * len(request.raw_path) + sum(header_costs_s)
 
 
 def _get_transport(request: web.Request) -> asyncio.Transport:

@@ -1,0 +1,102 @@
+"""Bounds the memory that the requests of one HTTP connection can occupy."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import cast
+
+from aiohttp import web
+
+from ruvera.server.api_types import ErrorResponse
+from ruvera.server.connection_pool import ConnectionPool
+from ruvera.server.responses import build_json_response
+
+MAX_REQUEST_BYTES = 16 * 2**10
+# aiohttp's router takes time that is quadratic in the number of path segments.
+MAX_TARGET_BYTES = 512
+HEADER_TERMINATOR = b"\r\n\r\n"
+
+RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
+
+
+class ReaderConnection(asyncio.Protocol):
+    """Passes one request at a time to aiohttp, since a parsed request takes many times its size.
+
+    The connection is aborted if its unanswered requests exceed MAX_REQUEST_BYTES together.
+    """
+
+    def __init__(self, http_protocol: asyncio.Protocol, pool: ConnectionPool) -> None:
+        self._http_protocol = http_protocol
+        self._pool = pool
+        # Starts with the current request, of which aiohttp has `_forwarded_size` bytes.
+        self._buffer = b""
+        self._forwarded_size = 0
+        self._body_size = 0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._pool.add_transport(self._transport)
+        self._http_protocol.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._pool.remove_transport(self._transport)
+        self._http_protocol.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        self._http_protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._http_protocol.resume_writing()
+
+    def data_received(self, data: bytes) -> None:
+        if len(self._buffer) + len(data) > MAX_REQUEST_BYTES:
+            self._transport.abort()
+        else:
+            self._buffer += data
+            self._forward_request()
+
+    async def serve_request(
+        self, request: web.BaseRequest, handler: RequestHandler
+    ) -> web.StreamResponse:
+        """Forward the body of `request`, run `handler`, and then forward the next request."""
+        self._body_size = request.content_length or 0
+        self._forward_request()
+        try:
+            with self._pool.mark_busy(self._transport):
+                return await handler(request)
+        finally:
+            # aiohttp closes the connection after a body that is incomplete, as a chunked one is.
+            if request.content.is_eof():
+                self._buffer = self._buffer[self._forwarded_size :]
+                self._forwarded_size = 0
+            self._body_size = 0
+            self._forward_request()
+
+    def _forward_request(self) -> None:
+        buffer = self._buffer
+        # Empty lines may precede a request.
+        header_end = buffer.find(HEADER_TERMINATOR, len(buffer) - len(buffer.lstrip(b"\r\n")))
+        request_end = header_end + len(HEADER_TERMINATOR) + self._body_size
+        if header_end >= 0 and (data := buffer[self._forwarded_size : request_end]):
+            self._forwarded_size += len(data)
+            self._http_protocol.data_received(data)
+
+
+async def dispatch_request(handler: RequestHandler, request: web.BaseRequest) -> web.StreamResponse:
+    """Run `handler`, which routes `request`, within the limits of its connection."""
+    connection = request.transport and request.transport.get_protocol()
+    if not isinstance(connection, ReaderConnection):
+        return web.Response(status=400)  # The reader has disconnected.
+    if len(request.raw_path) > MAX_TARGET_BYTES:
+        message = f"the path and query have more than {MAX_TARGET_BYTES} bytes"
+        return _build_final_error(400, "bad_request", message)
+    if request.headers.get("Expect", "").lower() not in ("", "100-continue"):
+        return _build_final_error(417, "expectation_failed", "Expect must be 100-continue")
+    return await connection.serve_request(request, handler)
+
+
+def _build_final_error(status: int, code: str, message: str) -> web.Response:
+    """Return a refusal that ends the connection, because no middleware limits its CPU time."""
+    response = build_json_response(ErrorResponse(code, message), status)
+    response.headers["Access-Control-Allow-Origin"] = "*"
+    response.force_close()
+    return response
