@@ -17,7 +17,10 @@ def load_time_zone(name: str) -> tzinfo:
     """Return the zone of an IANA `name` or of an offset such as "+01:00". An empty name is UTC."""
     try:
         if name[:1] in "+-":
-            return datetime.fromisoformat(f"2000-01-01T00:00{name}").tzinfo or UTC
+            time = datetime.fromisoformat(f"2000-01-01T00:00{name or 'Z'}")
+            if time.timestamp() % 60:
+                raise ValueError("the offset is not a whole number of minutes")
+            return time.tzinfo or UTC
         return ZoneInfo(name)
     except (KeyError, OSError, ValueError) as error:
         raise InputError(

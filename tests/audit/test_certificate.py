@@ -248,3 +248,23 @@ def test_lost_evidence_is_certified_as_unverified_and_is_never_valid(record_path
     assert warning in read_page(tmp_path / "out/certificate.html")
     document = json.loads((tmp_path / "out/certificate.json").read_text())
     assert document["unverified_subtotals"] == [{"ledger_index": index, "ballot_count": 12}]
+
+
+def test_equal_labels_in_a_translation_remove_no_row(record_path):
+    english = load_english()
+    keys = ("outages", "recoveries", "member_list", "roll")
+    messages = english.messages | {f"certificate.{key}": "Liste" for key in keys}
+    german = replace(english, language="de", messages=messages)
+    write_certificate(verify_record(record_path).certificate, record_path, [english, german])
+    expected_row_count = read_page(record_path / "certificate.html").count("<dt>")
+    assert read_page(record_path / "certificate-de.html").count("<dt>") == expected_row_count
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_text"),
+    [("--output {}/site/final", "--output must be outside"), ("--time-zone +01:00:30", "+01:00")],
+)
+def test_unusable_option_is_refused_with_its_cause(tmp_path, options, expected_text):
+    write_amended_record(tmp_path / "record")
+    result = run_certificate_command(tmp_path, options=options.format(tmp_path))
+    assert result.exit_code == 1 and expected_text in result.stderr

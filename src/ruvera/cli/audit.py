@@ -90,10 +90,10 @@ def print_report(report: VerificationReport, *, is_expected: bool) -> None:
         print_line(f"  {option}: {count:,}")
     print_line(report.result.outcome.summary)
     click.echo()
-    for label, lines in text.describe_conduct().items():
+    for label, lines in text.describe_conduct():
         print_line(f"{label}: {'; '.join(lines)}")
     click.echo("\nFingerprints:")
-    for label, fingerprint in text.describe_fingerprints().items():
+    for label, fingerprint in text.describe_fingerprints():
         click.echo(f"  {label}: {fingerprint}")
 
 

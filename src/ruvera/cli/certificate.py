@@ -67,6 +67,10 @@ def certify_result(
         if site_directory is None:
             raise InputError("--record-url requires --site")
         check_record_url(record_url)
+    if site_directory is not None:
+        final_path = site_directory / FINAL_DIRECTORY
+        if output_directory.resolve().is_relative_to(final_path.resolve()):
+            raise InputError(f"--output must be outside {final_path}, which --site creates")
     interrupt_on_termination()
     # Staging comes first, so that an unusable directory is reported before a long verification.
     with ExitStack() as stack:
@@ -76,7 +80,6 @@ def certify_result(
             if fingerprint not in (None, site_fingerprint):
                 raise InputError(f"{site_directory} has the fingerprint {site_fingerprint.hex()}")
             fingerprint = site_fingerprint
-            final_path = site_directory / FINAL_DIRECTORY
             final_directory = stack.enter_context(stage_directory(final_path))
             translations = translations or load_site_translations(site_directory)
         translations = complete_translations(translations)

@@ -56,7 +56,7 @@ def _render_page(text: CertificateText, navigation: str) -> str:
         f'<p class="full-question" dir="auto">{escape(question)}</p>'
     )
     warning = text.describe_unverified_ballots()
-    fingerprints = {label: [value] for label, value in text.describe_fingerprints().items()}
+    fingerprints = [(label, [value]) for label, value in text.describe_fingerprints()]
     plain_fields = {name: text.translate(key) for name, key in _LABEL_KEYS.items()} | {
         "language": text.translation.language,
         "direction": text.translation.direction,
@@ -93,8 +93,8 @@ def _render_counts(text: CertificateText) -> str:
     return "\n".join(rows)
 
 
-def _render_definitions(lines_by_label: dict[str, list[str]]) -> str:
+def _render_definitions(rows: list[tuple[str, list[str]]]) -> str:
     return "\n".join(
         f"<div><dt>{escape(label)}</dt><dd>{'<br>'.join(map(escape, lines))}</dd></div>"
-        for label, lines in lines_by_label.items()
+        for label, lines in rows
     )

@@ -97,8 +97,8 @@ class CertificateText:
             entries=", ".join(indexes[:_MAX_LISTED_SUBTOTALS] + ellipsis),
         )
 
-    def describe_conduct(self) -> dict[str, list[str]]:
-        """Return the lines, by label, on the rule, the electorate, the times and the incidents."""
+    def describe_conduct(self) -> list[tuple[str, list[str]]]:
+        """Return the labelled lines on the rule, the electorate, the times and the incidents."""
         certificate, translate = self.certificate, self.translate
         result, rules = certificate.result, certificate.rules
         member_count = result.member_count or 0
@@ -151,19 +151,22 @@ class CertificateText:
         }
         if certificate.is_officer_waived:
             lines_by_key["recoveries"].append(translate("certificate.officer_waived"))
-        return {translate(f"certificate.{key}"): lines for key, lines in lines_by_key.items()}
+        return [(translate(f"certificate.{key}"), lines) for key, lines in lines_by_key.items()]
 
-    def describe_fingerprints(self) -> dict[str, str]:
-        """Return the fingerprints by label."""
+    def describe_fingerprints(self) -> list[tuple[str, str]]:
+        """Return each fingerprint after its label. A translation may repeat a label."""
         certificate, translate = self.certificate, self.translate
         missing = translate("certificate.not_recorded")
-        return {
-            translate("certificate.manifest"): certificate.result.manifest_digest,
-            translate("certificate.member_list"): certificate.member_list_digest or missing,
-            translate("certificate.roll"): certificate.roll_root,
-            translate("certificate.officer_key"): certificate.officer_key or missing,
-            translate("certificate.ledger", count=certificate.ledger_size): certificate.ledger_root,
-        }
+        return [
+            (translate("certificate.manifest"), certificate.result.manifest_digest),
+            (translate("certificate.member_list"), certificate.member_list_digest or missing),
+            (translate("certificate.roll"), certificate.roll_root),
+            (translate("certificate.officer_key"), certificate.officer_key or missing),
+            (
+                translate("certificate.ledger", count=certificate.ledger_size),
+                certificate.ledger_root,
+            ),
+        ]
 
     def _describe_rule(self) -> str:
         rules = self.certificate.rules
