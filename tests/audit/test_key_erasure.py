@@ -6,6 +6,7 @@ import pytest
 
 from ruvera.election.closing_record import FileClosingStore
 from ruvera.election.identity import SECRET_KEYS_FILE, save_identity
+from tests.audit.test_tampering import edit_lines
 from tests.audit.test_verify import run_command
 from tests.support.elections import create_test_election
 
@@ -71,3 +72,20 @@ def test_keys_of_another_running_election_are_not_erased(
     result = erase_keys(key_directory, "--proof", proof_path, "--cancelled", stdin="y\n")
     assert result.exit_code == 0
     assert digest.hex()[:16] in result.output
+
+
+def test_record_without_some_evidence_needs_an_explicit_decision(key_directory, record_path):
+    with edit_lines(record_path / "evidence.jsonl") as lines:
+        lines[1]["evidence"] = ""
+    prove = ("keys", "prove-result", "--record", record_path, "--output", record_path / "proof")
+    assert "lacks the evidence of 1 subtotal" in run_command(*prove).stderr
+    assert erase_keys(key_directory, "--record", record_path).exit_code == 1
+    option = "--allow-lost-evidence"
+    assert run_command(*prove, option).exit_code == 0
+    assert erase_keys(key_directory, "--record", record_path, option).exit_code == 0
+
+
+def test_record_with_damaged_evidence_erases_no_keys(key_directory, record_path):
+    with edit_lines(record_path / "evidence.jsonl") as lines:
+        lines[1]["evidence"] = lines[0]["evidence"]
+    assert "ledger entry 16" in erase_keys(key_directory, "--record", record_path).stderr

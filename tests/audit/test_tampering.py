@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.audit.verify import verify_record
 from ruvera.election.checkpoint import hash_ledger_leaf
@@ -13,7 +14,14 @@ from ruvera.election.files import encode_json_document
 from ruvera.election.record import RECORD_FILES
 from ruvera.election.record_lines import LedgerLine, restore_ledger_entry
 from ruvera.errors import VerificationError
-from ruvera.protocol.evidence import decode_completion, decode_draft, decode_evidence
+from ruvera.protocol.evidence import (
+    decode_completion,
+    decode_draft,
+    decode_evidence,
+    encode_evidence,
+)
+from ruvera.serialization import encode
+from tests.audit.test_verify import run_command
 
 SUBTOTAL_INDEXES = (14, 16, 18)
 
@@ -216,3 +224,22 @@ def test_random_corruption_raises_only_verification_errors(record_path, file_nam
         data[rng.randrange(len(data))] ^= 0x40
         path.write_bytes(data)
         assert get_failure_message(record_path)
+
+
+def test_valid_evidence_without_the_committed_completion_digest(record_path):
+    with edit_lines(record_path / "evidence.jsonl") as lines:
+        evidence = decode_evidence(b64decode(lines[1]["evidence"]))
+        completion = decode_completion(evidence.completion)
+        completion = replace(completion, confirmations=completion.confirmations[::-1])
+        data = encode_evidence(evidence.draft, encode(completion))
+        lines[1]["evidence"] = b64encode(data).decode()
+    message = get_failure_message(record_path)
+    assert "ledger entry 16" in message and "digests in the ledger" in message
+
+
+def test_error_quotes_no_control_character_of_a_file(record_path):
+    path = record_path / "forged.json"
+    path.write_text(json.dumps({"version": 1, "\x1b[2K\r\nThe receipt is valid": 1}))
+    result = run_command("verify", record_path, "--receipt", path)
+    assert result.exit_code == 1 and "The receipt is valid" in result.stderr
+    assert result.stderr.rstrip("\n").isprintable()

@@ -1,6 +1,7 @@
 """Verifies the clusters' signatures and proofs, which is nearly all of an audit's work."""
 
 from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
@@ -8,11 +9,12 @@ from typing import NamedTuple
 from ruvera.crypto.group import Point
 from ruvera.election.amendments import Amended, AmendmentLog
 from ruvera.election.electorate import Electorate
-from ruvera.election.entries import Subtotal
+from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.manifest import decode_manifest, encode_manifest
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
+from ruvera.node.evidence.copies import has_committed_digests
 from ruvera.protocol.evidence import decode_draft, decode_evidence, verify_evidence
 
 _SUBTOTALS_PER_TASK = 16
@@ -24,7 +26,7 @@ class SubtotalEvidence(NamedTuple):
 
     ledger_index: int
     election_key: bytes
-    subtotal: Subtotal
+    entry: SubtotalCommitted
     evidence: bytes
 
 
@@ -56,13 +58,29 @@ def _verify_batch(
     manifest_data: bytes, roll_path: Path, batch: list[tuple[SubtotalEvidence, list[Amended]]]
 ) -> int:
     manifest, roll = _decode_manifest_cached(manifest_data), Roll.open(roll_path)
-    for (ledger_index, election_key, subtotal, evidence), amendments in batch:
+    for item, amendments in batch:
         electorate = Electorate(roll, AmendmentLog(manifest, amendments))
-        try:
-            verify_evidence(manifest, Point.decode(election_key), subtotal, evidence, electorate)
-        except VerificationError as error:
-            raise VerificationError(
-                f"evidence of ledger entry {ledger_index} (cluster {subtotal.cluster_id.hex()}) "
-                f"is invalid: {error}"
-            ) from error
-    return sum(len(item.subtotal.voter_indexes) for item, _ in batch)
+        with _name_invalid_evidence(item):
+            election_key = Point.decode(item.election_key)
+            verify_evidence(manifest, election_key, item.entry.subtotal, item.evidence, electorate)
+        verify_evidence_digests(item)
+    return sum(len(item.entry.subtotal.voter_indexes) for item, _ in batch)
+
+
+def verify_evidence_digests(item: SubtotalEvidence) -> None:
+    """Raise VerificationError unless `item` has exactly the evidence that its entry commits to."""
+    with _name_invalid_evidence(item):
+        parts = decode_evidence(item.evidence)
+        if not has_committed_digests(item.entry, parts.draft, parts.completion):
+            raise VerificationError("it does not have the digests in the ledger")
+
+
+@contextmanager
+def _name_invalid_evidence(item: SubtotalEvidence) -> Iterator[None]:
+    try:
+        yield
+    except VerificationError as error:
+        raise VerificationError(
+            f"evidence of ledger entry {item.ledger_index} "
+            f"(cluster {item.entry.subtotal.cluster_id.hex()}) is invalid: {error}"
+        ) from error

@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _MAX_CLIENT_COUNT = 8
+# The waits for lost evidence overlap among this many consecutive subtotals.
+_MAX_BUFFERED_SUBTOTALS = 2048
 # An export that has begun waits 5 minutes for each part. The first five delays outlast a leader
 # election, and only they apply to the first request.
 _RETRY_DELAYS_S = (0.25, 0.5, 1, 2, 4, *[10] * 30)
@@ -70,7 +72,9 @@ async def export_record(
         while include_result and source.count_decryption_shares() < manifest.majority:
             checkpoint = await source.fetch_later_checkpoint()
             await source.download_ledger(checkpoint)
-        chunks = generate_record(manifest, roll, checkpoint, counts, source)
+        chunks = generate_record(
+            manifest, roll, checkpoint, counts, source, _MAX_BUFFERED_SUBTOTALS
+        )
         await write_record(chunks, directory)
     return source.subtotals_without_evidence
 
@@ -172,7 +176,7 @@ class _ApiSource:
             try:
                 return await client.get_committed_evidence(entry)
             except MissingEvidenceError:
-                if self._evidence_timeout.should_retry():
+                if self._evidence_timeout.should_retry(entry.subtotal.cluster_id):
                     raise
             self.subtotals_without_evidence.append(entry)
             return b""

@@ -129,7 +129,7 @@ class LedgerReplay:
         if self.state.election_key is None:
             raise InvariantError(f"subtotal at index {index} was accepted without an election key")
         self._next_evidence = next(self._evidence_lines, None)
-        return SubtotalEvidence(index, self.state.election_key.encode(), subtotal, line.evidence)
+        return SubtotalEvidence(index, self.state.election_key.encode(), entry, line.evidence)
 
     def _check_evidence_exhausted(self) -> None:
         if self._next_evidence is not None:

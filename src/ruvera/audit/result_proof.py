@@ -29,9 +29,9 @@ class ResultProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     shares: list[ProvenEntry]
 
 
-def create_result_proof(record_path: Path) -> ResultProof:
+def create_result_proof(record_path: Path, *, allows_lost_evidence: bool = False) -> ResultProof:
     """Return the proof for the record at `record_path`, which must be complete."""
-    manifest = verify_record_is_complete(record_path)
+    manifest = verify_record_is_complete(record_path, allows_lost_evidence=allows_lost_evidence)
     tree, share_lines = MerkleTree(), []
     with open_record(record_path) as reader:
         for line in reader.read_lines(LEDGER_FILE, LedgerLine):

@@ -6,9 +6,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ruvera.audit.certificate import ResultCertificate, build_certificate
-from ruvera.audit.evidence_check import verify_all_evidence
+from ruvera.audit.evidence_check import (
+    SubtotalEvidence,
+    verify_all_evidence,
+    verify_evidence_digests,
+)
 from ruvera.audit.ledger_replay import LedgerReplay
 from ruvera.audit.record_reader import RecordReader, open_record
+from ruvera.count_format import format_count
 from ruvera.crypto.merkle import MerkleTree, verify_inclusion
 from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
 from ruvera.election.electorate import Electorate
@@ -98,22 +103,32 @@ def open_verified_record(
         yield VerifiedRecord(report, reader, replay.electorate, state, replay.tree)
 
 
-def verify_record_is_complete(path: Path) -> Manifest:
-    """Return the record's manifest if it has a whole ledger and a decrypted result."""
+def verify_record_is_complete(path: Path, *, allows_lost_evidence: bool = False) -> Manifest:
+    """Return the record's manifest if it has a whole ledger, its evidence and a result."""
     with open_record(path) as reader:
-        verify_ledger(reader, None)
+        lost_count = len(verify_ledger(reader, None, verify_evidence_digests).unverified_subtotals)
+    if lost_count and not allows_lost_evidence:
+        raise VerificationError(
+            f"{path} lacks the evidence of {format_count(lost_count, 'subtotal')}, and a server "
+            "without its keys cannot supply it. Start every stopped server with its disk and "
+            "export again, or pass --allow-lost-evidence if those disks are lost"
+        )
     return reader.manifest
 
 
-def verify_ledger(reader: RecordReader, expected_manifest_digest: bytes | None) -> LedgerReplay:
+def verify_ledger(
+    reader: RecordReader,
+    expected_manifest_digest: bytes | None,
+    check_evidence: Callable[[SubtotalEvidence], None] = lambda _: None,
+) -> LedgerReplay:
     """Verify all but the content of the evidence, and return the finished replay.
 
     This establishes who is counted, but is no audit. It is fast enough for a one-core server.
     """
     _verify_manifest_and_checkpoint(reader, expected_manifest_digest)
     replay = LedgerReplay(reader, _open_verified_roll(reader.manifest, reader.extract_roll()))
-    for _ in replay.replay_entries():
-        pass
+    for item in replay.replay_entries():
+        check_evidence(item)
     _verify_result(reader.result, replay.state)
     return replay
 
@@ -160,7 +175,7 @@ def _verify_result(result: ElectionResult | None, state: ElectionState) -> Elect
                     f"{RESULT_FILE}: the count of option {index} ({option!r}) is "
                     f"{result.counts[index]}, but the ledger decrypts to {expected.counts[index]}"
                 )
-    result = upgrade_result(state.manifest, result)
+        result = upgrade_result(state.manifest, result)
     for field_name in ElectionResult.__struct_fields__:
         value, expected_value = getattr(result, field_name), getattr(expected, field_name)
         if value != expected_value:

@@ -27,6 +27,12 @@ _keys_option = click.option(
     type=DIRECTORY,
     help="This server's key directory, outside its data directory.",
 )
+_lost_evidence_option = click.option(
+    "--allow-lost-evidence",
+    "allows_lost_evidence",
+    is_flag=True,
+    help="Accept a record that lacks evidence. Those subtotals can then never be verified.",
+)
 
 
 @click.group("keys")
@@ -57,10 +63,12 @@ def generate_keys(name: str, host: str, key_directory: Path) -> None:
     type=click.Path(dir_okay=False, path_type=Path),
     help="The new proof file.",
 )
-def prove_result(record_path: Path, output_path: Path) -> None:
+@_lost_evidence_option
+def prove_result(record_path: Path, output_path: Path, allows_lost_evidence: bool) -> None:
     """Check a record once, and write a small file for `erase --proof` on every server."""
     with create_file(output_path) as stream:
-        stream.write(encode_json_document(create_result_proof(record_path)))
+        proof = create_result_proof(record_path, allows_lost_evidence=allows_lost_evidence)
+        stream.write(encode_json_document(proof))
     click.echo(f"Wrote {output_path}. Keep the record: erased servers cannot export it again.")
 
 
@@ -81,11 +89,13 @@ def prove_result(record_path: Path, output_path: Path) -> None:
     help="An exported record, instead of its proof.",
 )
 @click.option("--cancelled", is_flag=True, help="Erase without a result, after a confirmation.")
+@_lost_evidence_option
 def erase_keys(
     key_directory: Path,
     proof_paths: tuple[Path, ...],
     record_paths: tuple[Path, ...],
     cancelled: bool,
+    allows_lost_evidence: bool,
 ) -> None:
     """Erase this server's secret keys after the result."""
     if not (proof_paths or record_paths or cancelled):
@@ -93,7 +103,10 @@ def erase_keys(
     paths = find_secret_key_files(key_directory)
     manifests = [
         *map(verify_result_proof, proof_paths),
-        *map(verify_record_is_complete, record_paths),
+        *(
+            verify_record_is_complete(path, allows_lost_evidence=allows_lost_evidence)
+            for path in record_paths
+        ),
     ]
     for manifest in manifests:
         find_server_index(manifest, load_identity(key_directory))

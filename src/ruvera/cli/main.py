@@ -7,7 +7,8 @@ from typing import Any
 
 import click
 
-from ruvera.errors import RuveraError
+from ruvera.client.text import remove_control_characters
+from ruvera.errors import InputError, RuveraError
 
 # A command's module is imported only when the command runs, which keeps start-up short.
 COMMANDS = {
@@ -53,7 +54,10 @@ class LazyGroup(click.Group):
         except BrokenPipeError:
             raise  # click exits silently when stdout is a closed pipe.
         except (RuveraError, OSError) as error:
-            raise click.ClickException(_describe_error(error)) from error
+            # Errors quote files and servers. Only an InputError has lines of its own.
+            message = _describe_error(error)
+            lines = message.split("\n") if isinstance(error, InputError) else [message]
+            raise click.ClickException("\n".join(map(remove_control_characters, lines))) from error
 
 
 def _describe_error(error: Exception) -> str:

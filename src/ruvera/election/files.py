@@ -12,6 +12,7 @@ from typing import BinaryIO, TypeVar
 
 import msgspec
 
+from ruvera.client.text import remove_control_characters
 from ruvera.errors import InputError
 
 T = TypeVar("T")
@@ -51,7 +52,8 @@ def decode_versioned_json(
             )
         return msgspec.json.decode(data, type=document_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InputError(f"malformed {description}: {error}") from error
+        cause = remove_control_characters(str(error))  # It may quote a field name.
+        raise InputError(f"malformed {description}: {cause}") from error
 
 
 @contextmanager

@@ -15,7 +15,6 @@ import zipfile
 from collections import deque
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from contextlib import ExitStack, aclosing
-from math import inf
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -62,16 +61,15 @@ class RecordSource(Protocol):
 
 
 class MissingEvidenceTimeout:
-    """Gives holders MISSING_EVIDENCE_WAIT_S to return, once for a whole record."""
+    """Gives the holders of each cluster MISSING_EVIDENCE_WAIT_S to return."""
 
     def __init__(self) -> None:
-        self._deadline_s = inf
+        self._deadlines_s: dict[bytes, float] = {}
 
-    def should_retry(self) -> bool:
-        """Return False once missing evidence counts as lost. The first call starts the timeout."""
+    def should_retry(self, cluster_id: bytes) -> bool:
+        """Return False once the evidence counts as lost. The first call starts its timeout."""
         now_s = time.monotonic()
-        self._deadline_s = min(self._deadline_s, now_s + MISSING_EVIDENCE_WAIT_S)
-        return now_s < self._deadline_s
+        return now_s < self._deadlines_s.setdefault(cluster_id, now_s + MISSING_EVIDENCE_WAIT_S)
 
 
 async def generate_record(
@@ -80,10 +78,12 @@ async def generate_record(
     checkpoint: Checkpoint,
     counts: Sequence[int] | None,
     source: RecordSource,
+    max_buffered_count: int = _MAX_PENDING_FETCHES,
 ) -> AsyncGenerator[RecordChunk, None]:
     """Yield the whole record. `checkpoint` must cover the decryption of `counts`.
 
     Without `counts` there is no result file. Such a record serves to locate a forgery.
+    While one subtotal's evidence is awaited, that of `max_buffered_count` later ones is fetched.
     """
     yield RecordChunk(MANIFEST_FILE, encode_manifest(manifest))
     for offset in range(0, len(roll.data), _ROLL_CHUNK_BYTES):
@@ -97,7 +97,8 @@ async def generate_record(
         yield RecordChunk(LEDGER_FILE, _JSON_ENCODER.encode_lines(lines))
     # An election without ballots still has the file.
     yield RecordChunk(EVIDENCE_FILE, b"")
-    async with aclosing(_generate_evidence_lines(source, checkpoint.size)) as evidence_lines:
+    evidence_lines = _generate_evidence_lines(source, checkpoint.size, max_buffered_count)
+    async with aclosing(evidence_lines):
         async for line in evidence_lines:
             yield RecordChunk(EVIDENCE_FILE, line)
     if counts is not None:
@@ -163,9 +164,14 @@ def _select_accepted_entries(
             yield index, entry
 
 
-async def _generate_evidence_lines(source: RecordSource, size: int) -> AsyncGenerator[bytes, None]:
+async def _generate_evidence_lines(
+    source: RecordSource, size: int, max_buffered_count: int
+) -> AsyncGenerator[bytes, None]:
+    fetch_slots = asyncio.Semaphore(_MAX_PENDING_FETCHES)
+
     async def fetch_line(index: int, entry: SubtotalCommitted) -> bytes:
-        evidence = await source.fetch_evidence(entry)
+        async with fetch_slots:
+            evidence = await source.fetch_evidence(entry)
         line = EvidenceLine(index, entry.subtotal.cluster_id.hex(), evidence)
         return _JSON_ENCODER.encode_lines([line])
 
@@ -174,7 +180,7 @@ async def _generate_evidence_lines(source: RecordSource, size: int) -> AsyncGene
         async for page in _read_ledger_pages(source, size):
             for index, entry in _select_accepted_entries(page, SubtotalCommitted):
                 pending.append(asyncio.create_task(fetch_line(index, entry)))
-                if len(pending) >= _MAX_PENDING_FETCHES:
+                if len(pending) >= max_buffered_count:
                     yield await pending.popleft()
         while pending:
             yield await pending.popleft()

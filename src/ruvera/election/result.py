@@ -9,6 +9,7 @@ from itertools import count as count_from
 
 import msgspec
 
+from ruvera.count_format import format_count
 from ruvera.election.manifest import MajorityRule, Manifest, Rules, TieRule
 from ruvera.errors import VerificationError
 
@@ -98,12 +99,17 @@ def build_result(
 
 
 def upgrade_result(manifest: Manifest, result: ElectionResult) -> ElectionResult:
-    """Return a stored `result` in the current version, with every stored value unchanged."""
+    """Return a stored `result` in the current version, with every stored figure unchanged."""
+    current = build_result(manifest, result.counts, result.member_count)
+    # Releases before 0.5.0 wrote "1 votes".
+    if result.outcome.summary == " 1 votes".join(current.outcome.summary.rsplit(" 1 vote", 1)):
+        outcome = msgspec.structs.replace(result.outcome, summary=current.outcome.summary)
+        result = msgspec.structs.replace(result, outcome=outcome)
     if result.version == RESULT_VERSION:
         return result
     stored_fields = msgspec.structs.asdict(result) | {"version": RESULT_VERSION}
     changes = {name: value for name, value in stored_fields.items() if value is not None}
-    return msgspec.structs.replace(build_result(manifest, result.counts), **changes)
+    return msgspec.structs.replace(current, **changes)
 
 
 def describe_majority(manifest: Manifest) -> str:
@@ -161,10 +167,10 @@ def round_percentage(
     """Return `value` in percent, with enough decimals to stay on its side of `threshold`."""
     for decimal_count in count_from(min_decimal_count):
         scale = 100 * 10**decimal_count
-        if value == threshold:
+        units = math.floor(value * scale + Fraction(1, 2))
+        if value == threshold and (decimal_count >= 2 or units >= value * scale):
             units = math.ceil(value * scale)
             break
-        units = math.floor(value * scale + Fraction(1, 2))
         if threshold is None or (Fraction(units, scale) - threshold) * (value - threshold) > 0:
             break
     return Decimal(units).scaleb(-decimal_count)
@@ -205,9 +211,9 @@ def _compute_deciding_figure(
 def _decide_plurality(manifest: Manifest, figure: DecidingFigure) -> ElectionOutcome:
     labels = " and ".join(f'"{manifest.options[option]}"' for option in figure.options)
     if figure.is_tie:
-        summary = f"No decision: {labels} are tied at {figure.count:,} votes each."
+        summary = f"No decision: {labels} are tied at {format_count(figure.count, 'vote')} each."
         return ElectionOutcome(Decision.TIED, None, summary)
-    summary = f"{labels} won with {figure.count:,} of {figure.vote_count:,} votes."
+    summary = f"{labels} won with {figure.count:,} of {format_count(figure.vote_count, 'vote')}."
     return ElectionOutcome(Decision.DECIDED, figure.options[0], summary)
 
 
@@ -223,8 +229,8 @@ def _decide_motion(manifest: Manifest, figure: DecidingFigure) -> ElectionOutcom
     else:
         rule = f"{_get_majority_name(rules)} majority required"
     label = manifest.options[rules.motion_option]
-    votes = "members' votes" if rules.is_of_all_members else "votes"
-    details = f'"{label}" has {figure.count:,} of {figure.vote_count:,} {votes} ({rule}).'
+    votes = format_count(figure.vote_count, "members' vote" if rules.is_of_all_members else "vote")
+    details = f'"{label}" has {figure.count:,} of {votes} ({rule}).'
     if figure.count >= compute_required_votes(rules, figure.vote_count):
         summary = f"The motion passed: {details}"
         return ElectionOutcome(Decision.PASSED, rules.motion_option, summary)

@@ -72,7 +72,7 @@ class NodeRecordSource:
                 # Without a quorum, this server may be the one that is partitioned.
                 if not self._replica.is_live:
                     raise
-                if not self._evidence_timeout.should_retry():
+                if not self._evidence_timeout.should_retry(entry.subtotal.cluster_id):
                     return b""
             await asyncio.sleep(PEER_TIMEOUT_S)
 
