@@ -34,6 +34,7 @@ export const Status = z.extend(Conduct, {
   remaining_grace_s: z.nullable(z.number()),
   electorate_size: z.nullable(Index),
   recovery_count: z.nullable(Index),
+  ledger_size: z.nullable(Index),
   queued_device_count: Index,
   has_quorum: z.boolean(),
   regions: z.array(Region),

@@ -66,7 +66,8 @@ function describeRule({ outcome, deciding_figure: figure }: Result): string[] {
     sentences.push(translate(`result.tie.${rules.tie}`));
   const count = computeRequiredVotes(rules, figure.vote_count);
   if (count !== null && outcome.decision !== "no_quorum") {
-    sentences.push(translate(figure.is_tie ? "result.tie_decides" : "result.required", { count }));
+    const isTie = figure.is_tie && !rules.isOfAllMembers;
+    sentences.push(translate(isTie ? "result.tie_decides" : "result.required", { count }));
   }
   return sentences;
 }

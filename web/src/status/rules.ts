@@ -48,9 +48,11 @@ export function roundFraction(count: number, total: number, threshold: [string, 
     threshold && Math.sign(Number(top * BigInt(threshold[1]) - BigInt(threshold[0]) * bottom));
   const side = compare(numerator, denominator);
   for (let decimalCount = 1, scale = 1000n; ; decimalCount++, scale *= 10n) {
-    const offset = side === 0 ? denominator - 1n : denominator / 2n;
+    // Only the certificate's two decimals round a value at the threshold up.
+    const offset = side === 0 && decimalCount > 1 ? denominator - 1n : denominator / 2n;
     const units = (numerator * scale + offset) / denominator;
-    if (!side || compare(units, scale) === side)
+    const roundedSide = compare(units, scale);
+    if (side === 0 ? roundedSide !== -1 : roundedSide === side)
       return { value: Number(units) / Number(scale), decimalCount };
   }
 }

@@ -22,6 +22,19 @@ const PROVISIONAL_DELAY_MS = 1000;
 /** "busy" if a server refused the request, and "unreachable" if none answered. */
 export type SearchFailure = "busy" | "unreachable";
 
+interface SearchResponse {
+  status: Pick<Status, "has_quorum" | "phase"> &
+    Partial<Pick<Status, "recovery_count" | "ledger_size">>;
+}
+
+/** Orders the more advanced response first. A recovery can shorten the ledger. */
+function compareProgress({ status: first }: SearchResponse, { status: second }: SearchResponse) {
+  return (
+    (second.recovery_count ?? 0) - (first.recovery_count ?? 0) ||
+    (second.ledger_size ?? 0) - (first.ledger_size ?? 0)
+  );
+}
+
 export class ServerSearch {
   #preferredServer: Server | undefined;
 
@@ -37,7 +50,7 @@ export class ServerSearch {
    *
    * If the search is slow, `onProvisional` receives the best response so far.
    */
-  async findResponse<T extends { status: Pick<Status, "has_quorum" | "phase"> }>(
+  async findResponse<T extends SearchResponse>(
     request: (server: Server, signal: AbortSignal) => Promise<T>,
     onProvisional?: (response: T) => void,
   ): Promise<T | SearchFailure> {
@@ -47,7 +60,7 @@ export class ServerSearch {
     const isAuthoritative = ({ status }: T) => status.has_quorum && status.phase !== null;
     const selectResponse = () =>
       responses.find(isAuthoritative) ??
-      responses.find(({ status }) => status.phase) ??
+      responses.filter(({ status }) => status.phase).sort(compareProgress)[0] ??
       responses[0];
     let refusalCount = 0;
     const queryServer = async (server: Server) => {

@@ -13,6 +13,8 @@ function selectRequirement(status: Status, state: ElectionState, requiredCount: 
   const servers = status.regions.flatMap((region) => region.servers);
   const liveCount = servers.filter(({ is_live }) => is_live).length;
   if (!status.has_quorum || liveCount < requiredCount) {
+    if (state === "unconfirmed") return null;
+    if (state === "unavailable") return "servers.starting_text";
     if (state === "counting") return "servers.counting_text";
     return state === "preparing" ? "servers.preparing_text" : "servers.no_quorum_text";
   }

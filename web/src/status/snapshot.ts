@@ -29,10 +29,23 @@ export function getElectionState({ live, result }: Snapshot) {
   const { phase, period, has_quorum } = live.status;
   if (phase === null) return "unavailable";
   if (phase === "key_generation") return "preparing";
-  if (phase === "closed" || phase === "decrypted" || period === "closed") return "counting";
+  if (phase === "decrypted") return "unconfirmed";
+  if (isAwaitingOfficer(live.status)) return "paused";
+  if (phase === "closed" || period === "closed") return "counting";
   if (period === "before_opening") return "scheduled";
   if (!has_quorum) return "paused";
   return period === "grace" ? "grace" : "open";
+}
+
+export function isAwaitingOfficer({ blocker_details }: Status): boolean {
+  return blocker_details.some(({ code }) => code === "awaiting_officer");
+}
+
+/** Returns false if the server may lack ballots or an extension that others have. */
+export function isCurrent({ live }: Snapshot): boolean {
+  if (!live) return true;
+  const { has_quorum, phase } = live.status;
+  return has_quorum || phase === "closed" || phase === "decrypted";
 }
 
 /** Returns null unless the site has the final files of this election. */

@@ -4,7 +4,14 @@ import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, formatTime, translate } from "../ui/translation.ts";
 import type { SearchFailure } from "./server-search.ts";
-import { type ElectionState, getElectionState, getGraceEndS, type Snapshot } from "./snapshot.ts";
+import {
+  type ElectionState,
+  getElectionState,
+  getGraceEndS,
+  isAwaitingOfficer,
+  isCurrent,
+  type Snapshot,
+} from "./snapshot.ts";
 
 type PageState = ElectionState | SearchFailure | "loading";
 
@@ -13,6 +20,7 @@ const STATE_TONES: Partial<Record<PageState, Tone>> = {
   busy: "warning",
   unavailable: "warning",
   paused: "warning",
+  unconfirmed: "warning",
   open: "success",
 };
 
@@ -26,6 +34,7 @@ interface StateCardProps {
 export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardProps) {
   const state = failure ?? (snapshot ? getElectionState(snapshot) : "loading");
   const advice = getAdvice(state, snapshot?.live?.status);
+  const isStale = snapshot !== undefined && !isCurrent(snapshot);
   const period = {
     start: formatDateTime(manifest.opensAtS, "short"),
     end: formatDateTime(snapshot?.conduct.closes_at_s ?? manifest.closesAtS),
@@ -36,13 +45,18 @@ export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardP
         <p role="status" class={`state ${STATE_TONES[state] ?? "neutral"}`}>
           {translate(`status.${state}`)}
         </p>
-        <p class="hint">{translate("status.period", period)}</p>
+        {state !== "loading" && (
+          <p class="hint">
+            {translate(failure || isStale ? "status.period_unknown" : "status.period", period)}
+          </p>
+        )}
       </div>
       {advice && (
         <Notice tone="warning" icon={state === "grace" ? "clock" : "warning"}>
           {advice}
         </Notice>
       )}
+      {isStale && !failure && <p class="hint">{translate("status.stale_text")}</p>}
       {failure && (
         <button onClick={isRetrying ? undefined : onRetry} aria-disabled={isRetrying}>
           {translate(isRetrying ? "loading.text" : "failure.retry")}
@@ -64,7 +78,9 @@ function getAdvice(state: PageState, status: Status | undefined): string | null 
   switch (state) {
     case "unavailable":
     case "paused":
-      return translate("advice.outage");
+      return translate(isAwaitingOfficer(status) ? "advice.recovery" : "advice.outage");
+    case "unconfirmed":
+      return translate("advice.unconfirmed");
     case "preparing":
       return translate("advice.preparing");
     case "counting":

@@ -31,10 +31,11 @@ async function openResult(
   decision: string,
   counts: readonly [number, number, number],
   requiredFraction: readonly string[] | null = ["1", "2"],
+  ruleChanges: object = {},
 ) {
   await overrideSiteData(page, {
     options: ["No", "Yes", "Blank"],
-    rules: { ...RULES, requiredFraction },
+    rules: { ...RULES, requiredFraction, ...ruleChanges },
   });
   const [noCount, count] = counts;
   const json = {
@@ -258,4 +259,49 @@ test("polls as rarely as the server asks, backs off in an outage, and pauses whi
   await finishWait(10);
   await page.waitForTimeout(500);
   expect(requestCount).toBe(15);
+});
+
+const officerBlocker = { code: "awaiting_officer", message: "", required_server_count: null };
+const withoutQuorum = { has_quorum: false, blocker_details };
+
+test.for([
+  [
+    { blocker_details: [officerBlocker] },
+    "Voting is interrupted",
+    /check that your ballot/,
+    /safe/,
+  ],
+  [
+    { blocker_details: [officerBlocker], period: "grace" },
+    "Voting is interrupted",
+    /check that your ballot/,
+    /can still cast/,
+  ],
+  [
+    { ...withoutQuorum, phase: null },
+    "Servers are starting",
+    /closing time cannot be confirmed/,
+    /New ballots can be saved/,
+  ],
+  [withoutQuorum, "Voting is interrupted", /cannot be confirmed.*may be out of date/s, /is open/],
+  [
+    { ...withoutQuorum, phase: "decrypted" },
+    "Voting has closed; the result cannot be confirmed now",
+    /enough tally servers confirm/,
+    /counting/i,
+  ],
+] as const)("claims nothing unknown for %j", async ([changes, label, expected, unexpected]) => {
+  const page = await openDevice(browser);
+  await page.route("**/v1/result", (route) => route.abort());
+  await openStatus(page, changes);
+  await page.getByText("Reported by").waitFor();
+  expect(await page.getByRole("status").textContent()).toBe(label);
+  expect(await page.locator("main").innerText()).toMatch(expected);
+  expect(await page.locator("main").innerText()).not.toMatch(unexpected);
+});
+
+test("the votes of exactly half of all members are no tie", async () => {
+  const page = await openDevice(browser);
+  await openResult(page, "passed", [12, 12, 0], ["1", "2"], { isOfAllMembers: true });
+  expect(await page.locator(".decision").textContent()).toMatch(/needed: 12/);
 });

@@ -63,3 +63,24 @@ test.for([
     expect(queriedServers).toHaveLength(expectedCount);
   },
 );
+
+test("without a quorum, the server with the most commits since the latest recovery is chosen", async () => {
+  const statuses = [
+    [1, 20],
+    [0, 90],
+    [1, 30],
+    [1, 25],
+  ].map(([recovery_count = 0, ledger_size = 0]) => ({
+    has_quorum: false,
+    phase: "open" as const,
+    recovery_count,
+    ledger_size,
+  }));
+  const server = { name: "", region: 0, url: "", signingKey: new Uint8Array() };
+  const responses = statuses.map((status) => Promise.resolve({ status }));
+  const result = new ServerSearch(statuses.map(() => server)).findResponse(
+    () => responses.shift() ?? BEHAVIOURS.dead(),
+  );
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect(await result).toEqual({ status: statuses[2] });
+});
