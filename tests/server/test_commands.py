@@ -25,6 +25,7 @@ from ruvera.cli.main import main
 from ruvera.election.manifest import MANIFEST_FILE, encode_manifest
 from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import InputError
+from ruvera.node.evidence.repair import EvidenceRepair
 from ruvera.node.lifecycle import officer_waiver
 from ruvera.runtime import Table
 from ruvera.server.database import DATABASE_FILE_NAME
@@ -280,3 +281,42 @@ async def test_server_process_is_not_dumpable(deployment):
     finally:
         process.terminate()
     assert await process.wait() == 10
+
+
+@pytest.mark.parametrize("offset", [16 + 9 * 32, 16 + 30 * 32], ids=["key", "tree"])
+async def test_roll_with_a_flipped_bit_is_refused(deployment, offset):
+    options = deployment.options[0]
+    path = options.election_directory / ROLL_FILE
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+    assert f"{path} is damaged" in run_init(options)
+    with pytest.raises(InputError, match="is damaged"):
+        load_configuration(options)
+    result = CliRunner().invoke(main, ["manifest", "show", f"--election={path.parent}"])
+    assert result.exit_code == 1 and f"{path} is damaged" in result.stderr
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_every_server_warns_of_evidence_that_one_holder_lacks(deployment, monkeypatch):
+    repairs, start_repair = [], EvidenceRepair.start
+    monkeypatch.setattr(
+        EvidenceRepair, "start", lambda repair: (repairs.append(repair), start_repair(repair))
+    )
+    await deployment.open_election()
+    repairs[0].missing_clusters.add(bytes(32))
+    await wait_for_conditions(deployment, 1, [], ["evidence_missing"])
+    repairs[0].missing_clusters.clear()
+    await wait_for_conditions(deployment, 1, [], [])
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_status_without_a_quorum_states_no_closing_time_as_current(deployment):
+    await deployment.open_election()
+    await deployment.stop_server(1)
+    await deployment.stop_server(2)
+    await wait_for_conditions(deployment, 0, ["no_majority"], [])
+    assert "may be out of date" in (await run_status(deployment)).stdout
+    await deployment.stop_server(0)
+    await deployment.start_server(0)
+    assert "UTC to an unknown time" in (await run_status(deployment)).stdout

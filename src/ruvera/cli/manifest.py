@@ -14,7 +14,12 @@ from ruvera.admin.assembly import (
 )
 from ruvera.admin.codes import check_private_path
 from ruvera.admin.officer_key import get_default_key_path, load_or_create_officer_key
-from ruvera.cli.client_support import format_time, manifest_option, print_line
+from ruvera.cli.client_support import (
+    format_time,
+    get_election_directory,
+    manifest_option,
+    print_line,
+)
 from ruvera.cli.officer_support import officer_key_option
 from ruvera.cli.path_types import EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.count_format import format_count
@@ -22,6 +27,7 @@ from ruvera.election.files import write_new_file
 from ruvera.election.identity import compute_key_fingerprint
 from ruvera.election.manifest import MANIFEST_FILE, Manifest, Rules, encode_manifest
 from ruvera.election.result import describe_majority
+from ruvera.election.roll import ROLL_FILE, open_verified_roll
 from ruvera.errors import InputError
 from ruvera.time_format import load_time_zone
 
@@ -90,7 +96,9 @@ def create_manifest(
 @manifest_group.command("show")
 @manifest_option
 def show_manifest(manifest: Manifest) -> None:
-    """Print a manifest and its fingerprints."""
+    """Print a manifest and its fingerprints, and check the roll beside it."""
+    if (get_election_directory() / ROLL_FILE).exists():
+        open_verified_roll(manifest, get_election_directory())
     _print_manifest(manifest)
 
 

@@ -44,7 +44,7 @@ def show_status(manifest: Manifest, server_index: int | None, use_json: bool) ->
     """
     status = query_api(manifest, server_index, ApiClient.get_status)
     if server_index is None and not status.has_quorum:
-        status = asyncio.run(_find_quorum_status(manifest)) or status
+        status = asyncio.run(_find_quorum_status(manifest, status))
     if use_json:
         print_json(status)
     else:
@@ -60,7 +60,10 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
     print_line(f"Phase:    {_describe_phase(status)}")
     zone = load_time_zone(manifest.time_zone)
     opening, closing = format_time(manifest.opens_at_s, zone), format_time(status.closes_at_s, zone)
-    print_line(f"Period:   {opening} to {closing}")
+    # A server that is not ready knows no extension.
+    print_line(f"Period:   {opening} to {closing if status.is_ready else 'an unknown time'}")
+    if status.is_ready and not status.has_quorum and status.phase != "decrypted":
+        print_line("Stale:    without a quorum, phase, closing time and turnout may be out of date")
     if status.grace_ended_at_s is not None:
         end = format_time(status.grace_ended_at_s, zone)
         print_line(
@@ -100,21 +103,23 @@ def _list_blockers(status: StatusResponse) -> list[str]:
     return [*status.blockers, *invalid]
 
 
-async def _find_quorum_status(manifest: Manifest) -> StatusResponse | None:
-    """Return the status of a server that has a quorum. An isolated one reports a false outage."""
+async def _find_quorum_status(manifest: Manifest, first_status: StatusResponse) -> StatusResponse:
+    """Return the status of a server that has a quorum, or else of the one with the most commits."""
+    statuses = [first_status]
 
     async def fetch_quorum_status(server: ServerInfo) -> StatusResponse:
         async with ApiClient(manifest, manifest.servers.index(server)) as api:
             with suppress(ApiError, UnreachableError):
                 if (status := await api.get_status()).has_quorum:
                     return status
+                statuses.append(status)
         raise ConnectionError(f"server {server.name} is unreachable or has no quorum")
 
     servers = SystemRandom().sample(manifest.servers, manifest.server_count)
     with suppress(UnreachableError, TimeoutError):
         async with asyncio.timeout(_QUORUM_SEARCH_TIMEOUT_S):
             return await run_hedged(servers, fetch_quorum_status)
-    return None
+    return max(statuses, key=lambda status: (status.recovery_count or 0, status.ledger_size or 0))
 
 
 def _describe_phase(status: StatusResponse) -> str:
@@ -123,6 +128,8 @@ def _describe_phase(status: StatusResponse) -> str:
         return _PHASE_DESCRIPTIONS[status.phase]
     if status.period == "before_opening":
         return "not open; the election key is ready"
+    if any(blocker.code == "awaiting_officer" for blocker in status.blocker_details):
+        return "interrupted by a recovery; no ballot can be saved"
     if status.period == "closed":
         return "closing; no new ballot is admitted"
     description = "open"

@@ -183,6 +183,23 @@ def verify_roll(manifest: Manifest, roll: Roll) -> None:
     )
 
 
+def open_verified_roll(manifest: Manifest, election_directory: Path) -> Roll:
+    """Return the intact roll of `manifest` in `election_directory`, or raise InputError."""
+    roll = Roll.open(election_directory)
+    if (roll.size, roll.root) != (manifest.roll_size, manifest.roll_root):
+        raise InputError(
+            f"the roll in {election_directory} has the fingerprint {roll.root.hex()}, "
+            f"but the manifest expects {manifest.roll_root.hex()}"
+        )
+    try:
+        verify_roll(manifest, roll)
+    except VerificationError as error:
+        raise InputError(
+            f"{election_directory / ROLL_FILE} is damaged ({error}); copy it again from the officer"
+        ) from error
+    return roll
+
+
 def compute_process_count(key_count: int) -> int:
     """Return how many worker processes are worth starting to derive `key_count` keys."""
     return min(key_count // (_MIN_TASKS_PER_PROCESS * KEYS_PER_TASK), _MAX_PROCESS_COUNT)

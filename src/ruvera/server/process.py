@@ -18,7 +18,7 @@ from ruvera.election.identity import (
     validate_server_keys,
 )
 from ruvera.election.manifest import Manifest, load_manifest
-from ruvera.election.roll import Roll
+from ruvera.election.roll import Roll, open_verified_roll
 from ruvera.errors import InputError
 from ruvera.garbage_collection import reduce_collection_pauses
 from ruvera.node.node import TallyNode
@@ -78,12 +78,7 @@ def load_configuration(options: ServerOptions) -> ServerConfiguration:
         )
     manifest = load_manifest(options.election_directory)
     validate_server_keys(manifest)
-    roll = Roll.open(options.election_directory)
-    if (roll.size, roll.root) != (manifest.roll_size, manifest.roll_root):
-        raise InputError(
-            f"the roll in {options.election_directory} has the fingerprint {roll.root.hex()}, "
-            f"but the manifest expects {manifest.roll_root.hex()}"
-        )
+    roll = open_verified_roll(manifest, options.election_directory)
     identity = load_identity(options.key_directory)
     return ServerConfiguration(manifest, roll, identity, find_server_index(manifest, identity))
 
@@ -131,7 +126,7 @@ async def start_components(
         runtime, storage, manifest, configuration.roll, configuration.identity, closing_store
     )
     call_or_abort(node.start)
-    announcements = Announcements(runtime, transport)
+    announcements = Announcements(runtime, transport, node.evidence_repair.missing_clusters)
     announcements.publish_announcement(certificate)
     status_builder = StatusBuilder(node, announcements.by_server)
 

@@ -178,9 +178,15 @@ class StatusBuilder:
         if lagging := [server for server in servers if server.is_lagging]:
             message = f"{_join_names(lagging)}: acknowledgements are late; check disk and network"
             yield Condition("lagging_servers", message)
-        if missing_count := len(self._node.evidence_repair.missing_clusters):
+        missing_counts = [
+            announcement.missing_evidence_count
+            for index, announcement in self._announcements.items()
+            if servers[index].is_live
+        ]
+        # Several holders miss the same subtotal, so their counts cannot be added.
+        if count := max([len(self._node.evidence_repair.missing_clusters), *missing_counts]):
             message = (
-                f"no live server has the evidence of {format_count(missing_count, 'subtotal')}; "
+                f"no live server has the evidence of at least {format_count(count, 'subtotal')}; "
                 "start the servers that are down with their disks, or the record will lack it"
             )
             yield Condition("evidence_missing", message)
