@@ -2,9 +2,10 @@
 
 import csv
 import re
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
-from itertools import islice
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from itertools import chain, islice
 from pathlib import Path
 from typing import TextIO
 
@@ -25,8 +26,12 @@ class MissingHeaderError(InputError):
 
 @dataclass(frozen=True, slots=True)
 class Header:
-    """A header row of `cells`. In `columns`, each known column has its canonical name."""
+    """A header row of `cells`. In `columns`, each known column has its canonical name.
 
+    `line_number` is its last line, since a cell may contain line breaks.
+    """
+
+    first_line_number: int
     line_number: int
     delimiter: str
     columns: list[str]
@@ -55,33 +60,62 @@ def find_header(
     column_names: Sequence[str],
     spellings: Mapping[str, str] = _EMPTY,
     chosen_names: Mapping[str, str] = _EMPTY,
-) -> Header:
-    """Consume `lines` through the first that has the column `column_names[0]`, and return it.
+    key_names: Sequence[str] = (),
+    is_data_cell: Callable[[str], bool] = lambda _: False,
+) -> tuple[Header, Iterator[str]]:
+    """Return the first record that has a column of `key_names`, and the lines below it.
 
-    Names match without regard to case, spaces and punctuation. A column is the cell that
-    `chosen_names` gives, or else the cell with its own name, or else the cell that matches its
-    regular expression in `spellings`.
+    `key_names` is the first of `column_names` by default. Names match without regard to case,
+    spaces and punctuation. A column is the cell that `chosen_names` gives, or else the cell with
+    its own name, or else the cell that matches its regular expression in `spellings`.
     """
     patterns = {name: [_normalize_name(cell)] for name, cell in chosen_names.items()}
     for name in column_names:
         own_pattern = _normalize_name(name)
         patterns.setdefault(name, [own_pattern, spellings.get(name, own_pattern)])
-    first_pattern = "|".join(patterns[column_names[0]])
-    for line_number, line in enumerate(islice(lines, MAX_HEADER_LINE_NUMBER), 1):
-        candidates = {}
-        for delimiter in _DELIMITERS:
-            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            if _find_cells(cells, first_pattern):
-                candidates[delimiter] = [cell.strip() for cell in cells]
-        if candidates:
-            delimiter, cells = max(candidates.items(), key=lambda item: len(item[1]))
-            return Header(
-                line_number, delimiter, _name_columns(line_number, cells, patterns), cells
-            )
-    raise MissingHeaderError(
-        f"no header with a {chosen_names.get(column_names[0], column_names[0])} column in the "
-        f"first {MAX_HEADER_LINE_NUMBER} lines; expected a row such as {','.join(column_names)}"
+    key_pattern = "|".join(
+        item for name in key_names or column_names[:1] for item in patterns[name]
     )
+    first_lines, candidates = list(islice(lines, MAX_HEADER_LINE_NUMBER)), []
+    for delimiter in _DELIMITERS:
+        for record in _read_records(first_lines, delimiter):
+            if _find_cells(record.cells, key_pattern) and not any(map(is_data_cell, record.cells)):
+                candidates.append(record)
+                break
+    if not candidates:
+        raise MissingHeaderError(
+            f"no header with a {chosen_names.get(column_names[0], column_names[0])} column in the "
+            f"first {MAX_HEADER_LINE_NUMBER} lines; expected a row such as {','.join(column_names)}"
+        )
+    header = min(candidates, key=lambda item: (item.first_line_number, -len(item.cells)))
+    _check_line_breaks(header, first_lines[header.first_line_number - 1 : header.line_number])
+    columns = _name_columns(header.first_line_number, header.cells, patterns)
+    return replace(header, columns=columns), chain(first_lines[header.line_number :], lines)
+
+
+def _read_records(lines: list[str], delimiter: str) -> Iterator[Header]:
+    reader, first_line_number = csv.reader(lines, delimiter=delimiter, skipinitialspace=True), 1
+    # With the wrong delimiter, a quotation mark can start a cell that exceeds the reader's limit.
+    with suppress(csv.Error):
+        for cells in reader:
+            cells = [cell.strip() for cell in cells]
+            yield Header(first_line_number, reader.line_num, delimiter, cells, cells)
+            first_line_number = reader.line_num + 1
+
+
+def _check_line_breaks(header: Header, lines: list[str]) -> None:
+    """Raise InputError if a stray quotation mark may have merged rows into the header's `lines`."""
+    try:
+        if len(lines) > 1:
+            next(csv.reader(lines, delimiter=header.delimiter, skipinitialspace=True, strict=True))
+        for cell in header.cells:
+            for line in cell.splitlines()[1:]:
+                if line.count(header.delimiter) >= max(1, len(header.cells) - 1):
+                    raise csv.Error(f"a cell of the header includes the row {line[:100]!r}")
+    except csv.Error as error:
+        raise InputError(
+            f"line {header.first_line_number}: check the quotation marks ({error})"
+        ) from error
 
 
 def _name_columns(line_number: int, cells: list[str], patterns: dict[str, list[str]]) -> list[str]:

@@ -6,6 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from ruvera.cli.main import main
+from tests.admin.scripted_election import ScriptedElection
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
@@ -22,3 +23,9 @@ def run_command(tmp_path, monkeypatch):
         return result
 
     return invoke_main
+
+
+@pytest.fixture
+def election(run_command, monkeypatch):
+    """Return a running election of the example members A1 to A12."""
+    return ScriptedElection(run_command, monkeypatch)

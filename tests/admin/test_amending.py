@@ -1,82 +1,35 @@
-"""The officer's client against scripted servers that share one ledger."""
+"""A member's amendment is one step, which acts on the right member or on nobody."""
 
-from contextlib import nullcontext
+import errno
+import fcntl
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from ruvera.admin.amending import Amender
-from ruvera.admin.amendment_history import AmendmentHistory
-from ruvera.admin.codes_file import CodesFile
-from ruvera.admin.helpdesk import search_members
-from ruvera.admin.member import Member
-from ruvera.client.amendments import AmendmentRejectedError
 from ruvera.client.api import ApiError
-from ruvera.election.amendments import AmendmentKind, AmendmentLog
-from ruvera.election.credentials import parse_code
-from ruvera.errors import InputError, RuveraError
-from ruvera.server.officer_api_types import AmendmentPage
+from ruvera.crypto.hashing import hash_fields
+from ruvera.election.credentials import SECRET_SIZE, Credential, format_code
+from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
 from tests.support.amendments import append_amendment
 from tests.support.elections import OFFICER_KEY, create_test_election
-from tests.support.ledgers import LedgerBuilder
 
-NEW_MEMBER = Member("N1", "Ann", "")
-
-
-class ScriptedApi:
-    """Each submission first calls the next of `submission_hooks`, which may raise."""
-
-    required_agreement_count = 1
-
-    def __init__(self, directory):
-        self.ledger = LedgerBuilder(create_test_election(5, 12))
-        self.history = AmendmentHistory(directory, self.ledger.manifest)
-        self.restorations = []
-        self.submission_hooks = []
-        self.uncommitted_amendments = []
-
-    async def fetch_agreed_value(self, path, _body_type, check_body, find_agreed_value):
-        state = self.ledger.state
-        amendments = state.amendments.entries[int(path.partition("=")[2]) :]
-        proof = self.ledger.prove_entry(state.amendment_indexes[-1]) if amendments else None
-        page = AmendmentPage(amendments + self.uncommitted_amendments, len(amendments), proof)
-        check_body(page)
-        return find_agreed_value([page])
-
-    async def fetch_json(self, _path, _body_type, amendment):
-        if self.submission_hooks:
-            self.submission_hooks.pop(0)(amendment)
-        if rejection := self.ledger.append_entry(amendment).rejection:
-            raise ApiError(409, rejection, rejection)
-        return {}
-
-    def create_amender(self, timeout_s=60):
-        log = AmendmentLog(self.ledger.manifest)
-        return Amender(log, OFFICER_KEY, timeout_s, print, self.history, self.record_restoration)
-
-    def record_restoration(self, amendment, rejection):
-        self.restorations.append((amendment.sequence, rejection))
-
-    def recover_ledger(self, amendment_count):
-        """Replace the ledger with one that has only its first `amendment_count` amendments."""
-        amendments = self.ledger.state.amendments.entries[:amendment_count]
-        self.ledger = LedgerBuilder(self.ledger.election)
-        for amendment in amendments:
-            self.ledger.append_entry(amendment)
+AMENDMENTS_PATH = Path(FIRST, "codes-amendments.csv")
+EVA = "--name 'Eva Berg' --email eva@example.org"
 
 
 @pytest.fixture
-def api(monkeypatch, tmp_path):
-    api = ScriptedApi(tmp_path)
-    monkeypatch.setattr("ruvera.client.amendments.ApiClient", lambda *_: nullcontext(api))
-    monkeypatch.setattr("ruvera.client.amendments.RETRY_DELAY_S", 0)
-    return api
+def create_election(run_command, monkeypatch):
+    """Return a function that starts an election of ten members in `row_format`, and `last_rows`."""
 
+    def start_election(header, row_format, last_rows="", options=""):
+        rows = "".join(f"{row_format.format(number)}\n" for number in range(10))
+        Path("members.csv").write_text(f"{header}\n{rows}{last_rows}")
+        return ScriptedElection(run_command, monkeypatch, f"--eligible all {options}")
 
-@pytest.fixture
-def codes(run_command):
-    run_command("roll import members.csv --election election --codes codes.csv")
-    return CodesFile(Path("codes.csv"))
+    return start_election
 
 
 def create_rejection_hook(code):
@@ -86,68 +39,75 @@ def create_rejection_hook(code):
     return raise_rejection
 
 
-def test_rejection_needs_more_than_f_servers(api, codes):
-    rows = codes.find_members(["A1", "A2"])
-    api.submission_hooks = [create_rejection_hook("voter_counted")]
-    assert api.create_amender().withdraw_code(AmendmentKind.REVOKE, rows[0]).sequence == 1
-    api.submission_hooks = [create_rejection_hook("voter_counted")] * 2
-    with pytest.raises(AmendmentRejectedError, match="it stands"):
-        api.create_amender().reissue_code(codes, rows[1])
-    assert codes.find_members(["A1", "A2"]) == rows
+def is_locked(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    finally:
+        os.close(descriptor)
+    return False
 
 
-def test_reissue_waits_for_a_reservation_and_follows_a_concurrent_amendment(api, codes):
-    api.submission_hooks = [
+def test_rejection_needs_more_than_f_servers(election):
+    election.submission_hooks = [create_rejection_hook("voter_counted")]
+    assert "Amendment 1" in election.run_command("amend revoke A1").stdout
+    election.submission_hooks = [create_rejection_hook("voter_counted")] * 2
+    assert "it stands" in election.run_command("amend reissue A2", 1).stderr
+    assert election.get_code("roll lookup A2") == election.imported_codes["A2"]
+
+
+def test_reissue_waits_for_a_reservation_and_follows_a_concurrent_amendment(election):
+    election.submission_hooks = [
         *[create_rejection_hook("voter_reserved")] * 6,
-        lambda _: append_amendment(api.ledger, "extend", closes_at_s=5_000_000_000),
+        lambda _: append_amendment(election.ledger, "extend", closes_at_s=5_000_000_000),
     ]
-    amendment, row = api.create_amender().reissue_code(codes, *codes.find_members(["A1"]))
-    assert api.ledger.state.amendments.entries[1:] == [amendment]
-    assert parse_code(row.code).derive_signing_key().public_key == amendment.public_key
-    assert codes.find_members(["A1"]) == [row]
+    code = election.get_code("amend reissue A1")
+    assert len(election.log.entries) == 2 and election.is_working(code)
+    assert election.get_code("roll lookup A1") == code
+    assert AMENDMENTS_PATH.stat().st_mode & 0o777 == 0o600
 
 
-def test_reissue_corrects_the_email_and_keeps_the_other_columns(run_command, api):
-    Path("members.csv").write_text("member_id,name,email,flat\n1,Ann,old@example.org,=7\n")
-    run_command("roll import members.csv --election election --codes codes.csv --eligible all")
-    codes = CodesFile(Path("codes.csv"))
-    for email in ("new@example.org", None):
-        _, row = api.create_amender().reissue_code(codes, *codes.find_members(["1"]), email)
-        assert (row.member, row.other_cells) == (Member("1", "Ann", "new@example.org"), ["=7"])
-        assert search_members(codes, "new@example.org")[0] == [row]
-        assert search_members(codes, "old@example.org")[0] == []
+def test_reissue_corrects_the_email_and_keeps_the_other_columns(create_election):
+    election = create_election("member_id,name,email,flat", "{0},Ann,old{0}@example.org,=7")
+    for option in ("--email new@example.org", ""):
+        election.run_command(f"amend reissue 1 {option}")
+        output = election.run_command("helpdesk lookup new@example.org").stdout
+        assert output.startswith("member_id: 1\nname: Ann\nemail: new@example.org\nflat: =7\n")
+        election.run_command("helpdesk lookup old1@example.org", 1)
 
 
-def test_reissue_starts_a_new_line_in_an_edited_amendments_file(api, codes):
-    rows = []
-    for row in codes.find_members(["A1", "A2"]):
-        rows.append(api.create_amender().reissue_code(codes, row)[1])
-        codes.amendments_path.write_bytes(codes.amendments_path.read_bytes().rstrip())
-    assert codes.find_members(["A1", "A2"]) == rows
+def test_reissue_starts_a_new_line_in_an_edited_amendments_file(election):
+    codes = {}
+    for member_id in ("A1", "A2"):
+        codes[member_id] = election.get_code(f"amend reissue {member_id}")
+        AMENDMENTS_PATH.write_bytes(AMENDMENTS_PATH.read_bytes().rstrip())
+    assert {item: election.get_code(f"roll lookup {item}") for item in codes} == codes
 
 
-def test_commit_without_a_proof_is_not_believed(api, codes):
+def test_commit_without_a_proof_is_not_believed(election, monkeypatch):
     def list_without_commit(amendment):
-        api.uncommitted_amendments = [amendment]
+        election.uncommitted_amendments = [amendment]
         raise TimeoutError
 
-    api.submission_hooks = [list_without_commit]
-    with pytest.raises(RuveraError, match="is not confirmed"):
-        api.create_amender(timeout_s=0.2).add_member(codes, NEW_MEMBER, [])
-    assert not codes.amendments_path.exists()
+    monkeypatch.setattr("ruvera.cli.amend.MEMBER_TIMEOUT_S", 0.2)
+    election.submission_hooks = [list_without_commit]
+    assert "is not confirmed" in election.run_command("amend add N1", 1).stderr
+    assert not AMENDMENTS_PATH.exists()
 
 
-def test_repetition_after_a_lost_response_adds_the_member_once(api, codes):
+@pytest.mark.parametrize("computer", [FIRST, SECOND])
+def test_repetition_after_a_lost_response_adds_the_member_once(election, monkeypatch, computer):
     def commit_without_response(amendment):
-        api.ledger.append_entry(amendment)
+        election.ledger.append_entry(amendment)
         raise TimeoutError
 
-    api.submission_hooks = [commit_without_response]
-    with pytest.raises(RuveraError, match="repeating the command is safe"):
-        api.create_amender(timeout_s=0).add_member(codes, NEW_MEMBER, [])
-    amendment, row = api.create_amender().add_member(codes, NEW_MEMBER, [])
-    assert api.ledger.state.amendments.entries == [amendment]
-    assert parse_code(row.code).derive_signing_key().public_key == amendment.public_key
+    monkeypatch.setattr("ruvera.cli.amend.MEMBER_TIMEOUT_S", 0)
+    election.submission_hooks = [commit_without_response]
+    assert "repeating the command is safe" in election.run_command("amend add N1", 1).stderr
+    assert election.is_working(election.get_code("amend add N1", computer))
+    assert len(election.log.entries) == 1
 
 
 @pytest.mark.parametrize(
@@ -159,52 +119,155 @@ def test_repetition_after_a_lost_response_adds_the_member_once(api, codes):
         ("extend 2100-01-01T12:00Z", "other-officer-key.json is missing"),
     ],
 )
-def test_invalid_command_is_refused_before_any_request(run_command, api, codes, arguments, message):
-    api.ledger.election.write(Path("other"))
+def test_invalid_command_is_refused_before_any_request(run_command, arguments, message):
+    run_command("roll import members.csv --election election --codes codes.csv")
+    create_test_election(5, 12).write(Path("other"))
     assert message in run_command(f"amend {arguments} --election other", 1).stderr
 
 
-def test_dropped_amendments_are_restored_in_order_before_a_new_one(api, codes):
-    [row], amender = codes.find_members(["A1"]), api.create_amender()
-    amender.withdraw_code(AmendmentKind.REVOKE, row)
-    amender.reissue_code(codes, row)
-    amender.withdraw_code(AmendmentKind.REVOKE, row)
-    amender.add_member(codes, NEW_MEMBER, [])
-    expected_amendments = api.ledger.state.amendments.entries
-    api.recover_ledger(1)
-    assert api.create_amender().reissue_code(codes, row)[0].sequence == 5
-    api.create_amender().restore_amendments()
-    assert api.ledger.state.amendments.entries[:-1] == expected_amendments
-    assert api.restorations == [(2, None), (3, None), (4, None)]
+def test_part_of_another_import_is_refused(run_command, monkeypatch):
+    monkeypatch.setattr("ruvera.admin.csv_output.MAX_ROWS_PER_FILE", 10)
+    election = ScriptedElection(run_command, monkeypatch)
+    run_command("roll import members.csv --election other --codes codes.csv")
+    shutil.copy("codes-part2.csv", FIRST)
+    assert "codes-part2.csv is not" in election.run_command("amend remove A12", 1).stderr
 
 
-def test_amendment_that_cannot_be_restored_is_reported_and_later_codes_stay_valid(api, codes):
-    first, second = codes.find_members(["A1", "A2"])
-    api.create_amender().withdraw_code(AmendmentKind.REVOKE, first)
-    grant, _ = api.create_amender().reissue_code(codes, second)
-    api.recover_ledger(0)
-    api.ledger.open_election()
-    api.ledger.count_ballots([voter for voter in range(12) if voter != second.voter_index])
-    api.create_amender().restore_amendments()
-    [amendment] = api.ledger.state.amendments.entries
-    assert (amendment.sequence, amendment.public_key) == (1, grant.public_key)
-    assert [rejection and "already counted" in rejection for _, rejection in api.restorations] == [
-        True,
-        None,
-    ]
+def test_rows_of_another_election_on_the_same_roll_select_nobody(election):
+    election.run_command("amend add ANNA")
+    election.run_command("amend reissue A1")
+    election.start_election("Second question?")
+    code = election.get_code("amend add BORIS")
+    for kind in ("reissue", "revoke", "remove"):
+        assert "lacks the member's addition" in election.run_command(f"amend {kind} ANNA", 1).stderr
+    assert "voted: unknown" in election.run_command("helpdesk lookup ANNA").stdout
+    assert "no (code: issued for another" in election.run_command("helpdesk lookup A1").stdout
+    for command in ("amend add ANNA", "amend reissue ANNA", "amend reissue A1"):
+        assert election.is_working(election.get_code(command))
+    assert election.is_working(code)
 
 
-def test_changed_history_is_not_signed(api, codes):
-    api.create_amender().withdraw_code(AmendmentKind.REVOKE, *codes.find_members(["A1"]))
-    api.history.path.write_text(api.history.path.read_text().replace("revoke", "remove"))
-    with pytest.raises(InputError, match="was changed"):
-        api.create_amender().restore_amendments()
-    assert len(api.ledger.state.amendments.entries) == 1
+def test_corrected_address_is_not_added_to_a_list_keyed_by_address(create_election):
+    election = create_election("name,email", "Person{0},p{0}@example.org")
+    election.run_command("amend reissue p1@example.org --email moved@example.org")
+    for command in ("roll lookup", "amend add"):
+        assert "'p1@example.org'" in election.run_command(f"{command} moved@example.org", 1).stderr
+    assert "email: new@example.org" in election.run_command("amend add new@example.org").stdout
 
 
-def test_slower_command_does_not_shorten_the_history(api, codes):
-    for row in codes.find_members(["A1", "A2"]):
-        api.create_amender().withdraw_code(AmendmentKind.REVOKE, row)
-    amendments = api.ledger.state.amendments.entries
-    api.history.write_amendments(amendments[:1])
-    assert api.history.read_amendments() == amendments
+def test_addition_is_compared_by_street_and_by_an_earlier_address(create_election):
+    election = create_election(
+        "member_id,name,email,street", "M{0},Ann,,Elm Road {0}", "M77,Eva Berg,eva@example.org,"
+    )
+    election.run_command("amend reissue M77 --email moved@example.org")
+    for options in (EVA, "--name ANN --column 'street=elm road 3'"):
+        assert "resembles the member" in election.run_command(f"amend add N1 {options}", 1).stderr
+    election.run_command(f"amend add N1 {EVA} --allow-similar")
+    assert "already a member" in election.run_command("amend add n1 --allow-similar", 1).stderr
+
+
+def test_addition_is_checked_again_after_a_concurrent_one(election):
+    def add_on_second_computer(_amendment):
+        with ThreadPoolExecutor() as executor:
+            executor.submit(election.run_command, f"amend add N77 {EVA}", 0, SECOND).result()
+
+    election.submission_hooks = [add_on_second_computer]
+    assert "may be the same person" in election.run_command(f"amend add N1 {EVA}", 1).stderr
+    assert "is not in" in election.run_command("roll lookup N1", 1).stderr
+    assert election.is_working(election.get_code(f"amend add n77 {EVA}"))
+    assert "resembles the member" in election.run_command(f"amend add N1 {EVA}", 1).stderr
+    assert len(election.log.entries) == 1
+
+
+def test_addition_of_release_0_4_0_is_recognized(election):
+    fields = (OFFICER_KEY.seed, election.ledger.manifest.digest, b"N1", 1, 12)
+    credential = Credential(12, hash_fields("amended-credential", *fields)[:SECRET_SIZE])
+    public_key = credential.derive_signing_key().public_key
+    append_amendment(election.ledger, "add", voter_index=12, public_key=public_key)
+    assert election.get_code("amend add N1") == format_code(credential)
+    assert election.is_working(election.get_code("amend reissue N1"))
+
+
+def test_case_sensitive_id_selects_no_other_member(create_election):
+    election = create_election("member_id", "A{0}", options="--case-sensitive-ids")
+    for command in ("roll lookup", "amend remove", "amend reissue"):
+        assert "it has 'A7'" in election.run_command(f"{command} a7", 1).stderr
+    assert election.get_code("amend add a7") == election.get_code("roll lookup a7")
+    assert election.is_working(election.get_code("roll lookup A7"))
+
+
+def test_member_who_is_added_again_in_another_case_has_one_row(election):
+    election.run_command("amend remove A1")
+    code = election.get_code("amend add a1")
+    assert election.get_code("roll lookup A1") == code
+    election.run_command("amend remove A1", computer=SECOND)
+    assert not election.is_working(code)
+    assert election.run_command("amend list").stdout.count("member_id A1.") == 3
+
+
+def test_other_spelling_of_a_removed_member_is_named(election):
+    election.run_command("amend remove A1")
+    assert "the former member 'A1'" in election.run_command("amend add A01", 1).stderr
+    election.run_command("amend add A01 --allow-similar")
+    assert "'A01' is a member" in election.run_command("amend remove A1", 1).stderr
+
+
+def test_undecodable_name_is_refused_before_the_commit(election):
+    assert "not text" in election.run_command("amend add N1 --name J\udcf6rg", 1).stderr
+    assert not election.log.entries
+
+
+@pytest.mark.parametrize("command", ["revoke A1", "reissue A1", "add N1"])
+def test_lock_is_held_during_the_commit_and_does_not_delay_an_extension(election, command):
+    def extend_voting(_amendment):
+        assert is_locked(FIRST) and is_locked(Path(FIRST, "codes.csv"))
+        with ThreadPoolExecutor() as executor:
+            executor.submit(election.run_command, "amend extend 2100-01-01T12:00Z --yes").result()
+
+    election.submission_hooks = [extend_voting]
+    election.run_command(f"amend {command}")
+    expected_amendments = election.log.entries
+    election.recover_ledger(0)
+    election.run_command("amend resume --yes")
+    assert len(expected_amendments) == 2 and election.log.entries == expected_amendments
+    assert not list(Path(FIRST).glob("*.pending"))
+
+
+def test_prompt_does_not_hold_the_lock(election, monkeypatch):
+    lock_states = []
+    monkeypatch.setattr("click.confirm", lambda *_, **__: lock_states.append(is_locked(FIRST)))
+    election.recover_ledger(0)
+    election.run_command("amend resume")
+    assert lock_states == [False]
+
+
+@pytest.mark.parametrize(
+    "command", ["revoke A1", "reissue A1", "add N1", "extend 2100-01-01T12:00Z --yes"]
+)
+def test_full_disk_stops_a_command_before_its_commit(election, monkeypatch, command):
+    def fail_sync(_descriptor):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    code = election.get_code("amend reissue A2")
+    with monkeypatch.context() as patch:
+        patch.setattr("os.fsync", fail_sync)
+        assert "No space left" in election.run_command(f"amend {command}", 1).stderr
+    assert len(election.log.entries) == 1 and election.get_code("roll lookup A2") == code
+    assert "Amendment 2" in election.run_command(f"amend {command}").stdout
+
+
+def test_failure_after_the_commit_names_the_commit(election, monkeypatch):
+    def fail_sync(_descriptor):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    with monkeypatch.context() as patch:
+        election.submission_hooks = [lambda _: patch.setattr("os.fsync", fail_sync)]
+        assert "amendment 1 has taken effect" in election.run_command("amend add N1", 1).stderr
+    assert election.is_working(election.get_code("amend add N1"))
+
+
+def test_lookup_prints_no_dead_code_after_a_killed_reissue(election):
+    election.kill_command("amend reissue A1")
+    assert "has not finished" in election.run_command("roll lookup A1", 1).stderr
+    election.run_command("amend revoke A2")
+    assert election.is_working(election.get_code("roll lookup A1"))

@@ -190,3 +190,22 @@ def test_decimal_zeros_are_kept_beside_ids_with_other_decimals(tmp_path):
     path.write_text("\n".join(["member_id", *member_ids]))
     members = read_member_list(path, ReadOptions()).encoded_members
     assert [decode_member(member).member_id for member in members] == member_ids
+
+
+@pytest.mark.parametrize(
+    "last_row", ["77,Person 1001,p1001@example.org", "077,Person 1001,p1001@example.org", "77,P,"]
+)
+def test_duplicate_of_a_skipped_duplicate_does_not_replace_it(run_command, last_row):
+    write_members(f"77,Person 1001,p1001@example.org\n{last_row}\n")
+    assert run_command(f"{CHECK_COMMAND} --skip duplicate").stdout.startswith("10 members")
+    assert "line 13: [duplicate]" in run_command(f"{CHECK_COMMAND} --skip 12", 1).stderr
+    assert run_command(f"{CHECK_COMMAND} --skip 12 --keep 13").stdout.startswith("11 members")
+
+
+def test_decision_on_a_duplicate_spares_the_identical_original(run_command):
+    write_members("2001,Ann,by post\n" * 2)
+    run_command(f"{CHECK_COMMAND} --keep email --report report.csv", 1)
+    path = Path("report.csv")
+    path.write_text(path.read_text().replace("\n,13,", "\nskip,13,"))
+    result = run_command(f"{CHECK_COMMAND} --keep email --decisions report.csv")
+    assert result.stdout.startswith("11 members")

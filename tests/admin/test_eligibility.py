@@ -110,3 +110,15 @@ def test_ineligible_row_that_merges_other_rows_is_reported(run_command):
     Path("members.csv").write_text('member_id,name,vote\n1,Ann,Y\n2,"Bo,Y\n3,Cy",N\n')
     error = run_command(f"{IMPORT_COMMAND} --eligible vote=Y --keep quotes", 1).stderr
     assert "line 3: [quotes]" in error and "cannot be kept" in error
+
+
+@pytest.mark.parametrize("date_format", ["%m/%d/%y", "%x"])
+def test_century_of_a_two_digit_year_is_not_guessed(run_command, date_format):
+    Path("members.csv").write_text("member_id,born\n1,03/14/62\n2,03/14/99\n")
+    command = f"{IMPORT_COMMAND} --eligible 'born<=2009-01-01' --date-format {date_format}"
+    assert "a year needs four digits" in run_command(command, 1).stderr
+
+
+def test_time_of_a_bound_is_not_ignored(run_command):
+    options = format_options("membership_end=", "membership_end>=2030-03-01T12:00")
+    assert "expected a number or a date" in run_command(f"{IMPORT_COMMAND} {options}", 1).stderr

@@ -62,10 +62,81 @@ def test_skipped_content_is_reported(run_command):
     ]
 
 
-def test_id_in_scientific_notation_is_reported(run_command):
-    write_members(MEMBERS + "1.23457E+11,Ann,\n")
-    notes = run_command("roll check members.csv").stderr
-    assert "scientific notation: 1, the first on line 4" in notes
+@pytest.mark.parametrize("member_id", ["1.23457E+11", '"1,23457E+11"', "2e+11"])
+def test_id_in_scientific_notation_is_reported(run_command, member_id):
+    write_members(f"{MEMBERS}{member_id},Ann,\n{member_id},Bo,\n")
+    error = run_command("roll check members.csv --skip duplicate", 1).stderr
+    assert "line 4: [rounded-id]" in error and "line 5: [rounded-id]" in error
+    assert "scientific notation" in error and "[duplicate]" not in error
+    assert "cannot be kept" in run_command("roll check members.csv --keep rounded-id", 1).stderr
+
+
+@pytest.mark.parametrize("ending", ["\n", ",\n"])
+def test_unquoted_comma_before_an_empty_last_cell_is_refused(run_command, ending):
+    rows = ["1,Elm Road 1,active,", "2,Elm Road 2, flat 5,active,", ""]
+    write_members("member_id,street,status,note\n" + ending.join(rows))
+    error = run_command(f"{IMPORT_COMMAND} --eligible status=active", 1).stderr
+    assert "line 3: " in error and "line 2: " not in error and "put quotation marks" in error
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'member_id,email,"Fee paid\n2030"\n1,a@example.org,yes\n2,b@example.org,yes\n',
+        '"Fee paid\r\n2030";"Member\nID";email\nyes;1;a@example.org\nyes;2;b@example.org\n',
+        "name,email,country\nAnn,a@example.org,ID\nBo,b@example.org,SE\n",
+        "Email,office@example.org\nmember_id,email\n1,a@example.org\n2,b@example.org\n",
+        "member_id,email\n1,a@example.org,\n2,b@example.org,\n",
+    ],
+)
+def test_header_is_the_first_record_that_is_no_data(run_command, text):
+    write_members(text)
+    run_command(f"{IMPORT_COMMAND} --eligible all")
+    assert [row["email"] for row in read_codes()] == ["a@example.org", "b@example.org"]
+
+
+def test_stray_quotation_mark_does_not_merge_rows_into_the_header(run_command):
+    write_members('member_id,name,"note\n1,Ann,\n2,Bo,5"\n3,Cy,\n')
+    assert "line 1: check the quotation marks" in run_command(IMPORT_COMMAND, 1).stderr
+
+
+def test_first_name_inside_the_last_name_is_kept(run_command):
+    write_members("member_id,first name,name\n1,Jan,Janssen\n2,Bo,Bo Ek\n")
+    run_command(IMPORT_COMMAND)
+    assert [row["name"] for row in read_codes()] == ["Jan Janssen", "Bo Ek"]
+
+
+@pytest.mark.parametrize(
+    ("text", "encoding", "message"),
+    [
+        ("ID;Name\nann;Ann\nID;Name\nbo;Bo\n", "utf-8", "line 3: [non-member]"),
+        (MEMBERS + "2027-01-09,Exported by admin,\n", "utf-8", "line 4: [non-member]"),
+        (MEMBERS + 'A9,"' + ("x" * 35_000 + "\n") * 2 + '",\n', "utf-8", "line 4: the cells have"),
+        (MEMBERS.replace("ñ", "n"), "utf-16-le", "--encoding utf-16"),
+    ],
+    ids=["repeated-header", "footer", "long-cell", "utf-16"],
+)
+def test_unusual_content_is_refused_with_its_cause(run_command, text, encoding, message):
+    write_members(text, encoding)
+    assert message in run_command(IMPORT_COMMAND, 1).stderr
+    assert not Path("codes.csv").exists()
+
+
+def test_lookup_needs_the_exact_case_without_the_options_of_its_import(run_command):
+    run_command(IMPORT_COMMAND)
+    assert "member_id: A7" in run_command("roll lookup a7 --codes codes.csv").stdout
+    run_command("roll import members.csv --election other --codes other.csv")
+    Path("codes-import.json").replace("other-import.json")
+    for path in ("codes.csv", "other.csv"):
+        assert "it has 'A7'" in run_command(f"roll lookup a7 --codes {path}", 1).stderr
+        run_command(f"roll lookup A7 --codes {path}")
+
+
+def test_lookup_names_a_missing_part(run_command, monkeypatch):
+    monkeypatch.setattr("ruvera.admin.csv_output.MAX_ROWS_PER_FILE", 10)
+    run_command(IMPORT_COMMAND)
+    Path("codes-part2.csv").unlink()
+    assert "codes-part2.csv missing" in run_command("roll lookup A12 --codes codes.csv", 1).stderr
 
 
 def test_workbook_is_refused(run_command):
@@ -203,7 +274,7 @@ def test_column_option_names_an_unknown_spelling(run_command):
 def test_codes_file_is_split(run_command, monkeypatch, row_limit, expected_counts):
     monkeypatch.setattr("ruvera.admin.csv_output.MAX_ROWS_PER_FILE", row_limit)
     run_command(IMPORT_COMMAND)
-    paths = [Path("codes.csv"), *sorted(Path().glob("codes-*"))]
+    paths = [Path("codes.csv"), *sorted(Path().glob("codes-*.csv"))]
     assert [len(path.read_bytes().splitlines()) - 1 for path in paths] == expected_counts
     assert "lotte@example.org" in run_command("roll lookup A12 --codes codes.csv").stdout
 
@@ -220,8 +291,9 @@ def test_lookup_never_prints_the_code_of_another_member(run_command):
     codes = [row["code"] for row in read_codes()]
     command = "roll lookup --codes codes.csv"
     assert run_command(f"{command} aB").stdout == f"member_id: aB\ncode: {codes[1]}\n"
-    assert codes[2] in run_command(f"{command} ' c1 '").stdout
-    assert "ambiguous" in run_command(f"{command} ab", 1).stderr
+    assert codes[2] in run_command(f"{command} ' C1 '").stdout
+    assert "it has 'C1'" in run_command(f"{command} c1", 1).stderr
+    assert "it has 'Ab'; it has 'aB'" in run_command(f"{command} ab", 1).stderr
     assert "is not in codes.csv" in run_command(f"{command} C", 1).stderr
 
 

@@ -1,206 +1,180 @@
-"""Commits the officer's changes, and keeps the codes files consistent with them."""
+"""Commits the amendments of members, and keeps the codes files consistent with them."""
 
-import asyncio
-from collections.abc import Callable, Sequence
-from functools import partial
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from random import SystemRandom
 
 from msgspec.structs import replace
 
-from ruvera.admin.amendment_history import AmendmentHistory
+from ruvera.admin import new_member
+from ruvera.admin.amendment_session import AmendmentSession, name_commit_on_failure
 from ruvera.admin.codes_file import CodeRow, CodesFile, build_row
-from ruvera.admin.member import Member, compute_id_key, split_name
-from ruvera.admin.officer_key import derive_credential
-from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
-from ruvera.client.resumption import submit_resumption
-from ruvera.crypto.signing import SigningKey
-from ruvera.election.amendments import (
-    Amended,
-    AmendmentKind,
-    AmendmentLog,
-    sign_amendment,
-    sign_resumption,
-    verify_amendment,
-)
-from ruvera.errors import InputError, VerificationError
+from ruvera.admin.member import Member
+from ruvera.admin.officer_key import derive_added_credential, derive_legacy_credential
+from ruvera.admin.staged_file import lock_path
+from ruvera.client.amendments import AmendmentRejectedError
+from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
+from ruvera.election.credentials import Credential, generate_credential
+from ruvera.errors import InputError
 
 
 class Amender:
     """Each method returns after its amendment has committed, or raises RuveraError.
 
-    It first restores the amendments of `history` that the ledger lacks, so that they keep their
-    order, and calls `on_restore(amendment, rejection)` for each.
+    All checks run when the amendment is signed, and so again if another one commits first.
     """
 
-    def __init__(
-        self,
-        log: AmendmentLog,
-        officer_key: SigningKey,
-        timeout_s: float,
-        on_delay: Callable[[str], None],
-        history: AmendmentHistory,
-        on_restore: Callable[[Amended, str | None], None],
-    ) -> None:
-        self.history = history
-        self._on_restore = on_restore
-        self._is_restored = False
-        self._officer_key = officer_key
-        self._log = log
-        self._timeout_s = timeout_s
-        self._on_delay = on_delay
-        self._sign = partial(sign_amendment, log.manifest, officer_key)
-        self._derive_credential = partial(derive_credential, log.manifest, officer_key)
+    def __init__(self, session: AmendmentSession, codes: CodesFile) -> None:
+        self._session = session
+        self._codes = codes
 
-    def extend_voting(self, closes_at_s: int) -> Amended:
-        """Move the closing time to the later Unix time `closes_at_s`."""
-        return self._commit_amendment(
-            lambda log: self._sign(log.next_sequence, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
-        )
-
-    def withdraw_code(self, kind: AmendmentKind, row: CodeRow) -> Amended:
+    def withdraw_code(self, kind: AmendmentKind, member_id: str) -> Amended:
         """Commit an amendment of the kind REVOKE or REMOVE."""
-        return self._commit_amendment(
-            lambda log: self._sign(log.next_sequence, kind, voter_index=row.voter_index)
-        )
 
-    def reissue_code(
-        self, codes: CodesFile, row: CodeRow, email: str | None = None
-    ) -> tuple[Amended, CodeRow]:
-        """Replace the code of `row`, and its address if given. Return the amendment and the row."""
-        member = row.member if email is None else replace(row.member, email=email)
-        amendment = self._commit_amendment(
-            lambda log: self._sign_grant(
-                AmendmentKind.REISSUE, member, log.next_sequence, row.voter_index
-            )
-        )
-        return amendment, self._record_grant(codes, amendment, member, row.other_cells)
+        def sign_withdrawal(log: AmendmentLog) -> Amended:
+            _, voter_index = self._find_member(log, member_id)
+            return self._session.sign_amendment(log.next_sequence, kind, voter_index=voter_index)
+
+        with self._open_step():
+            return self._commit_amendment(sign_withdrawal)
+
+    def reissue_code(self, member_id: str, email: str | None = None) -> tuple[Amended, CodeRow]:
+        """Replace the member's code, and the address if given. Return the amendment and the row."""
+
+        def sign_reissue(log: AmendmentLog) -> Amended:
+            row, voter_index = self._find_member(log, member_id)
+            member = row.member if email is None else replace(row.member, email=email)
+            credential = generate_credential(voter_index, SystemRandom())
+            self._stage_row(member, row.other_cells, credential)
+            return self._sign_grant(log, AmendmentKind.REISSUE, credential)
+
+        with self._open_step():
+            return self._commit_amendment(sign_reissue), self._codes.find_members([member_id])[0]
 
     def add_member(
-        self, codes: CodesFile, member: Member, other_cells: Sequence[str]
+        self, member: Member, other_cells: Sequence[str], *, allows_similar: bool = False
     ) -> tuple[Amended, CodeRow]:
         """Add `member` unless the ledger already has it, and return the amendment and the row."""
+        codes = self._codes
 
         def sign_addition(log: AmendmentLog) -> Amended:
-            sign_at = partial(self._sign_grant, AmendmentKind.ADD, member)
-            # An interrupted or concurrent command may have added the member without a row here.
-            for item in log.entries:
-                is_added = item.kind is AmendmentKind.ADD and log.is_member(item.voter_index)
-                if is_added and item == sign_at(item.sequence, item.voter_index):
-                    return log.get_history(item.voter_index)[-1]
-            return sign_at(log.next_sequence, log.index_count)
-
-        amendment = self._commit_amendment(sign_addition)
-        # A later reissue needs the row, even if the code has been revoked since the addition.
-        row = self._record_grant(codes, amendment, member, other_cells)
-        if not amendment.public_key:
-            raise InputError(f"{member.member_id!r} is a member with a revoked code; reissue it")
-        return amendment, row
-
-    def restore_amendments(self) -> None:
-        """Commit the amendments of `history` that a recovery has dropped. Codes stay the same."""
-        if self._is_restored:
-            return
-        self.history.verify_writable()
-        start = 0
-        for stored in self.history.read_amendments():
-            amendment = _find_same_change(self._log, start, stored) or self._restore_amendment(
-                stored, start
+            if staged_row and staged_row.member == member and staged_row.is_granted(log):
+                history = log.get_history(staged_row.voter_index)
+                if history[-1].kind is AmendmentKind.ADD:
+                    return history[-1]
+            checked_member = new_member.check_new_member(
+                codes, log, member, other_cells, allows_similar=allows_similar
             )
-            start = amendment.sequence if amendment else start
-        self._is_restored = True
+            # Another computer or an interrupted command may have added the member without a row.
+            if credential := self._recognize_addition(log, member.member_id):
+                self._stage_row(checked_member, other_cells, credential)
+                return log.get_history(credential.voter_index)[-1]
+            if not allows_similar:
+                new_member.check_no_unknown_additions(codes, log)
+            credential = self._create_first_credential(log, member.member_id)
+            self._stage_row(checked_member, other_cells, credential)
+            return self._sign_grant(log, AmendmentKind.ADD, credential)
 
-    def resume_voting(self, recovery_digest: bytes) -> None:
-        """Sign that the log, which must have been read after that recovery, lacks no amendment."""
-        manifest, amendments = self._log.manifest, self._log.entries
-        entry = sign_resumption(manifest, self._officer_key, recovery_digest, len(amendments))
-        self.history.write_amendments(amendments)
-        asyncio.run(submit_resumption(manifest, entry, self._timeout_s))
+        with self._open_step():
+            staged_row = codes.read_staged_row()
+            amendment = self._commit_amendment(sign_addition)
+            if amendment.kind is not AmendmentKind.ADD:
+                raise InputError(
+                    f"{member.member_id!r} is already a member, whose first code is revoked or "
+                    "replaced; `ruvera amend reissue` gives a new one"
+                )
+            return amendment, codes.find_members([member.member_id])[0]
 
-    def _restore_amendment(self, stored: Amended, start: int) -> Amended | None:
-        """Return the amendment after the first `start` with the change of `stored`, if possible."""
-        try:
-            verify_amendment(self._log.manifest, stored)
-        except VerificationError as error:
-            raise InputError(f"{self.history.path} was changed: {error}") from error
-        was_missing = False
-
-        def sign_change(log: AmendmentLog) -> Amended:
-            nonlocal was_missing
-            if amendment := _find_same_change(log, start, stored):
-                return amendment
-            was_missing = True
-            return self._sign(
-                log.next_sequence,
-                stored.kind,
-                voter_index=stored.voter_index,
-                public_key=stored.public_key,
-                closes_at_s=stored.closes_at_s,
-            )
-
-        try:
-            amendment = self._submit_amendment(sign_change)
-        except AmendmentRejectedError as error:
-            self._on_restore(stored, str(error))
-            return None
-        if was_missing:
-            self._on_restore(amendment, None)
-        return amendment
-
-    def _sign_grant(
-        self, kind: AmendmentKind, member: Member, sequence: int, voter_index: int
-    ) -> Amended:
-        credential = self._derive_credential(member.member_id, sequence, voter_index)
-        public_key = credential.derive_signing_key().public_key
-        return self._sign(sequence, kind, voter_index=voter_index, public_key=public_key)
-
-    def _record_grant(
-        self, codes: CodesFile, grant: Amended, member: Member, other_cells: Sequence[str]
-    ) -> CodeRow:
-        credential = self._derive_credential(member.member_id, grant.sequence, grant.voter_index)
-        cells = build_row(member, other_cells, credential, codes.page_url)
-        codes.append_row(cells)
-        return CodeRow(cells)
+    @contextmanager
+    def _open_step(self) -> Iterator[None]:
+        # Two election directories have two histories, but may share the codes files.
+        session = self._session
+        with session.open_step(), lock_path(self._codes.path, session.report_contention):
+            yield
 
     def _commit_amendment(self, sign: Callable[[AmendmentLog], Amended]) -> Amended:
-        self.restore_amendments()
-        amendment = self._submit_amendment(sign)
-        self.history.write_amendments(self._log.entries)
+        codes, has_signed = self._codes, False
+
+        def finish_and_sign(log: AmendmentLog) -> Amended:
+            nonlocal has_signed
+            codes.publish_staged_row(log)
+            amendment, has_signed = sign(log), True
+            return amendment
+
+        try:
+            amendment = self._session.commit_amendment(finish_and_sign)
+        except (AmendmentRejectedError, InputError):
+            if has_signed:
+                codes.discard_staged_row()
+            raise
+        with name_commit_on_failure(amendment):
+            codes.publish_staged_row(self._session.log)
+            codes.discard_staged_row()
         return amendment
 
-    def _submit_amendment(self, sign: Callable[[AmendmentLog], Amended]) -> Amended:
-        submission = AmendmentSubmission(self._log, sign)
-        return asyncio.run(submission.wait_for_commit(self._timeout_s, self._on_delay))
+    def _find_member(self, log: AmendmentLog, member_id: str) -> tuple[CodeRow, int]:
+        """Return the latest row, and the voter index that `log` shows to be the member's."""
+        [row] = self._codes.find_members([member_id])
+        voter_index = row.find_voter_index(log)
+        if voter_index is not None and log.is_member(voter_index):
+            # The code's checksum covers the voter index.
+            row.derive_public_key()
+            return row, voter_index
+        if credential := self._recognize_addition(log, row.member.member_id):
+            return row, credential.voter_index
+        cause = "the member was removed"
+        if voter_index is None:
+            cause = "this election's ledger lacks the member's addition; see `ruvera amend add`"
+        for other in self._codes.find_near_matches(member_id):
+            if (index := other.find_voter_index(log)) is not None and log.is_member(index):
+                cause += f"; {other.member.member_id!r} is a member"
+        raise AmendmentRejectedError(cause)
 
+    def _recognize_addition(self, log: AmendmentLog, member_id: str) -> Credential | None:
+        """Return the first credential of the member, if it was added and has no row for that."""
+        session = self._session
+        recovery_ids = [b"", *(item.recovery_id for item in session.recovery.recoveries)]
+        for voter_index in new_member.list_unknown_additions(self._codes, log):
+            addition = log.get_history(voter_index)[0]
+            for spelling in {member_id, self._codes.identity_rule.fold_id(member_id)}:
+                arguments = (log.manifest, session.officer_key, spelling)
+                for credential in (
+                    derive_legacy_credential(*arguments, addition.sequence, voter_index),
+                    *(
+                        derive_added_credential(*arguments, voter_index, item)
+                        for item in recovery_ids
+                    ),
+                ):
+                    if credential.derive_signing_key().public_key == addition.public_key:
+                        return credential
+        return None
 
-def _find_same_change(log: AmendmentLog, start: int, stored: Amended) -> Amended | None:
-    """Return the first amendment after `start` others that equals `stored` but for its number."""
-    candidates = (log.entries[index] for index in range(start, len(log.entries)))
-    return next((item for item in candidates if _get_change(item) == _get_change(stored)), None)
-
-
-def _get_change(amendment: Amended) -> tuple[object, ...]:
-    return amendment.kind, amendment.voter_index, amendment.public_key, amendment.closes_at_s
-
-
-def check_new_member(
-    codes: CodesFile, log: AmendmentLog, member: Member, *, allows_similar: bool
-) -> None:
-    """Raise InputError if `member` has a vote, or resembles a member who has."""
-    id_key, email = compute_id_key(member.member_id.casefold()), member.email.casefold()
-    codes.check_parts(log.manifest.roll_size)
-    for row in codes.read_candidates(codes.index.find_by_keys(member.member_id, member.email)):
-        other = row.member
-        is_similar = compute_id_key(other.member_id.casefold()) == id_key or (
-            email == other.email.casefold() != ""
-            and split_name(other.name) == split_name(member.name)
+    def _create_first_credential(self, log: AmendmentLog, member_id: str) -> Credential:
+        document = self._session.document
+        credential = derive_added_credential(
+            log.manifest,
+            self._session.officer_key,
+            self._codes.identity_rule.fold_id(member_id),
+            log.index_count,
+            document.recovery_ids[-1] if document.recovery_ids else b"",
         )
-        if not is_similar or not log.is_member(row.voter_index):
-            continue
-        if other.member_id == member.member_id:
-            raise InputError(
-                f"{member.member_id!r} is already a member; `ruvera amend reissue` gives a new code"
-            )
-        if not allows_similar:
-            raise InputError(
-                f"{member.member_id!r} resembles the member {other.member_id!r} ({other.name!r}); "
-                "pass --allow-similar if they are two members"
-            )
+        # Restored snapshots can drop an addition without leaving a recovery in the ledger.
+        lost_keys = {item.public_key for item in (*document.dropped, *document.superseded)}
+        if credential.derive_signing_key().public_key in lost_keys:
+            return generate_credential(log.index_count, SystemRandom())
+        return credential
+
+    def _stage_row(
+        self, member: Member, other_cells: Sequence[str], credential: Credential
+    ) -> None:
+        self._codes.stage_row(build_row(member, other_cells, credential, self._codes.page_url))
+
+    def _sign_grant(
+        self, log: AmendmentLog, kind: AmendmentKind, credential: Credential
+    ) -> Amended:
+        return self._session.sign_amendment(
+            log.next_sequence,
+            kind,
+            voter_index=credential.voter_index,
+            public_key=credential.derive_signing_key().public_key,
+        )

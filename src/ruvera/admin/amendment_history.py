@@ -1,51 +1,84 @@
 """The officer's own copy of the committed amendments, in case a recovery drops some."""
 
-import os
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
+from secrets import token_hex
 
 import msgspec
+from msgspec.structs import replace
 
+from ruvera.admin.staged_file import PENDING_SUFFIX, StagedFile
 from ruvera.election import files
 from ruvera.election.amendments import Amended
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InputError
+from ruvera.serialization import Bytes32
+from ruvera.server.officer_api_types import PastRecovery
 
-AMENDMENT_HISTORY_VERSION = 1
+AMENDMENT_HISTORY_VERSION = 2
 # An amendment takes about 300 bytes.
 _MAX_HISTORY_BYTES = 2**30
 
 
-class _HistoryFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    version: int
-    amendments: list[Amended]
+class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The amendments that one computer has seen, last in a ledger with `recovery_ids`.
+
+    That ledger has `amendments`, or they are being restored. It lacks the `dropped` ones, which
+    only another recovery may restore, and the `superseded` ones, which are never restored.
+    """
+
+    version: int = AMENDMENT_HISTORY_VERSION
+    amendments: list[Amended] = []
+    dropped: list[Amended] = []
+    superseded: list[Amended] = []
+    recovery_ids: list[Bytes32] = []
+
+    def count_survivors(self, recoveries: Sequence[PastRecovery]) -> int | None:
+        """Return how many amendments outlasted the new ones of `recoveries`, if any is new."""
+        unseen = (item for item in recoveries if item.recovery_id not in self.recovery_ids)
+        return min((item.amendment_count for item in unseen), default=None)
+
+    def encode_json(self) -> bytes:
+        """Return the content of the file, in the current version."""
+        return files.encode_json_document(replace(self, version=AMENDMENT_HISTORY_VERSION))
 
 
-class AmendmentHistory:
-    """A file for one election, in the writable `directory`."""
+class AmendmentHistory(StagedFile):
+    """The file of one election in `directory`. Whoever writes it holds that directory's lock."""
 
     def __init__(self, directory: Path, manifest: Manifest) -> None:
-        self.path = directory / f"amendments-{manifest.digest.hex()[:16]}.json"
+        super().__init__(directory / f"amendments-{manifest.digest.hex()[:16]}.json")
 
-    def verify_writable(self) -> None:
-        """Raise InputError now, rather than after a commit, if the file cannot be written."""
-        if not os.access(self.path.parent, os.W_OK):
-            raise InputError(
-                f"cannot write {self.path}, which keeps a copy of each amendment in case a "
-                "recovery drops it; make its directory writable"
-            )
-
-    def read_amendments(self) -> list[Amended]:
+    def read_document(self) -> HistoryDocument:
         """Return the stored amendments without verifying them, or raise InputError."""
-        if not self.path.exists():
-            return []
-        data = files.read_bounded_file(self.path, "amendment history", _MAX_HISTORY_BYTES)
-        version = AMENDMENT_HISTORY_VERSION
-        return files.decode_versioned_json(data, _HistoryFile, version, str(self.path)).amendments
+        return _read_document(self.path) if self.path.exists() else HistoryDocument()
 
-    def write_amendments(self, amendments: list[Amended]) -> None:
-        """Durably replace the stored amendments, unless a concurrent command has stored more."""
-        with files.lock_directory(self.path.parent):
-            if self.read_amendments()[: len(amendments)] == amendments:
-                return
-            document = _HistoryFile(AMENDMENT_HISTORY_VERSION, amendments)
-            files.replace_file(self.path, files.encode_json_document(document))
+    def write_document(self, document: HistoryDocument) -> None:
+        """Durably replace the stored document, and any staged one."""
+        self.stage_content(document.encode_json())
+        self.publish_content()
+
+    def create_extension_file(self) -> StagedFile:
+        """Return a file of its own for an extension, which is staged without the lock."""
+        return StagedFile(self.path.with_stem(f"{self.path.stem}-{token_hex(4)}"))
+
+    def read_extension_files(self) -> Iterator[tuple[Path, HistoryDocument]]:
+        """Yield the path and the content of each staged extension."""
+        for path in sorted(self.path.parent.glob(f"{self.path.stem}-*{PENDING_SUFFIX}")):
+            with suppress(FileNotFoundError):
+                yield path, _read_document(path)
+
+    def delete_extension_files(self, amendment_count: int) -> None:
+        """Delete the staged extensions that the first `amendment_count` amendments have decided."""
+        for path, document in self.read_extension_files():
+            if all(item.sequence <= amendment_count for item in document.amendments):
+                path.unlink(missing_ok=True)
+
+    def read_pending_document(self) -> HistoryDocument | None:
+        """Return what an interrupted command has staged. Its amendment is the last."""
+        return _read_document(self.pending_path) if self.pending_path.exists() else None
+
+
+def _read_document(path: Path) -> HistoryDocument:
+    data = files.read_bounded_file(path, "amendment history", _MAX_HISTORY_BYTES)
+    return files.decode_versioned_json(data, HistoryDocument, AMENDMENT_HISTORY_VERSION, str(path))

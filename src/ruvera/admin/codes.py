@@ -10,8 +10,9 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from ruvera.admin.codes_file import build_columns, build_row, get_amendments_path
+from ruvera.admin.codes_file import CodesFile, build_columns, build_row, get_amendments_path
 from ruvera.admin.csv_output import format_rows, write_csv_parts
+from ruvera.admin.import_options import get_options_path, write_import_options
 from ruvera.admin.member import decode_member
 from ruvera.admin.member_list import MemberList
 from ruvera.election import files
@@ -77,10 +78,13 @@ def issue_codes(
     public_keys = [b""] * len(members)
     with closing(_generate_lines(members, page_url, rng, public_keys)) as lines:
         paths = write_csv_parts(codes_path, build_columns(members.other_columns), lines)
-    source_path = election_directory / ROLL_SOURCE_FILE
+    source_path, options_path = election_directory / ROLL_SOURCE_FILE, get_options_path(codes_path)
     with ExitStack() as cleanup:
-        for path in (*paths, source_path):
+        for path in (*paths, source_path, options_path):
             cleanup.callback(path.unlink, missing_ok=True)
+        options_path.unlink(missing_ok=True)
+        first_code = next(CodesFile(codes_path).iterate_rows()).code
+        write_import_options(codes_path, first_code, members.case_sensitive_ids, len(members))
         roll = Roll.from_public_keys(public_keys)
         source = _RollSource(ROLL_SOURCE_VERSION, roll.root, members.compute_digest())
         source_path.unlink(missing_ok=True)

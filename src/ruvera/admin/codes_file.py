@@ -1,23 +1,30 @@
 """The private codes files: the parts that an import writes, and the codes of amendments."""
 
 import csv
-import fcntl
-import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
 from functools import cached_property
 from io import TextIOWrapper
-from itertools import takewhile
+from itertools import dropwhile, takewhile
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec.structs import astuple
 
 from ruvera.admin import csv_output
 from ruvera.admin.codes_index import CodesIndex, IndexEntry, RowLocation
 from ruvera.admin.csv_output import escape_cell, unescape_cell
-from ruvera.admin.member import Member, compute_id_key, fold_search_text, normalize_text
+from ruvera.admin.import_options import read_import_options
+from ruvera.admin.member import (
+    IdentityRule,
+    Member,
+    compute_id_key,
+    fold_search_text,
+    normalize_text,
+)
+from ruvera.admin.staged_file import StagedFile
 from ruvera.count_format import format_count
 from ruvera.csv_input import check_csv_file, read_bounded_lines
+from ruvera.election.amendments import AmendmentLog
 from ruvera.election.credentials import (
     Credential,
     format_code,
@@ -34,10 +41,43 @@ FIXED_COLUMNS = (*MEMBER_COLUMNS, "code", "link")
 _CODE_INDEX, _LINK_INDEX = FIXED_COLUMNS.index("code"), FIXED_COLUMNS.index("link")
 
 
-class CodeRow(NamedTuple):
-    """The escaped `cells` of one row: FIXED_COLUMNS, then the member list's other columns."""
+@dataclass(slots=True)
+class CodeRow:
+    """The escaped `cells` of one row: FIXED_COLUMNS, then the member list's other columns.
+
+    A row of the file of amendments `is_amended`, and replaces the member's `previous` row, if any.
+    """
 
     cells: list[str]
+    is_amended: bool = field(default=False, compare=False)
+    previous: "CodeRow | None" = field(default=None, compare=False, repr=False)
+
+    def iterate_versions(self) -> Iterator["CodeRow"]:
+        """Yield this row, and then the member's earlier rows."""
+        row: CodeRow | None = self
+        while row is not None:
+            yield row
+            row = row.previous
+
+    def derive_public_key(self) -> bytes:
+        """Return the public key of the code."""
+        return parse_code(self.code).derive_signing_key().public_key
+
+    def is_granted(self, log: AmendmentLog) -> bool:
+        """Return whether the roll or `log` ever gave the voter index to this row's code.
+
+        Otherwise the row is from another election or a dropped amendment, and the index may be
+        another member's.
+        """
+        if not self.is_amended and self.voter_index < log.manifest.roll_size:
+            return True
+        public_key = self.derive_public_key()
+        return any(item.public_key == public_key for item in log.get_history(self.voter_index))
+
+    def find_voter_index(self, log: AmendmentLog) -> int | None:
+        """Return the member's voter index in `log`: the current one, or else a removed one."""
+        indexes = [row.voter_index for row in self.iterate_versions() if row.is_granted(log)]
+        return max(indexes, key=log.is_member, default=None)
 
     @property
     def member(self) -> Member:
@@ -111,6 +151,11 @@ class CodesFile:
         self._first_row = CodeRow(next(rows, (0, [""] * len(self.columns)))[1])
         self._part_paths = list(takewhile(Path.exists, csv_output.iterate_part_paths(path)))
         self.page_url = self._first_row.page_url
+        self.is_email_the_id = self._first_row.member.member_id == self._first_row.member.email
+        self._amendments_file = StagedFile(self.amendments_path, is_private=True)
+        options = read_import_options(path, self._first_row.code)
+        self.identity_rule = IdentityRule(options.case_sensitive_ids if options else None)
+        self._member_count = options.member_count if options else 0
 
     @cached_property
     def index(self) -> CodesIndex:
@@ -125,21 +170,25 @@ class CodesFile:
 
     def check_election(self, manifest: Manifest, roll: Roll) -> None:
         """Raise InputError for another import's file, whose voter indexes are other members."""
-        try:
-            credential = parse_code(self._first_row.code)
-            index, public_key = credential.voter_index, credential.derive_signing_key().public_key
-            verify_membership(manifest, index, public_key, roll.prove_membership(index))
-        except RuveraError as error:
-            raise InputError(
-                f"{self.path} is not the codes file that the import of this election wrote"
-            ) from error
+        for path in self._part_paths:
+            _, row = next(self._read_part(path), (0, self._first_row))
+            try:
+                index, public_key = row.voter_index, row.derive_public_key()
+                verify_membership(manifest, index, public_key, roll.prove_membership(index))
+            except RuveraError as error:
+                raise InputError(
+                    f"{path} is not the codes file that the import of this election wrote"
+                ) from error
+        self._member_count = manifest.roll_size
 
-    def check_parts(self, roll_size: int) -> None:
-        """Raise InputError if a part is missing."""
+    def check_parts(self, roll_size: int | None = None) -> None:
+        """Raise InputError if a part is missing. `roll_size` is that of the import by default."""
+        roll_size = roll_size or self._member_count
         if (row_count := self.index.count_rows()) < roll_size:
+            paths = csv_output.iterate_part_paths(self.path)
             raise InputError(
                 f"{self.path} and its parts have {format_count(row_count, 'member')}, "
-                f"expected {roll_size}"
+                f"expected {roll_size}; is {next(dropwhile(Path.exists, paths))} missing?"
             )
 
     def iterate_rows(self) -> Iterator[CodeRow]:
@@ -153,50 +202,74 @@ class CodesFile:
         return self._apply_amendments(rows)
 
     def find_members(self, member_ids: Sequence[str]) -> list[CodeRow]:
-        """Return the row of each ID, or else the one row that differs only in case."""
-        expected_ids = dict.fromkeys(map(normalize_text, member_ids))
-        keys = {item: compute_id_key(item.casefold()) for item in expected_ids}
-        rows_by_key: dict[str, list[CodeRow]] = {key: [] for key in keys.values()}
-        locations = {location for item in keys for location in self.index.find_by_keys(item, "")}
-        for row in self.read_candidates(sorted(locations)):
-            if (key := compute_id_key(row.member.member_id.casefold())) in rows_by_key:
-                rows_by_key[key].append(row)
-        return [self._select_row(item, rows_by_key[key]) for item, key in keys.items()]
+        """Return the latest row of each distinct ID, or raise InputError."""
+        fold_id = self.identity_rule.fold_id
+        expected_ids = {fold_id(item): item for item in map(normalize_text, member_ids)}
+        locations = {item for key in expected_ids for item in self.index.find_by_keys(key, "")}
+        rows = {fold_id(row.member.member_id): row for row in self.read_candidates(locations)}
+        for key, member_id in expected_ids.items():
+            if key not in rows:
+                self.check_parts()
+                # Another format may be another member, whose code must not be shown or withdrawn.
+                hints = "".join(
+                    f"; it has {row.member.member_id!r}"
+                    for row in self.find_near_matches(member_id)
+                )
+                raise InputError(f"member_id {member_id!r} is not in {self.path}{hints}")
+        return [rows[key] for key in expected_ids]
 
-    def append_row(self, cells: list[str]) -> None:
-        """Durably add the row of a committed amendment."""
-        with self.path.open("rb") as lock_stream:
-            fcntl.flock(lock_stream, fcntl.LOCK_EX)
-            if not self.amendments_path.exists():
-                csv_output.write_csv_parts(self.amendments_path, self.columns, [])
-            with self.amendments_path.open("a+b") as stream:
-                # A text editor may have removed the last line's ending.
-                stream.seek(-1, os.SEEK_END)
-                separator = b"" if stream.read(1) == b"\n" else b"\r\n"
-                stream.writelines([separator, *csv_output.format_rows([cells])])
-                stream.flush()
-                os.fsync(stream.fileno())
+    def find_near_matches(self, query: str) -> Iterator[CodeRow]:
+        """Yield the rows with the address `query`, or with that ID in any case and format."""
+        text = normalize_text(query).casefold()
+        id_key = compute_id_key(text)
+        return (
+            row
+            for row in self.read_candidates(self.index.find_by_keys(text, text))
+            if text == row.member.email.casefold() != ""
+            or id_key == compute_id_key(row.member.member_id.casefold())
+        )
+
+    def stage_row(self, cells: list[str]) -> None:
+        """Durably store the row of an amendment that is about to be submitted. Hold the lock."""
+        if self.amendments_path.exists():
+            # A text editor may have removed the last line's ending.
+            data = self.amendments_path.read_bytes().rstrip(b"\r\n") + b"\r\n"
+        else:
+            data = csv_output.format_header(self.columns)
+        self._amendments_file.stage_content(data + next(csv_output.format_rows([cells])))
+
+    def read_staged_row(self) -> CodeRow | None:
+        """Return the row of an amendment whose outcome is unknown, if there is one."""
+        try:
+            rows = [row for _, row in self._read_part(self._amendments_file.pending_path)]
+        except FileNotFoundError:
+            return None
+        return CodeRow(rows[-1].cells, is_amended=True) if rows else None
+
+    def publish_staged_row(self, log: AmendmentLog) -> CodeRow | None:
+        """If `log` has granted the staged row, add it to the file of amendments and return it."""
+        row = self.read_staged_row()
+        if row is None or not row.is_granted(log):
+            return None
+        self._amendments_file.publish_content()
+        return row
+
+    def discard_staged_row(self) -> None:
+        """Delete the staged row, whose amendment can no longer commit."""
+        self._amendments_file.discard_content()
 
     def _apply_amendments(self, rows: Iterable[CodeRow]) -> Iterator[CodeRow]:
-        amended_rows = {}
+        fold_id = self.identity_rule.fold_id
+        latest_rows: dict[str, CodeRow] = {}
         if self.amendments_path.exists():
-            amended_rows = {row.cells[0]: row for _, row in self._read_part(self.amendments_path)}
+            for _, row in self._read_part(self.amendments_path):
+                key = fold_id(row.cells[0])
+                latest_rows[key] = CodeRow(row.cells, True, latest_rows.get(key))
         for row in rows:
-            yield amended_rows.pop(row.cells[0], row)
-        yield from amended_rows.values()
-
-    def _select_row(self, member_id: str, similar_rows: list[CodeRow]) -> CodeRow:
-        key = member_id.casefold()
-        rows = [row for row in similar_rows if row.member.member_id.casefold() == key]
-        rows = [row for row in rows if row.member.member_id == member_id] or rows
-        if not rows:
-            # Another format may be another member, whose code must not be shown or withdrawn.
-            hints = "".join(f"; it has {row.member.member_id!r}" for row in similar_rows)
-            raise InputError(f"member_id {member_id!r} is not in {self.path}{hints}")
-        if len(rows) > 1:
-            member_ids = [row.member.member_id for row in rows]
-            raise InputError(f"member_id {member_id!r} is ambiguous: {member_ids}")
-        return rows[0]
+            if latest_row := latest_rows.pop(fold_id(row.cells[0]), None):
+                [*latest_row.iterate_versions()][-1].previous = row
+            yield latest_row or row
+        yield from latest_rows.values()
 
     def _read_part(self, path: Path) -> Iterator[tuple[int, CodeRow]]:
         rows = _read_csv(path)

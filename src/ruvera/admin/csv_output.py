@@ -43,6 +43,12 @@ def format_rows(rows: Iterable[Iterable[str]]) -> Iterator[bytes]:
     return map(csv.writer(_LineEncoder()).writerow, rows)
 
 
+def format_header(columns: Iterable[str]) -> bytes:
+    """Return the first line of a file with `columns`."""
+    # Spreadsheets need the byte order mark to recognize UTF-8.
+    return BOM_UTF8 + next(format_rows([map(escape_cell, columns)]))
+
+
 def iterate_part_paths(path: Path) -> Iterator[Path]:
     """Yield NAME.csv, NAME-part2.csv, NAME-part3.csv and so on without end."""
     return chain([path], (path.with_stem(f"{path.stem}-part{number}") for number in count(2)))
@@ -50,8 +56,7 @@ def iterate_part_paths(path: Path) -> Iterator[Path]:
 
 def write_csv_parts(path: Path, columns: Iterable[str], lines: Iterable[bytes]) -> list[Path]:
     """Write `lines` to as many new files as needed, or to none. Return their paths."""
-    # Spreadsheets need the byte order mark to recognize UTF-8.
-    header = BOM_UTF8 + next(format_rows([map(escape_cell, columns)]))
+    header = format_header(columns)
     lines = iter(lines)
     paths: list[Path] = []
     with ExitStack() as exit_stack:

@@ -15,7 +15,7 @@ from ruvera.csv_input import check_csv_file, find_header, read_bounded_lines
 from ruvera.errors import InputError
 
 MAX_LISTED_ROWS = 100
-_KINDS = ("non-member", "no-id", "duplicate", "quotes", "email")
+_KINDS = ("non-member", "no-id", "rounded-id", "duplicate", "quotes", "email")
 _DECISIONS = {"keep": True, "skip": False}
 _LINE_LIST_PATTERN = re.compile(r"[0-9]{1,10}(, ?[0-9]{1,10})*")
 _ROW_KEY_PATTERN = re.compile(r"row-[0-9a-f]{16}")
@@ -23,14 +23,13 @@ _REPORT_COLUMNS = ("decision", "line", "member_id", "name", "email", "doubt", "r
 
 
 class Doubt(NamedTuple):
-    """One reason to doubt a row. `original_index` is the earlier row that it may duplicate.
+    """One reason to doubt a row.
 
     A row with a doubt that `is_certain` can be corrected or skipped, but not kept.
     """
 
     kind: str
     description: str
-    original_index: int | None = None
     is_certain: bool = False
 
 
@@ -57,7 +56,9 @@ class UndecidedRowsError(InputError):
     """The member list has `rows` that the officer must correct, keep or skip."""
 
     def __init__(self, path: Path, rows: Sequence[DoubtfulRow]) -> None:
-        kind_counts = Counter(doubt.kind for row in rows for doubt in row.doubts)
+        kind_counts = Counter(
+            kind for row in rows for kind in dict.fromkeys(doubt.kind for doubt in row.doubts)
+        )
         totals = (f"{kind}: {count}" for kind, count in kind_counts.most_common(MAX_LISTED_ROWS))
         lines = [f"{path}: these rows need a decision:"]
         lines += [
@@ -101,7 +102,7 @@ class Decisions:
             encoding = json.detect_encoding(data.peek(4))
             lines = read_bounded_lines(TextIOWrapper(data, encoding, "replace", newline=""))
             try:
-                header = find_header(lines, ("row_key", "decision"))
+                header, lines = find_header(lines, ("row_key", "decision"))
                 if "decision" not in header.columns:
                     raise InputError(f"line {header.line_number} has no column 'decision'")
                 reader = csv.DictReader(

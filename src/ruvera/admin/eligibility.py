@@ -69,6 +69,11 @@ class EligibilityFilter:
     def __init__(
         self, statements: Sequence[str], column_names: Sequence[str], date_format: str | None
     ) -> None:
+        if date_format is not None and "%Y" not in date_format:
+            raise InputError(
+                f"--date-format is {date_format!r}, expected %Y in it: a year needs four digits, "
+                "since 62 may be 1962 or 2062. Export the dates with such years"
+            )
         self._column_names = column_names
         self._date_format = date_format
         self._conditions: dict[int, _Condition] = {}
@@ -121,8 +126,7 @@ class EligibilityFilter:
         symbol, value = match.groups()
         condition = self._conditions.setdefault(index, _Condition())
         if symbol in _COMPARISONS:
-            bound = _parse_number(value) if _NUMBER_PATTERN.fullmatch(value) else _parse_date(value)
-            if bound is None:
+            if (bound := _parse_bound(value)) is None:
                 raise InputError(
                     f"--eligible is {statement!r}, expected a number or a date such as 2030-03-01 "
                     f"after {symbol}"
@@ -155,6 +159,13 @@ class EligibilityFilter:
                 f"add --eligible {f'{name}={cell}'!r} or --eligible {f'{name}!={cell}'!r}"
             )
         return value
+
+
+def _parse_bound(text: str) -> date | Decimal | None:
+    """Return None also for a date with a time, because cells are compared by their dates."""
+    with suppress(ValueError):
+        return _parse_number(text) if _NUMBER_PATTERN.fullmatch(text) else date.fromisoformat(text)
+    return None
 
 
 def _parse_number(text: str) -> Decimal | None:

@@ -1,16 +1,15 @@
 """Finds members in the codes files, and lists those who have not voted."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from enum import Enum
 from itertools import islice
 from pathlib import Path
 
 from ruvera.admin.codes_file import CodeRow, CodesFile, remove_secrets
 from ruvera.admin.csv_output import format_rows, write_csv_parts
-from ruvera.admin.member import compute_id_key, fold_search_text, normalize_text, split_name
-from ruvera.election.amendments import AmendmentLog
-from ruvera.election.credentials import parse_code
+from ruvera.admin.member import fold_search_text, split_name
+from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.errors import InputError
 
 MAX_MATCH_COUNT = 20
@@ -23,7 +22,8 @@ class CodeStatus(Enum):
     VALID = "valid"
     REVOKED = "revoked"
     REMOVED = "member removed"
-    OUTDATED = "reissued with another copy of the codes files"
+    OUTDATED = "reissued with another copy of the codes files, or by an interrupted command"
+    NOT_GRANTED = "issued for another election, or dropped by a recovery"
 
 
 def search_members(codes: CodesFile, query: str) -> tuple[list[CodeRow], bool]:
@@ -31,18 +31,10 @@ def search_members(codes: CodesFile, query: str) -> tuple[list[CodeRow], bool]:
 
     These are the rows with that email or that ID in any format, or else those with all its words.
     """
-    text = normalize_text(query).casefold()
     words = {word.lstrip("0") or word for word in split_name(fold_search_text(query))}
     if not 0 < len(words) <= _MAX_WORD_COUNT:
         raise InputError(f"query has {len(words)} words, expected 1 to {_MAX_WORD_COUNT}")
-    id_key = compute_id_key(text)
-    exact_matches = (
-        row
-        for row in codes.read_candidates(codes.index.find_by_keys(text, text))
-        if text == row.member.email.casefold()
-        or id_key == compute_id_key(row.member.member_id.casefold())
-    )
-    rows = list(islice(exact_matches, MAX_MATCH_COUNT + 1))
+    rows = list(islice(codes.find_near_matches(query), MAX_MATCH_COUNT + 1))
     if not rows:
         # The longest word is likely to exclude the most rows.
         locations = codes.index.find_by_words(sorted(words, key=len, reverse=True))
@@ -52,18 +44,55 @@ def search_members(codes: CodesFile, query: str) -> tuple[list[CodeRow], bool]:
             if all(word in row.search_text for word in words)
         )
         rows = list(islice(matches, MAX_MATCH_COUNT + 1))
-    return rows[:MAX_MATCH_COUNT], len(rows) > MAX_MATCH_COUNT
+    # Only a look-up by ID is certain to include the imported row among the versions.
+    member_ids = [row.member.member_id for row in rows[:MAX_MATCH_COUNT]]
+    return codes.find_members(member_ids), len(rows) > MAX_MATCH_COUNT
 
 
 def get_code_status(log: AmendmentLog, row: CodeRow) -> CodeStatus:
     """Return the status of the code in `row` after the amendments in `log`."""
+    voter_index = row.find_voter_index(log)
+    if voter_index is None:
+        return CodeStatus.NOT_GRANTED
+    if not log.has_key(voter_index):
+        return CodeStatus.REVOKED if log.is_member(voter_index) else CodeStatus.REMOVED
+    if not row.is_granted(log):
+        return CodeStatus.NOT_GRANTED
     history = log.get_history(row.voter_index)
-    if not history:
-        return CodeStatus.VALID
-    if not log.has_key(row.voter_index):
-        return CodeStatus.REVOKED if log.is_member(row.voter_index) else CodeStatus.REMOVED
-    is_current = parse_code(row.code).derive_signing_key().public_key == history[-1].public_key
+    is_current = not history or row.derive_public_key() == history[-1].public_key
     return CodeStatus.VALID if is_current else CodeStatus.OUTDATED
+
+
+def find_amended_members(
+    codes: CodesFile, log: AmendmentLog, lost_amendments: Collection[Amended]
+) -> dict[Amended, str]:
+    """Return the member_id of each amendment of `log` or `lost_amendments` that has a row."""
+    amendments = [
+        item for item in (*log.entries, *lost_amendments) if item.kind is not AmendmentKind.EXTEND
+    ]
+    indexes = {item.voter_index for item in amendments}
+    ids_by_index: dict[int, str] = {}
+    ids_by_key: dict[bytes, str] = {}
+    for latest_row in codes.iterate_rows():
+        for row in latest_row.iterate_versions():
+            if row.is_amended:
+                ids_by_key[row.derive_public_key()] = row.member.member_id
+            elif row.voter_index in indexes and row.is_granted(log):
+                ids_by_index[row.voter_index] = row.member.member_id
+    # An added member is known by any key that the index has had since the addition.
+    chains: list[list[Amended]] = []
+    chains_by_index: dict[int, list[Amended]] = {}
+    for item in amendments:
+        if item.kind is AmendmentKind.ADD or item.voter_index not in chains_by_index:
+            chains.append([])
+            chains_by_index[item.voter_index] = chains[-1]
+        chains_by_index[item.voter_index].append(item)
+    member_ids: dict[Amended, str] = {}
+    for chain in chains:
+        known_ids = (ids_by_key[item.public_key] for item in chain if item.public_key in ids_by_key)
+        if member_id := ids_by_index.get(chain[0].voter_index) or next(known_ids, None):
+            member_ids |= dict.fromkeys(chain, member_id)
+    return member_ids
 
 
 def write_non_voters(
@@ -75,9 +104,9 @@ def write_non_voters(
 
     def generate_rows() -> Iterator[list[str]]:
         for row in codes.iterate_rows():
-            voter_index = row.voter_index
+            voter_index = row.find_voter_index(log)
             # A member who was added after `voted_flags` was fetched has no flag.
-            if not any(voted_flags[voter_index : voter_index + 1]):
+            if voter_index is None or not any(voted_flags[voter_index : voter_index + 1]):
                 status = get_code_status(log, row)
                 status_counts[status] += 1
                 if status is CodeStatus.VALID:

@@ -2,20 +2,28 @@
 
 import re
 import unicodedata
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from anyascii import anyascii
 
 from ruvera.errors import InputError
 from ruvera.serialization import Decoder, Record
 
+# With doubled quotation marks, a code and a link, the row still fits a line of the codes file.
+MAX_ROW_LENGTH = 30_000
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+# Python decodes an argument's invalid bytes to these, which no file can hold.
+_SURROGATE_PATTERN = re.compile(r"[\ud800-\udfff]")
 _ATOM = r"[\w!#$%&'*+/=?^`{|}~-]+"
 _EMAIL_PATTERN = re.compile(rf"{_ATOM}(\.{_ATOM})*@([\w-]+\.)+[^\W\d_][\w-]+")
 # A spreadsheet turns 1001 into 1001.0 or 1,001.
 _NUMBER_FORMAT_PATTERN = re.compile(r"(?<=\d)([.,]00?$|[., '](?=\d{3}\b))")
+_ROUNDED_ID_PATTERN = re.compile(r"\d([.,]\d+)?[Ee]\+\d+")
 _ID_TOKEN_PATTERN = re.compile(r"0*(\d+|[^\W\d_]+)")
 _WORD_PATTERN = re.compile(r"\w+")
 _ACCENT_PATTERN = re.compile(r"[\u0300-\u036f]")
+_find_street_address = re.compile(r"[^\W\d_]{3}\W+\d|\d\W+[^\W\d_]{3}").search
 
 
 class Member(Record, frozen=True):
@@ -53,13 +61,23 @@ def validate_member(member: Member, other_text: str = "") -> None:
         raise InputError("member_id is empty")
     if not member.member_id.isprintable():
         raise InputError(f"member_id {member.member_id!r} contains an unprintable character")
-    if match := _CONTROL_CHARACTER_PATTERN.search(member.name + member.email + other_text):
+    text = member.name + member.email + other_text
+    if match := _CONTROL_CHARACTER_PATTERN.search(text):
         raise InputError(f"a cell contains the control character {match.group()!r}")
+    if not text.isascii() and _SURROGATE_PATTERN.search(text):
+        raise InputError("a cell contains bytes that are not text in the encoding UTF-8")
+    if (length := len(member.member_id) + len(text)) > MAX_ROW_LENGTH:
+        raise InputError(f"the cells have {length} characters, expected at most {MAX_ROW_LENGTH}")
 
 
 def is_email_address(text: str) -> bool:
     """Return whether `text` is exactly one address that a mail merge can use."""
     return len(text) <= 254 and _EMAIL_PATTERN.fullmatch(text) is not None
+
+
+def is_rounded_id(member_id: str) -> bool:
+    """Return whether `member_id` is a number that a spreadsheet rounded, such as 1.23457E+11."""
+    return _ROUNDED_ID_PATTERN.fullmatch(member_id) is not None
 
 
 def compute_id_key(member_id: str) -> str:
@@ -71,3 +89,27 @@ def compute_id_key(member_id: str) -> str:
 def split_name(name: str) -> tuple[str, ...]:
     """Return the folded words of `name`, sorted, so that "Muñoz, Ana" equals "ana munoz"."""
     return tuple(sorted(_WORD_PATTERN.findall(fold_text(name))))
+
+
+class IdentityRule(NamedTuple):
+    """When two records may be one person. `case_sensitive_ids` is None if it was not stored.
+
+    Records are similar if they have the same ID key, or the same address key and `split_name`.
+    """
+
+    case_sensitive_ids: bool | None
+
+    def fold_id(self, member_id: str) -> str:
+        """Return the form in which two IDs of certainly the same member are equal."""
+        return member_id.casefold() if self.case_sensitive_ids is False else member_id
+
+    def compute_id_key(self, member_id: str) -> str:
+        """Return the form in which two IDs of possibly the same member are equal."""
+        return compute_id_key(member_id if self.case_sensitive_ids else member_id.casefold())
+
+    @staticmethod
+    def compute_address_key(member: Member, other_cells: Iterable[str]) -> str:
+        """Return the email address, or else a named member's street address, or else ""."""
+        if member.email or not member.name:
+            return member.email.casefold()
+        return " ".join(filter(_find_street_address, other_cells)).casefold()

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping
 from itertools import chain, islice
 
-from ruvera.admin.member import Member, is_email_address, normalize_text
+from ruvera.admin.member import Member, is_email_address, normalize_text, split_name
 from ruvera.csv_input import MAX_HEADER_LINE_NUMBER, Header, MissingHeaderError, find_header
 from ruvera.errors import InputError
 
@@ -14,7 +14,6 @@ _SPELLINGS = {
     "first_name": r"(given|fore|vor)name|förnamn",
     "last_name": r"(family|sur|nach)name|efternamn",
 }
-_EMAIL_FIRST_COLUMNS = tuple(dict.fromkeys(["email", *_SPELLINGS]))
 
 
 class MemberColumns:
@@ -47,9 +46,9 @@ class MemberColumns:
         cells = [*map(normalize_text, cells), *[""] * len(self.header.columns)]
         member_id, name, email, first_name, last_name = [cells[index] for index in self._indexes]
         # Beside a first name, a column "name" holds the last name or the full name.
-        if first_name not in name:
+        if not _contains_words(name, first_name):
             name = f"{first_name} {name or last_name}".strip()
-        elif last_name not in name:
+        elif not _contains_words(name, last_name):
             name = f"{name} {last_name}".strip()
         member = Member(email if self.is_email_the_id else member_id, name, email)
         return member, [cells[index] for index in self._other_indexes]
@@ -63,24 +62,29 @@ def read_columns(
     Without a column of IDs, the email address is the ID.
     """
     first_lines = list(islice(lines, MAX_HEADER_LINE_NUMBER))
+    if first_lines and "\0" in first_lines[0]:
+        raise UnicodeError("line 1 has null characters")
+    starts_with_address = bool(first_lines) and is_email_address(first_lines[0].strip())
+    needs_id = starts_with_address or "member_id" in chosen_names
+    key_names = ("member_id",) if needs_id else ("member_id", "email")
     try:
-        header = find_header(iter(first_lines), tuple(_SPELLINGS), _SPELLINGS, chosen_names)
+        header, data_lines = find_header(
+            iter(first_lines),
+            tuple(_SPELLINGS),
+            _SPELLINGS,
+            chosen_names,
+            key_names,
+            is_email_address,
+        )
     except MissingHeaderError:
-        if "member_id" in chosen_names or not (
-            found := _find_email_header(first_lines, chosen_names)
-        ):
+        if "member_id" in chosen_names or not starts_with_address:
             raise
-        header = found
+        header, data_lines = Header(0, 0, ",", ["email"], ["email"]), iter(first_lines)
     for field_name, column_name in chosen_names.items():
         if field_name not in header.columns:
             raise InputError(f"line {header.line_number} has no column {column_name!r}")
-    return MemberColumns(header), chain(first_lines[header.line_number :], lines)
+    return MemberColumns(header), chain(data_lines, lines)
 
 
-def _find_email_header(lines: list[str], chosen_names: Mapping[str, str]) -> Header | None:
-    if lines and is_email_address(lines[0].strip()):
-        return Header(0, ",", ["email"], ["email"])
-    try:
-        return find_header(iter(lines), _EMAIL_FIRST_COLUMNS, _SPELLINGS, chosen_names)
-    except MissingHeaderError:
-        return None
+def _contains_words(text: str, words: str) -> bool:
+    return not words or set(split_name(words)) <= set(split_name(text))

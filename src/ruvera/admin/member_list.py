@@ -11,7 +11,7 @@ from pathlib import Path
 
 from ruvera.admin.doubts import MAX_LISTED_ROWS, Decisions, Doubt, UndecidedRowsError
 from ruvera.admin.eligibility import EligibilityFilter, ValueCounts
-from ruvera.admin.member import Member, is_email_address, validate_member
+from ruvera.admin.member import Member, is_email_address, is_rounded_id, validate_member
 from ruvera.admin.member_columns import MemberColumns, read_columns
 from ruvera.admin.member_table import MemberTable
 from ruvera.count_format import format_count
@@ -20,8 +20,6 @@ from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.errors import InputError
 
 DEFAULT_ENCODING = "utf-8-sig"
-# Excel saves a long numeric ID as 1.23457E+11, which `roll lookup` then cannot find.
-_ROUNDED_ID_PATTERN = re.compile(r"\d[.,]\d+E\+\d+")
 # A spreadsheet or a data frame saves the ID 1001 as 1001.0, 1001,00, 1,001 or 1'001.00. Registers
 # write 1.001 and 1 001 themselves, so those stay, and look-ups ignore the separator.
 _FORMATTED_ID_PATTERN = re.compile(
@@ -64,6 +62,7 @@ class MemberList:
     column_summaries: list[str]
     exclusions: list[str]
     notes: list[str]
+    case_sensitive_ids: bool
 
     def __len__(self) -> int:
         return len(self.encoded_members)
@@ -90,7 +89,7 @@ def read_member_list(path: Path, options: ReadOptions) -> MemberList:
         raise InputError(
             f"{path} is not text in the encoding {encoding.removesuffix('-sig').upper()}. Save it "
             'as "CSV UTF-8", or name its encoding: --encoding cp1252 for Latin-1 or Windows-1252, '
-            "--encoding utf-16 for UTF-16"
+            "--encoding utf-16 for UTF-16, or utf-16-le if it has no byte order mark"
         ) from error
     except LookupError as error:
         raise InputError(f"{encoding!r} is not a known text encoding") from error
@@ -124,11 +123,14 @@ class _RowParser:
         self.table = MemberTable(case_sensitive_ids=options.case_sensitive_ids)
         self._columns = columns
         self._header = columns.header
+        self._header_member = columns.split_row(columns.header.cells)[0]
         self._filter = EligibilityFilter(
             options.eligibility_statements, columns.other_names, options.date_format
         )
         self._value_counts = {index: ValueCounts() for index in columns.unknown_indexes}
         self._errors: list[str] = []
+        # The first lines of the members' rows with at least the header's cells, by cell count.
+        self._line_numbers_by_width: defaultdict[int, list[int]] = defaultdict(list)
         self._line_numbers_by_note: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))
 
     def parse_rows(self, lines: Iterator[str]) -> None:
@@ -140,6 +142,11 @@ class _RowParser:
                 if len(self._errors) == MAX_LISTED_ROWS:
                     self._errors.append(f"stopped after {MAX_LISTED_ROWS} errors")
                     break
+        # An empty surplus cell is the file's format if all rows have it. Otherwise an unquoted
+        # delimiter may have shifted the cells of a row whose last cell is empty.
+        for width, line_numbers in sorted(self._line_numbers_by_width.items())[1:]:
+            for line_number in line_numbers[: max(0, MAX_LISTED_ROWS - len(self._errors))]:
+                self._errors.append(f"line {line_number}: {self._describe_surplus(width)}")
         if self._errors:
             raise InputError("\n  ".join(["correct these rows:", *self._errors]))
         self._filter.check_values_were_seen()
@@ -151,8 +158,8 @@ class _RowParser:
             for rows in (table.encoded_members, table.encoded_other_cells)
         )
         notes = []
-        if self._header.line_number > 1:
-            notes.append(f"lines skipped above the header: {self._header.line_number - 1}")
+        if self._header.first_line_number > 1:
+            notes.append(f"lines skipped above the header: {self._header.first_line_number - 1}")
         if self._columns.is_email_the_id:
             notes.append(
                 "the email address is the member_id; --column member_id=NAME names another"
@@ -174,7 +181,15 @@ class _RowParser:
             if counts.has_values
         ]
         exclusions = self._filter.describe_exclusions()
-        return MemberList(members, names, other_cells, summaries, exclusions, notes)
+        return MemberList(
+            members,
+            names,
+            other_cells,
+            summaries,
+            exclusions,
+            notes,
+            bool(table.identity_rule.case_sensitive_ids),
+        )
 
     def _read_rows(self, lines: Iterator[str]) -> Iterator[tuple[int, int, list[str]]]:
         """Yield the first line number, the last line number and the cells of each filled row."""
@@ -193,12 +208,8 @@ class _RowParser:
             self._errors.append(f"line {line_number}: check the quotation marks ({error})")
 
     def _add_row(self, line_number: int, last_line_number: int, cells: list[str]) -> None:
-        column_count, delimiter = len(self._header.columns), self._header.delimiter
-        if "".join(cells[column_count:]).strip():
-            raise InputError(
-                f"{format_count(len(cells), 'cell')}, but the header has {column_count}; "
-                f"put quotation marks around a value that contains {delimiter!r}"
-            )
+        if "".join(cells[len(self._header.columns) :]).strip():
+            raise InputError(self._describe_surplus(len(cells)))
         member, other_cells = self._columns.split_row(cells)
         match = _FORMATTED_ID_PATTERN.fullmatch(member.member_id)
         if match and not self._keeps_decimals:
@@ -210,6 +221,10 @@ class _RowParser:
             self.table.add_row(line_number, member, other_cells, [doubt])
             return
         validate_member(member, "".join(other_cells))
+        if len(cells) >= len(self._header.columns):
+            line_numbers = self._line_numbers_by_width[len(cells)]
+            if len(line_numbers) < MAX_LISTED_ROWS:
+                line_numbers.append(line_number)
         doubts, is_eligible = [], self._filter.is_eligible(other_cells)
         if last_line_number > line_number and self._has_merged_rows(cells):
             description = f"quotation marks merge lines {line_number} to {last_line_number}"
@@ -225,9 +240,21 @@ class _RowParser:
         notes = self._line_numbers_by_note
         if not member.email and "email" in self._header.columns:
             notes["members without an email address"].append(line_number)
-        if _ROUNDED_ID_PATTERN.fullmatch(member.member_id):
-            notes["IDs that a spreadsheet rounded to scientific notation"].append(line_number)
+        if is_rounded_id(member.member_id):
+            description = (
+                f"a spreadsheet rounded member_id {member.member_id!r} to scientific notation; "
+                "export the list again with that column as text"
+            )
+            doubts.append(Doubt("rounded-id", description))
         self.table.add_row(line_number, member, other_cells, doubts)
+
+    def _describe_surplus(self, cell_count: int) -> str:
+        header = self._header
+        return (
+            f"{format_count(cell_count, 'cell')}, but the header has {len(header.columns)}; put "
+            f"quotation marks around a value that contains {header.delimiter!r}, or remove the "
+            f"extra {header.delimiter!r}"
+        )
 
     def _find_invalid_id(self, member: Member, cell_count: int) -> Doubt | None:
         """The kind "no-id" is separate from "non-member", because its row may be a member's."""
@@ -237,7 +264,7 @@ class _RowParser:
             return Doubt("no-id", "member_id is empty", is_certain=True)
         if _MISSING_VALUE_PATTERN.fullmatch(member_id):
             return Doubt("no-id", f"{member_id!r} is an error or null value", is_certain=True)
-        if _NON_MEMBER_ID_PATTERN.match(member_id):
+        if _NON_MEMBER_ID_PATTERN.match(member_id) or member == self._header_member:
             return Doubt("non-member", description, is_certain=True)
         if cell_count == 1 < len(header.columns) and re.search(r"[ ,;|]", member_id):
             description += f"; separate cells with {header.delimiter!r}"

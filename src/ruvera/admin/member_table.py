@@ -2,14 +2,21 @@
 
 import re
 from array import array
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Hashable
 from hashlib import sha256
 
 from msgspec.structs import astuple
 
 from ruvera.admin.doubts import Decisions, Doubt, DoubtfulRow
-from ruvera.admin.member import Member, compute_id_key, decode_member, is_email_address, split_name
+from ruvera.admin.member import (
+    IdentityRule,
+    Member,
+    decode_member,
+    is_email_address,
+    is_rounded_id,
+    split_name,
+)
 from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
 from ruvera.serialization import encode
@@ -18,7 +25,7 @@ from ruvera.serialization import encode
 _MAX_OUTLIER_FRACTION = 1 / 3
 _find_digit = re.compile(r"\d").search
 _find_letter = re.compile(r"[^\W\d_]").search
-_find_street_address = re.compile(r"[^\W\d_]{3}\W+\d|\d\W+[^\W\d_]{3}").search
+_match_date = re.compile(r"\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4}").fullmatch
 
 
 class MemberTable:
@@ -29,7 +36,7 @@ class MemberTable:
         self.encoded_other_cells: list[bytes] = []
         self.line_numbers = array("Q")
         self.shared_email_line_numbers = array("Q")
-        self._fold_id = str if case_sensitive_ids else str.casefold
+        self.identity_rule = IdentityRule(case_sensitive_ids)
         self._doubts: defaultdict[int, list[Doubt]] = defaultdict(list)
         self._indexes_by_feature: defaultdict[str, array[int]] = defaultdict(lambda: array("I"))
         self._indexes_by_id_key: dict[str, int] = {}
@@ -37,6 +44,13 @@ class MemberTable:
         # These hold only the rows that collide in the two dictionaries above.
         self._indexes_by_id: dict[str, int] = {}
         self._indexes_by_person: dict[Hashable, int] = {}
+        # A row is in three groups: of equal IDs, of similar IDs, and of equal persons. Each is
+        # known by the index of its first row. A row that starts all its groups is omitted.
+        self._groups: dict[int, tuple[int, int, int]] = {}
+        # The row that a group's next row duplicates, by (position in the tuple above, first row).
+        self._representatives: dict[tuple[int, int], int | None] = {}
+        self._skipped_indexes: set[int] = set()
+        self._occurrence_counts: Counter[bytes] = Counter()
 
     def add_row(
         self, line_number: int, member: Member, other_cells: list[str], doubts: list[Doubt]
@@ -50,38 +64,71 @@ class MemberTable:
         self.line_numbers.append(line_number)
         if not any(doubt.is_certain for doubt in doubts):
             self._record_features(index, member)
-            id_doubt = self._compare_id(index, member)
-            person_doubt = self._compare_person(index, member, other_cells)
-            if duplicate_doubt := id_doubt or person_doubt:
-                doubts.append(duplicate_doubt)
-        if doubts:
+            groups = (
+                *self._compare_id(index, member),
+                self._compare_person(index, member, other_cells),
+            )
+            if min(groups) < index:
+                self._groups[index] = groups
+        if doubts or index in self._groups:
             self._doubts[index] = doubts
 
     def apply_decisions(self, decisions: Decisions) -> tuple[list[int], list[DoubtfulRow]]:
         """Return the indexes of the skipped rows, and the undecided rows. Call this once."""
         self._add_outlier_doubts()
         decisions.check_line_numbers({self.line_numbers[index] for index in self._doubts})
-        skipped_indexes, undecided_rows = [], []
-        # The first duplicate of a skipped row replaces it, so that the member keeps one vote.
-        unreplaced_indexes: set[int | None] = set()
-        for index, all_doubts in sorted(self._doubts.items()):
-            doubts = [item for item in all_doubts if item.original_index not in unreplaced_indexes]
-            row = self._build_doubtful_row(index, doubts)
+        undecided_rows = []
+        for index, doubts in sorted(self._doubts.items()):
+            groups = list(enumerate(self._groups.get(index, (index, index, index))))
+            self._representatives.update((item, None) for item in groups if item[1] == index)
+            originals = [self._representatives.get(item, item[1]) for item in groups]
+            duplicate_doubts = self._describe_duplicates(index, *originals)
+            row = self._build_doubtful_row(index, doubts + duplicate_doubts)
             is_kept = decisions.decide_row(row)
-            if is_kept is False:
-                skipped_indexes.append(index)
-                unreplaced_indexes.add(index)
-                continue
-            unreplaced_indexes.difference_update(item.original_index for item in all_doubts)
             if is_kept is None:
                 undecided_rows.append(row)
-        return skipped_indexes, undecided_rows
+            elif not is_kept:
+                self._skipped_indexes.add(index)
+                # Unless the person has an earlier row, the next duplicate replaces this one.
+                if not duplicate_doubts:
+                    continue
+            for group, original in zip(groups, originals, strict=True):
+                if original is None or original in self._skipped_indexes:
+                    self._representatives[group] = index
+        return sorted(self._skipped_indexes), undecided_rows
 
     def _get_member(self, index: int) -> Member:
         return decode_member(self.encoded_members[index])
 
+    def _describe_duplicates(
+        self,
+        index: int,
+        equal_index: int | None,
+        similar_index: int | None,
+        person_index: int | None,
+    ) -> list[Doubt]:
+        doubts, member_id = [], self._get_member(index).member_id
+        kind = "rounded-id" if is_rounded_id(member_id) else "duplicate"
+        if equal_index is not None:
+            description = f"is a duplicate of line {self.line_numbers[equal_index]}"
+            is_certain = equal_index not in self._skipped_indexes
+            doubts.append(Doubt(kind, f"member_id {member_id!r} {description}", is_certain))
+        elif similar_index is not None:
+            similar_id = self._get_member(similar_index).member_id
+            description = f"resembles {similar_id!r} on line {self.line_numbers[similar_index]}"
+            doubts.append(Doubt(kind, f"member_id {member_id!r} {description}"))
+        if person_index is not None and (person_index != equal_index or kind != "duplicate"):
+            description = f"name and address equal those on line {self.line_numbers[person_index]}"
+            doubts.append(Doubt("duplicate", description))
+        return doubts
+
     def _build_doubtful_row(self, index: int, doubts: list[Doubt]) -> DoubtfulRow:
         digest = sha256(self.encoded_members[index] + self.encoded_other_cells[index])
+        # A decision on one of several identical rows must not apply to the others.
+        earlier_count = self._occurrence_counts[digest.digest()]
+        self._occurrence_counts[digest.digest()] += 1
+        if earlier_count:
+            digest.update(f"\0{earlier_count}".encode())
         cells = astuple(self._get_member(index))
         return DoubtfulRow(
             self.line_numbers[index], cells, f"row-{digest.hexdigest()[:16]}", doubts
@@ -92,6 +139,8 @@ class MemberTable:
             self._indexes_by_feature["unlike most IDs, it has no digit"].append(index)
         if " " in member.member_id:
             self._indexes_by_feature["unlike most IDs, it has a space"].append(index)
+        if _match_date(member.member_id):
+            self._indexes_by_feature["unlike most IDs, it is a date"].append(index)
         if not _find_letter(member.name):
             self._indexes_by_feature["unlike most rows, it has no name"].append(index)
 
@@ -107,42 +156,27 @@ class MemberTable:
             description = f"{self._get_member(index).member_id!r} may be a total or a comment"
             self._doubts[index].append(Doubt("non-member", f"{description}: {feature}"))
 
-    def _compare_id(self, index: int, member: Member) -> Doubt | None:
-        member_id = self._fold_id(member.member_id)
-        first_index = self._indexes_by_id_key.setdefault(compute_id_key(member_id), index)
+    def _compare_id(self, index: int, member: Member) -> tuple[int, int]:
+        """Return the indexes of the first rows with an equal and with a similar ID."""
+        rule, member_id = self.identity_rule, member.member_id
+        first_index = self._indexes_by_id_key.setdefault(rule.compute_id_key(member_id), index)
         if first_index == index:
-            return None
+            return index, index
         first_id = self._get_member(first_index).member_id
-        self._indexes_by_id.setdefault(self._fold_id(first_id), first_index)
-        equal_index = self._indexes_by_id.setdefault(member_id, index)
-        if equal_index != index:
-            description = (
-                f"member_id {member.member_id!r} is a duplicate of line "
-                f"{self.line_numbers[equal_index]}"
-            )
-            return Doubt("duplicate", description, first_index, is_certain=True)
-        description = (
-            f"member_id {member.member_id!r} resembles {first_id!r} on line "
-            f"{self.line_numbers[first_index]}"
-        )
-        return Doubt("duplicate", description, first_index)
+        self._indexes_by_id.setdefault(rule.fold_id(first_id), first_index)
+        return self._indexes_by_id.setdefault(rule.fold_id(member_id), index), first_index
 
-    def _compare_person(self, index: int, member: Member, other_cells: list[str]) -> Doubt | None:
-        address = member.email
-        if not address and member.name:
-            address = " ".join(filter(_find_street_address, other_cells))
-        if not address:
-            return None
-        first_index = self._indexes_by_address_hash.setdefault(hash(address.casefold()), index)
+    def _compare_person(self, index: int, member: Member, other_cells: list[str]) -> int:
+        """Return the index of the first row with this name and address."""
+        if not (address := self.identity_rule.compute_address_key(member, other_cells)):
+            return index
+        first_index = self._indexes_by_address_hash.setdefault(hash(address), index)
         if first_index == index:
-            return None
+            return index
         first_name = split_name(self._get_member(first_index).name)
         self._indexes_by_person.setdefault((first_index, first_name), first_index)
         person = (first_index, split_name(member.name))
         equal_index = self._indexes_by_person.setdefault(person, index)
-        if equal_index != index:
-            description = f"name and address equal those on line {self.line_numbers[equal_index]}"
-            return Doubt("duplicate", description, equal_index)
-        if member.email:
+        if equal_index == index and member.email:
             self.shared_email_line_numbers.append(self.line_numbers[index])
-        return None
+        return equal_index

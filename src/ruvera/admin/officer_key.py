@@ -49,14 +49,26 @@ def load_officer_key(path: Path, manifest: Manifest) -> SigningKey:
     return key
 
 
-def derive_credential(
+def derive_added_credential(
+    manifest: Manifest,
+    officer_key: SigningKey,
+    member_id: str,
+    voter_index: int,
+    recovery_id: bytes,
+) -> Credential:
+    """Return the first credential of a member who is added after the recovery `recovery_id`.
+
+    It is derived, so that any computer with the officer's key recognizes the member's addition.
+    `recovery_id` keeps an addition that is repeated after a recovery from reviving a replaced code.
+    """
+    fields = (officer_key.seed, manifest.digest, member_id.encode(), voter_index, recovery_id)
+    return Credential(voter_index, hash_fields("added-credential", *fields)[:SECRET_SIZE])
+
+
+def derive_legacy_credential(
     manifest: Manifest, officer_key: SigningKey, member_id: str, sequence: int, voter_index: int
 ) -> Credential:
-    """Return the credential that amendment `sequence` grants.
-
-    It is derived, so a command that is interrupted after the commit loses no code, and its
-    repetition recognizes an added member.
-    """
+    """Return the credential that amendment `sequence` granted in releases up to 0.4.0."""
     fields = (officer_key.seed, manifest.digest, member_id.encode(), sequence, voter_index)
     return Credential(voter_index, hash_fields("amended-credential", *fields)[:SECRET_SIZE])
 

@@ -1,21 +1,21 @@
 """The officer's `amend` commands."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import datetime, timedelta
-from functools import partial
 from pathlib import Path
 
 import click
 
-from ruvera.admin.amending import Amender, check_new_member
+from ruvera.admin.amending import Amender
 from ruvera.admin.amendment_history import AmendmentHistory
+from ruvera.admin.amendment_session import DROPPED_CAUSE, SUPERSEDED_CAUSE, AmendmentSession
 from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile
+from ruvera.admin.helpdesk import find_amended_members
 from ruvera.admin.member import Member, is_email_address, normalize_text, validate_member
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.audit.certificate import describe_amendment
 from ruvera.cli import officer_support
-from ruvera.cli.api_query import query_api
 from ruvera.cli.client_support import (
     format_time,
     get_election_directory,
@@ -24,11 +24,10 @@ from ruvera.cli.client_support import (
 )
 from ruvera.cli.ledger_source import open_ledger_source, record_option
 from ruvera.client.amendments import AmendmentRejectedError
-from ruvera.client.resumption import fetch_awaited_recovery
 from ruvera.count_format import format_count
-from ruvera.election.amendments import MAX_CLOSES_AT_S, Amended, AmendmentKind, AmendmentLog
+from ruvera.election.amendments import MAX_CLOSES_AT_S, Amended, AmendmentKind
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InputError
+from ruvera.errors import InputError, RuveraError
 from ruvera.time_format import load_time_zone
 
 # A cluster that reserves the member ends within this time.
@@ -53,7 +52,7 @@ def extend_voting(
     This is possible until the grace ends. In an outage, the command waits for the servers.
     """
     closes_at_s, time_zone = _parse_closing_time(time_text), load_time_zone(manifest.time_zone)
-    amender = _create_amender(AmendmentLog(manifest), officer_key_path, closes_at_s - time.time())
+    session = _create_session(manifest, officer_key_path)
     if closes_at_s <= manifest.closes_at_s:
         raise InputError(
             f"TIME is not after the manifest's {format_time(manifest.closes_at_s, time_zone)}, "
@@ -66,8 +65,9 @@ def extend_voting(
             "time? This cannot be undone.",
             abort=True,
         )
-    amendment = amender.extend_voting(closes_at_s)
+    amendment = session.extend_voting(closes_at_s)
     _print_commit(amendment, f"voting closes at {format_time(closes_at_s, time_zone)}")
+    session.synchronize_if_idle()
 
 
 _member_ids_argument = click.argument("member_ids", metavar="MEMBER_ID...", nargs=-1, required=True)
@@ -85,10 +85,10 @@ def _define_withdrawal_command(kind: AmendmentKind, help_text: str, effect: str)
         codes: CodesFile,
         officer_key_path: Path | None,
     ) -> None:
-        def withdraw_code(amender: Amender, row: CodeRow) -> None:
-            _print_commit(amender.withdraw_code(kind, row), f"{row.member.member_id} {effect}")
+        def withdraw_code(amender: Amender, member_id: str) -> None:
+            _print_commit(amender.withdraw_code(kind, member_id), f"{member_id} {effect}")
 
-        _amend_rows(manifest, officer_key_path, codes.find_members(member_ids), withdraw_code)
+        _amend_rows(manifest, officer_key_path, codes, member_ids, withdraw_code)
 
 
 _define_withdrawal_command(
@@ -126,12 +126,12 @@ def reissue_codes(
         if len(member_ids) > 1:
             raise InputError(f"--email corrects one member, but {len(member_ids)} are named")
 
-    def reissue_code(amender: Amender, row: CodeRow) -> None:
+    def reissue_code(amender: Amender, member_id: str) -> None:
         effect = "has a new code; the old one is invalid, and no ballot was counted under it"
-        amendment, new_row = amender.reissue_code(codes, row, email)
-        _print_grant(codes, amendment, new_row, f"{row.member.member_id} {effect}")
+        amendment, new_row = amender.reissue_code(member_id, email)
+        _print_grant(codes, amendment, new_row, f"{member_id} {effect}")
 
-    _amend_rows(manifest, officer_key_path, codes.find_members(member_ids), reissue_code)
+    _amend_rows(manifest, officer_key_path, codes, member_ids, reissue_code)
 
 
 @amend_group.command("add")
@@ -154,16 +154,16 @@ def add_member(
     officer_key_path: Path | None,
 ) -> None:
     """Add a member to the electorate, and issue a code."""
+    if codes.is_email_the_id and is_email_address(normalize_text(member_id)):
+        email = email or member_id
     member = Member(*map(normalize_text, (member_id, name, email)))
     other_columns = codes.columns[len(FIXED_COLUMNS) :]
     values = officer_support.parse_assignments(column, other_columns)
     other_cells = [normalize_text(values.get(item, "")) for item in other_columns]
     validate_member(member, "".join(other_cells))
     _validate_email(member.email)
-    log = open_ledger_source(manifest).get_amendments()
-    amender = _create_amender(log, officer_key_path)
-    check_new_member(codes, log, member, allows_similar=allow_similar)
-    amendment, row = amender.add_member(codes, member, other_cells)
+    amender = Amender(_create_session(manifest, officer_key_path), codes)
+    amendment, row = amender.add_member(member, other_cells, allows_similar=allow_similar)
     _print_grant(codes, amendment, row, f"{member.member_id} is a member")
 
 
@@ -174,25 +174,33 @@ def add_member(
 def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirmed: bool) -> None:
     """After a recovery, restore the amendments that it dropped, and let voting resume.
 
-    Repeat any missing amendment of another computer before you confirm.
+    Run it on each computer that has made amendments, and confirm only on the last one.
     """
-    recovery = query_api(manifest, None, fetch_awaited_recovery)
-    if recovery.digest is None:
+    if manifest.officer_key is None:
         click.echo("No recovery awaits the officer.")
         return
-    log = open_ledger_source(manifest).get_amendments()
-    amender = _create_amender(log, officer_key_path)
-    amender.restore_amendments()
-    if not amender.history.path.exists():
-        print_line(f"{amender.history.path} does not exist, so no amendment was restored.")
+    session = _create_session(manifest, officer_key_path)
+    has_history = session.history.path.exists()
+    with session.open_step():
+        recovery_digest = session.recovery.digest
+    if recovery_digest is None:
+        click.echo("No recovery awaits the officer.")
+        if lost_count := len(session.lost_amendments):
+            raise RuveraError(
+                f"the ledger lacks {format_count(lost_count, 'amendment')} of "
+                f"{session.history.path}; repeat those that are still needed"
+            )
+        return
+    if not has_history:
+        print_line(f"{session.history.path} did not exist, so amendments may be missing.")
     if not is_confirmed:
         click.confirm(
-            f"The ledger has {format_count(len(log.entries), 'amendment')}, which "
+            f"The ledger has {format_count(len(session.log.entries), 'amendment')}, which "
             "`ruvera amend list` shows. Are these all, so that voting may resume?",
             abort=True,
         )
-    amender.resume_voting(recovery.digest)
-    click.echo(f"Voting has resumed with {format_count(len(log.entries), 'amendment')}.")
+    session.resume_voting(recovery_digest)
+    click.echo(f"Voting has resumed with {format_count(len(session.log.entries), 'amendment')}.")
 
 
 @amend_group.command("list")
@@ -202,15 +210,14 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
 def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Path | None) -> None:
     """Print the amendments and their effect; with --codes, also the members' IDs."""
     log = open_ledger_source(manifest, record_path).get_amendments()
-    member_ids = {
-        amendment.sequence: row.member.member_id
-        for row in (codes.iterate_rows() if codes else ())
-        for amendment in log.get_history(row.voter_index)
-    }
+    document = _open_history(manifest).read_document()
+    losses = dict.fromkeys(document.superseded, SUPERSEDED_CAUSE)
+    losses |= dict.fromkeys(document.dropped, DROPPED_CAUSE)
+    member_ids = find_amended_members(codes, log, losses) if codes else {}
     for amendment in log.entries:
-        member_id = member_ids.get(amendment.sequence)
-        suffix = f", member_id {member_id}" if member_id else ""
-        _print_commit(amendment, describe_amendment(amendment, manifest.time_zone) + suffix)
+        _print_commit(amendment, _describe_change(manifest, amendment, member_ids.get(amendment)))
+    for amendment, cause in losses.items():
+        _print_loss(_describe_change(manifest, amendment, member_ids.get(amendment)), cause)
     click.echo(f"Closes: {format_time(log.closes_at_s, load_time_zone(manifest.time_zone))}")
     quorum = manifest.rules.compute_quorum(log.member_count)
     click.echo(f"Quorum: {format_count(quorum, 'ballot')} of {log.member_count:,} members")
@@ -219,14 +226,16 @@ def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Pa
 def _amend_rows(
     manifest: Manifest,
     key_path: Path | None,
-    rows: list[CodeRow],
-    amend_row: Callable[[Amender, CodeRow], None],
+    codes: CodesFile,
+    member_ids: Sequence[str],
+    amend_row: Callable[[Amender, str], None],
 ) -> None:
-    amender = _create_amender(open_ledger_source(manifest).get_amendments(), key_path)
+    rows = codes.find_members(member_ids)
+    amender = Amender(_create_session(manifest, key_path), codes)
     rejected_count = 0
     for row in rows:
         try:
-            amend_row(amender, row)
+            amend_row(amender, row.member.member_id)
         except AmendmentRejectedError as error:
             rejected_count += 1
             print_line(f"{row.member.member_id} is unchanged: {error}.", err=True)
@@ -239,26 +248,41 @@ def _validate_email(email: str) -> None:
         raise InputError(f"--email {email!r} is not one email address")
 
 
-def _create_amender(
-    log: AmendmentLog, key_path: Path | None, timeout_s: float = MEMBER_TIMEOUT_S
-) -> Amender:
-    key_path = key_path or get_default_key_path(get_election_directory())
-    return Amender(
-        log,
-        load_officer_key(key_path, log.manifest),
-        timeout_s,
-        lambda cause: print_line(f"Still trying: {cause}", err=True),
-        AmendmentHistory(get_election_directory().resolve().parent, log.manifest),
-        partial(_print_restoration, log.manifest),
-    )
+def _create_session(manifest: Manifest, key_path: Path | None) -> AmendmentSession:
+    key = load_officer_key(key_path or get_default_key_path(get_election_directory()), manifest)
+    history, observer = _open_history(manifest), _PrintingObserver(manifest)
+    return AmendmentSession(manifest, key, history, MEMBER_TIMEOUT_S, observer)
 
 
-def _print_restoration(manifest: Manifest, amendment: Amended, rejection: str | None) -> None:
-    description = describe_amendment(amendment, manifest.time_zone)
-    if rejection is None:
+def _open_history(manifest: Manifest) -> AmendmentHistory:
+    return AmendmentHistory(get_election_directory().resolve().parent, manifest)
+
+
+class _PrintingObserver:
+    """The AmendmentObserver of a command."""
+
+    def __init__(self, manifest: Manifest) -> None:
+        self._manifest = manifest
+
+    def report_delay(self, cause: str) -> None:
+        print_line(f"Still trying: {cause}", err=True)
+
+    def report_restoration(self, amendment: Amended) -> None:
+        description = _describe_change(self._manifest, amendment)
         _print_commit(amendment, f"{description}; restored after a recovery")
-    else:
-        print_line(f"Lost in a recovery: {description}; {rejection}.", err=True)
+
+    def report_loss(self, amendment: Amended, cause: str) -> None:
+        advice = "Repeat it if it is still needed; `ruvera amend list --codes` names the member"
+        _print_loss(_describe_change(self._manifest, amendment), f"{cause}. {advice}")
+
+
+def _describe_change(manifest: Manifest, amendment: Amended, member_id: str | None = None) -> str:
+    suffix = f", member_id {member_id}" if member_id else ""
+    return describe_amendment(amendment, manifest.time_zone) + suffix
+
+
+def _print_loss(description: str, cause: str) -> None:
+    print_line(f"Lost in a recovery: {description}; {cause}.", err=True)
 
 
 def _parse_closing_time(text: str) -> int:

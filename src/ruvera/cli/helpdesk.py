@@ -5,14 +5,15 @@ from pathlib import Path
 import click
 
 from ruvera.admin.codes import check_private_path
-from ruvera.admin.codes_file import CodesFile, remove_secrets
+from ruvera.admin.codes_file import CodeRow, CodesFile, remove_secrets
 from ruvera.admin.helpdesk import CodeStatus, get_code_status, search_members, write_non_voters
 from ruvera.cli.client_support import get_election_directory, manifest_option
-from ruvera.cli.ledger_source import open_ledger_source, record_option
+from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.client.api import UnreachableError
 from ruvera.count_format import format_count
+from ruvera.election.amendments import AmendmentLog
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
@@ -34,26 +35,31 @@ def look_up_member(
     query = " ".join(query_words)
     rows, has_more = search_members(codes, query)
     if not rows:
+        codes.check_parts()
         raise InputError(f"no member in {codes.path} matches {query!r}")
     failure, source = None, open_ledger_source(manifest, record_path)
     try:
         log = source.get_amendments()
-        receipts = source.get_receipts([row.voter_index for row in rows])
-        descriptions = [
-            "yes, the ballot is counted"
-            if receipt
-            else f"no (code: {get_code_status(log, row).value})"
-            for row, receipt in zip(rows, receipts, strict=True)
-        ]
+        descriptions = [_describe_vote(source, log, row) for row in rows]
     except UnreachableError as error:
-        failure, descriptions = error, ["unknown"] * len(rows)
+        failure, descriptions = error, ["voted: unknown"] * len(rows)
     for row, description in zip(rows, descriptions, strict=True):
         print_fields(remove_secrets(codes.columns), remove_secrets(row.cells))
-        click.echo(f"voted: {description}\nvoter index: {row.voter_index}\n")
+        click.echo(f"{description}\n")
     if has_more:
         click.echo(f"More than {len(rows)} members match; add words to the query.")
     if failure is not None:
         raise failure
+
+
+def _describe_vote(source: LedgerSource, log: AmendmentLog, row: CodeRow) -> str:
+    voter_index, status = row.find_voter_index(log), get_code_status(log, row).value
+    if voter_index is None:
+        # Another computer may have added the member again, at any index.
+        return f"voted: unknown (code: {status})"
+    [receipt] = source.get_receipts([voter_index])
+    answer = "yes, the ballot is counted" if receipt else f"no (code: {status})"
+    return f"voted: {answer}\nvoter index: {voter_index}"
 
 
 @helpdesk_group.command("non-voters")

@@ -11,6 +11,7 @@ import click
 from ruvera.admin.codes import check_output_paths, issue_codes, validate_page_url
 from ruvera.admin.codes_file import MEMBER_COLUMNS, CodesFile
 from ruvera.admin.doubts import Decisions, UndecidedRowsError, write_report
+from ruvera.admin.member import normalize_text
 from ruvera.admin.member_list import DEFAULT_ENCODING, MemberList, ReadOptions, read_member_list
 from ruvera.cli.client_support import print_line
 from ruvera.cli.officer_support import (
@@ -156,6 +157,12 @@ def import_roll(
 @codes_option
 def look_up_code(member_id: str, codes: CodesFile) -> None:
     """Print the latest voting code of a member who lost it."""
+    fold_id, staged_row = codes.identity_rule.fold_id, codes.read_staged_row()
+    if staged_row and fold_id(staged_row.member.member_id) == fold_id(normalize_text(member_id)):
+        raise InputError(
+            f"an `amend` command for {member_id!r} has not finished, so the latest code is "
+            "unknown; wait for that command, or repeat it"
+        )
     print_fields(codes.columns, codes.find_members([member_id])[0].cells)
 
 

@@ -2,16 +2,19 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from itertools import cycle
 from random import SystemRandom
 
-from ruvera.client.api import ApiClient, ApiError
+from ruvera.client.api import ApiClient, ApiError, UnreachableError
 from ruvera.client.electorate_queries import fetch_amendments
 from ruvera.election.amendments import Amended, AmendmentLog, AmendmentRejection
-from ruvera.errors import RuveraError
+from ruvera.errors import RuveraError, VerificationError
 
 ATTEMPT_TIMEOUT_S = 3.0
+# A read asks each server once. This ends its wait for a silent one, so that the servers that have
+# returned meanwhile are asked again.
+READ_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 0.05
 RETRY_DELAY_S = 0.2
 _FINAL_REJECTIONS: dict[str, str] = {
@@ -32,12 +35,21 @@ class AmendmentRejectedError(RuveraError):
 class AmendmentSubmission:
     """One change, which `sign(log)` expresses as the next amendment after `log`.
 
-    It is signed again if another amendment commits first, which voids the earlier signature.
+    It is signed again if another amendment commits first, which voids the earlier signature. So
+    what `sign` has checked in `log` still holds at the commit. An InputError of `sign` ends the
+    submission. `is_accepted` tells whether a server has taken the amendment.
     """
 
-    def __init__(self, log: AmendmentLog, sign: Callable[[AmendmentLog], Amended]) -> None:
+    def __init__(
+        self,
+        log: AmendmentLog,
+        sign: Callable[[AmendmentLog], Amended],
+        update_log: Callable[[ApiClient, AmendmentLog], Awaitable[None]] = fetch_amendments,
+    ) -> None:
+        self.is_accepted = False
         self._log = log
         self._sign = sign
+        self._update_log = update_log
         self._amendment: Amended | None = None
         self._rejecting_servers: defaultdict[str, set[int]] = defaultdict(set)
 
@@ -55,7 +67,7 @@ class AmendmentSubmission:
                 server_index = next(server_indexes)
                 try:
                     return await self._submit_to_server(server_index)
-                except (RuveraError, TimeoutError) as error:
+                except (ApiError, UnreachableError, VerificationError, TimeoutError) as error:
                     cause = self._classify_failure(server_index, error)
                 if loop.time() >= deadline_s:
                     raise RuveraError(
@@ -69,17 +81,25 @@ class AmendmentSubmission:
     async def _submit_to_server(self, server_index: int) -> Amended:
         """Submit to one server for ATTEMPT_TIMEOUT_S, and read the outcome from any servers."""
         log, manifest, deadline_s = self._log, self._log.manifest, None
-        async with ApiClient(manifest) as api, ApiClient(manifest, server_index) as server_api:
+        async with (
+            ApiClient(manifest, None, READ_TIMEOUT_S) as api,
+            ApiClient(manifest, server_index) as server_api,
+        ):
             while True:
-                await fetch_amendments(api, log)
-                if self._amendment is None or not self._is_committed(self._amendment):
+                await self._update_log(api, log)
+                if self._amendment is None or self._is_void(self._amendment):
                     self._amendment = self._sign(log)
+                    self._rejecting_servers.clear()
                 if self._is_committed(self._amendment):
                     return self._amendment
                 deadline_s = deadline_s or asyncio.get_running_loop().time() + ATTEMPT_TIMEOUT_S
                 async with asyncio.timeout_at(deadline_s):
                     await server_api.fetch_json("/v1/amendments", object, self._amendment)
+                self.is_accepted = True
                 await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _is_void(self, amendment: Amended) -> bool:
+        return amendment.sequence < self._log.next_sequence and not self._is_committed(amendment)
 
     def _is_committed(self, amendment: Amended) -> bool:
         return amendment in self._log.entries[amendment.sequence - 1 : amendment.sequence]

@@ -1,11 +1,13 @@
 """The routes that take and list the officer's amendments, and that tell who has voted."""
 
 import asyncio
+from bisect import bisect_left
 from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 
+from ruvera.crypto.hashing import hash_fields
 from ruvera.election.amendments import Amended, AmendmentRejection, VotingResumed, judge_amendment
 from ruvera.election.entries import Rejection, encode_entry
 from ruvera.errors import VerificationError
@@ -18,6 +20,7 @@ from ruvera.server.officer_api_types import (
     VOTERS_PER_PAGE,
     AmendmentPage,
     AwaitedRecovery,
+    PastRecovery,
     VotedPage,
 )
 from ruvera.server.responses import ApiError, build_json_response, parse_integer
@@ -76,7 +79,14 @@ class OfficerHandlers:
     async def _get_recovery(self, _request: web.Request) -> web.Response:
         state = await self._reader.fetch_voter_state()
         digest = state.recovery_digest if state.unconfirmed_recovery else None
-        return build_json_response(AwaitedRecovery(digest))
+        recoveries = tuple(
+            PastRecovery(
+                hash_fields("recovery-id", self._context.replica.prove_entry(index).payload),
+                bisect_left(state.amendment_indexes, index),
+            )
+            for index, *_ in state.recoveries
+        )
+        return build_json_response(AwaitedRecovery(digest, recoveries))
 
     async def _submit_resumption(self, request: web.Request) -> web.Response:
         entry = await _read_entry(request, VotingResumed)

@@ -18,10 +18,18 @@ class AmendmentPage(Struct, frozen=True):
     last_entry: ProvenEntry | None
 
 
+class PastRecovery(Struct, frozen=True):
+    """One recovery in the ledger, which `amendment_count` amendments precede."""
+
+    recovery_id: Bytes32
+    amendment_count: int
+
+
 class AwaitedRecovery(Struct, frozen=True):
     """GET /v1/recovery: the recovery that awaits the officer. `digest` is None if none does."""
 
     digest: Bytes32 | None = None
+    recoveries: tuple[PastRecovery, ...] = ()
 
 
 class VotedPage(Struct, frozen=True):

@@ -136,7 +136,7 @@ def _parse_rows(
 ) -> Iterator[tuple[int, RowT]]:
     fields = row_type.__struct_fields__
     names = [name for name in fields if name not in _OPTIONAL_COLUMNS]
-    header = find_header(lines, names)
+    header, lines = find_header(lines, names)
     if missing_names := [name for name in names if name not in header.columns]:
         raise InputError(f"line {header.line_number}: the header lacks {', '.join(missing_names)}")
     column_indexes = {name: header.columns.index(name) for name in fields if name in header.columns}

@@ -1,0 +1,265 @@
+"""Commits amendments, and keeps the history and the ledger consistent with each other."""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from ruvera.admin.amendment_history import AmendmentHistory, HistoryDocument
+from ruvera.admin.restoration import HistoryComparison, compare_history, may_have_been_dropped
+from ruvera.admin.staged_file import StagedFile, lock_path
+from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
+from ruvera.client.api import ApiClient, UnreachableError
+from ruvera.client.electorate_queries import fetch_amendments
+from ruvera.client.resumption import fetch_awaited_recovery, submit_resumption
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.amendments import (
+    Amended,
+    AmendmentKind,
+    AmendmentLog,
+    sign_amendment,
+    sign_resumption,
+)
+from ruvera.election.manifest import Manifest
+from ruvera.errors import InputError, RuveraError, VerificationError
+from ruvera.server.officer_api_types import AwaitedRecovery
+
+SUPERSEDED_CAUSE = "the ledger has another amendment of this voter, or another addition"
+DROPPED_CAUSE = "no recovery awaits the officer, and the ledger has changed since"
+
+
+class AmendmentObserver(Protocol):
+    """Tells the officer what a command does besides its own amendment."""
+
+    def report_delay(self, cause: str) -> None:
+        """The command waits because of `cause`."""
+
+    def report_restoration(self, amendment: Amended) -> None:
+        """The missing `amendment` has committed again."""
+
+    def report_loss(self, amendment: Amended, cause: str) -> None:
+        """The missing `amendment` is not restored because of `cause`."""
+
+
+class LedgerRecoveredError(RuveraError):
+    """A recovery may have dropped amendments that the command has read."""
+
+
+class _LockBusyError(Exception):
+    """Another command holds the lock."""
+
+
+class AmendmentSession:
+    """One command's view of the ledger: `log` and `recovery`, and the matching `document`."""
+
+    def __init__(
+        self,
+        manifest: Manifest,
+        officer_key: SigningKey,
+        history: AmendmentHistory,
+        timeout_s: float,
+        observer: AmendmentObserver,
+    ) -> None:
+        self.officer_key = officer_key
+        self.history = history
+        self.log = AmendmentLog(manifest)
+        self.recovery = AwaitedRecovery()
+        self.document = HistoryDocument()
+        self.lost_amendments: set[Amended] = set()
+        self.sign_amendment = partial(sign_amendment, manifest, officer_key)
+        self._manifest = manifest
+        self._timeout_s = timeout_s
+        self._observer = observer
+
+    def report_contention(self) -> None:
+        """Say that the command waits for a lock."""
+        self._observer.report_delay(
+            "another `ruvera amend` command uses these files; if it is suspended, resume or end it"
+        )
+
+    @contextmanager
+    def open_step(self, on_contention: Callable[[], None] | None = None) -> Iterator[None]:
+        """Hold the lock, after which the history and the ledger get what the other one has."""
+        with lock_path(self.history.path.parent, on_contention or self.report_contention):
+            asyncio.run(self._read_ledger())
+            self._update_history()
+            self._restore_amendments()
+            yield
+
+    def commit_amendment(self, sign: Callable[[AmendmentLog], Amended]) -> Amended:
+        """Commit a member's amendment inside `open_step`. `sign` may return a committed one."""
+        staged_amendment = None
+
+        def sign_and_stage(log: AmendmentLog) -> Amended:
+            nonlocal staged_amendment
+            # This also discards a staged amendment whose sequence number another one has taken.
+            self._store_document(self._compare_without_restoring(log))
+            amendment = sign(log)
+            if amendment.sequence == log.next_sequence:
+                next_log = AmendmentLog(self._manifest, [*log.entries, amendment])
+                self.history.stage_content(self._compare_without_restoring(next_log).encode_json())
+                staged_amendment = amendment
+            return amendment
+
+        amendment = self._submit_staged(self.history, sign_and_stage, self._timeout_s)
+        if amendment == staged_amendment:
+            with name_commit_on_failure(amendment):
+                self.history.publish_content()
+                self.history.delete_extension_files(len(self.log.entries))
+        return amendment
+
+    def extend_voting(self, closes_at_s: int) -> Amended:
+        """Move the closing time to the later Unix time `closes_at_s`, trying until then.
+
+        The grace may be about to end, so this takes no lock and restores nothing first.
+        """
+        extension_file = self.history.create_extension_file()
+
+        def sign_and_stage(log: AmendmentLog) -> Amended:
+            if log.latest_extension is not None and log.closes_at_s == closes_at_s:
+                return log.latest_extension
+            kind = AmendmentKind.EXTEND
+            amendment = self.sign_amendment(log.next_sequence, kind, closes_at_s=closes_at_s)
+            recovery_ids = [item.recovery_id for item in self.recovery.recoveries]
+            document = HistoryDocument(amendments=[amendment], recovery_ids=recovery_ids)
+            extension_file.stage_content(document.encode_json())
+            return amendment
+
+        while True:
+            with suppress(LedgerRecoveredError):
+                timeout_s = closes_at_s - time.time()
+                return self._submit_staged(extension_file, sign_and_stage, timeout_s)
+
+    def synchronize_if_idle(self) -> None:
+        """Run an empty step, unless it would wait. The next command then does the same work."""
+
+        def refuse_to_wait() -> None:
+            raise _LockBusyError
+
+        with suppress(_LockBusyError, UnreachableError), self.open_step(refuse_to_wait):
+            pass
+
+    def resume_voting(self, recovery_digest: bytes) -> None:
+        """Sign that, after the recovery with `recovery_digest`, the ledger lacks no amendment."""
+        with self.open_step():
+            count = len(self.log.entries)
+            entry = sign_resumption(self._manifest, self.officer_key, recovery_digest, count)
+            asyncio.run(submit_resumption(self._manifest, entry, self._timeout_s))
+
+    async def _read_ledger(self) -> None:
+        async with ApiClient(self._manifest) as api:
+            self._adopt_recovery(await fetch_awaited_recovery(api))
+            await self._update_log(api, self.log)
+
+    async def _update_log(self, api: ApiClient, log: AmendmentLog) -> None:
+        await fetch_amendments(api, log)
+        self._adopt_recovery(await fetch_awaited_recovery(api))
+        if log is not self.log:
+            raise LedgerRecoveredError("a recovery has happened meanwhile; repeat the command")
+
+    def _adopt_recovery(self, recovery: AwaitedRecovery) -> None:
+        if recovery.recoveries != self.recovery.recoveries:
+            self.log = AmendmentLog(self._manifest)
+        self.recovery = recovery
+
+    def _update_history(self) -> None:
+        history, recoveries = self.history, self.recovery.recoveries
+        self.document = document = history.read_document()
+        pending = history.read_pending_document()
+        if pending is not None and may_have_been_dropped(pending, recoveries):
+            document = pending
+        adopted_paths = []
+        for path, extension in history.read_extension_files():
+            if may_have_been_dropped(extension, recoveries):
+                document = replace(document, amendments=document.amendments + extension.amendments)
+                adopted_paths.append(path)
+        try:
+            self._store_document(compare_history(document, self.log, self.recovery))
+        except VerificationError as error:
+            raise InputError(f"{history.path} was changed: {error}") from error
+        for path in adopted_paths:
+            path.unlink(missing_ok=True)
+        history.delete_extension_files(len(self.log.entries))
+
+    def _store_document(self, document: HistoryDocument) -> None:
+        for amendment in document.superseded[len(self.document.superseded) :]:
+            self._report_loss(amendment, SUPERSEDED_CAUSE)
+        for amendment in document.dropped:
+            self._report_loss(amendment, DROPPED_CAUSE)
+        if document != self.document:
+            self.history.write_document(document)
+            self.document = document
+
+    def _report_loss(self, amendment: Amended, cause: str) -> None:
+        if amendment not in self.lost_amendments:
+            self.lost_amendments.add(amendment)
+            self._observer.report_loss(amendment, cause)
+
+    def _restore_amendments(self) -> None:
+        """Commit the stored amendments that follow those of the ledger. Codes stay the same."""
+        stored = self.document.amendments
+        if not (positions := range(len(self.log.entries), len(stored))):
+            return
+        comparison = HistoryComparison(stored)
+        for position in positions:
+            try:
+                self._restore_amendment(comparison, position, stored[position])
+            except AmendmentRejectedError as error:
+                self._report_loss(stored[position], str(error))
+        self._store_document(self._compare_without_restoring(self.log))
+
+    def _restore_amendment(
+        self, comparison: HistoryComparison, position: int, stored: Amended
+    ) -> None:
+        def sign_change(log: AmendmentLog) -> Amended:
+            if amendment := comparison.find_commit(log, position):
+                return amendment
+            if comparison.is_superseded(log, position):
+                raise AmendmentRejectedError(SUPERSEDED_CAUSE)
+            return self.sign_amendment(
+                log.next_sequence,
+                stored.kind,
+                voter_index=stored.voter_index,
+                public_key=stored.public_key,
+                closes_at_s=stored.closes_at_s,
+            )
+
+        submission = AmendmentSubmission(self.log, sign_change, self._update_log)
+        amendment = self._wait_for_commit(submission, self._timeout_s)
+        # Otherwise it was never missing: the servers' first answers were a moment old.
+        if submission.is_accepted:
+            self._observer.report_restoration(amendment)
+
+    def _compare_without_restoring(self, log: AmendmentLog) -> HistoryDocument:
+        document, count = compare_history(self.document, log, self.recovery), len(log.entries)
+        dropped = document.amendments[count:] + document.dropped
+        return replace(document, amendments=document.amendments[:count], dropped=dropped)
+
+    def _submit_staged(
+        self, staged_file: StagedFile, sign: Callable[[AmendmentLog], Amended], timeout_s: float
+    ) -> Amended:
+        submission = AmendmentSubmission(self.log, sign, self._update_log)
+        try:
+            return self._wait_for_commit(submission, timeout_s)
+        except AmendmentRejectedError:
+            staged_file.discard_content()
+            raise
+
+    def _wait_for_commit(self, submission: AmendmentSubmission, timeout_s: float) -> Amended:
+        return asyncio.run(submission.wait_for_commit(timeout_s, self._observer.report_delay))
+
+
+@contextmanager
+def name_commit_on_failure(amendment: Amended) -> Iterator[None]:
+    """Turn an OSError after the commit of `amendment` into an error that names the commit."""
+    try:
+        yield
+    except OSError as error:
+        raise RuveraError(
+            f"amendment {amendment.sequence} has taken effect, but the files are not updated: "
+            f"{error}. Correct this and repeat the command"
+        ) from error

@@ -1,0 +1,97 @@
+"""The checks that keep an addition from giving a member a second vote."""
+
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from ruvera.admin.codes_file import CodeRow, CodesFile
+from ruvera.admin.member import Member, fold_search_text, split_name
+from ruvera.count_format import format_count
+from ruvera.election.amendments import AmendmentLog
+from ruvera.errors import InputError
+
+
+def check_new_member(
+    codes: CodesFile,
+    log: AmendmentLog,
+    member: Member,
+    other_cells: Sequence[str],
+    *,
+    allows_similar: bool,
+) -> Member:
+    """Raise InputError if a row shows that `member` has a vote, or resembles one who has.
+
+    Return `member`, with the spelling that its ID has in the codes files.
+    """
+    rule, member_id = codes.identity_rule, member.member_id
+    codes.check_parts(log.manifest.roll_size)
+    for row in _find_similar_rows(codes, member, other_cells):
+        other, voter_index = row.member, row.find_voter_index(log)
+        is_member = voter_index is not None and log.is_member(voter_index)
+        if rule.fold_id(other.member_id) == rule.fold_id(member_id):
+            if is_member:
+                raise InputError(
+                    f"{other.member_id!r} is already a member; `ruvera roll lookup` prints the "
+                    "code, and `ruvera amend reissue` gives a new one"
+                )
+            member = replace(member, member_id=other.member_id)
+        elif is_member and not allows_similar:
+            raise InputError(
+                f"{member_id!r} resembles the member {other.member_id!r} ({other.name!r}); "
+                "pass --allow-similar if they are two members"
+            )
+        elif not allows_similar and (
+            rule.compute_id_key(other.member_id) == rule.compute_id_key(member_id)
+        ):
+            # With two spellings, the earlier one would keep selecting the dead code.
+            raise InputError(
+                f"{member_id!r} resembles the former member {other.member_id!r} ({other.name!r}); "
+                "add that ID, or pass --allow-similar if they are two persons"
+            )
+    return member
+
+
+def list_unknown_additions(codes: CodesFile, log: AmendmentLog) -> list[int]:
+    """Return the voter indexes of the added members who have no row in `codes`."""
+    known_indexes = {row.find_voter_index(log) for row in codes.read_candidates([])}
+    added_indexes = range(log.manifest.roll_size, log.index_count)
+    return [index for index in added_indexes if log.is_member(index) and index not in known_indexes]
+
+
+def check_no_unknown_additions(codes: CodesFile, log: AmendmentLog) -> None:
+    """Raise InputError if the ledger has a member with whom a new one cannot be compared."""
+    if indexes := list_unknown_additions(codes, log):
+        raise InputError(
+            f"{codes.amendments_path} lacks {format_count(len(indexes), 'member')} whom another "
+            f"copy of the files or an interrupted command has added (the first is voter "
+            f"{indexes[0]}), so this may be the same person. Repeat those `amend add` commands "
+            "here, which adds nobody twice, or pass --allow-similar if this is another person"
+        )
+
+
+def _find_similar_rows(
+    codes: CodesFile, member: Member, other_cells: Sequence[str]
+) -> Iterator[CodeRow]:
+    """Yield the latest row of each member who has, or had, the keys of `member`."""
+    rule = codes.identity_rule
+
+    def compute_keys(item: Member, cells: Sequence[str]) -> set[object]:
+        keys: set[object] = {rule.compute_id_key(item.member_id)}
+        # In a list without IDs, the import would have taken a corrected address as the ID.
+        if codes.is_email_the_id and item.email:
+            keys.add(rule.compute_id_key(item.email))
+        if address := rule.compute_address_key(item, cells):
+            keys.add((address, split_name(item.name)))
+        return keys
+
+    locations = set(codes.index.find_by_keys(member.member_id, member.email))
+    if member.email:
+        locations.update(codes.index.find_by_keys(member.email, ""))
+    elif street := rule.compute_address_key(member, other_cells):
+        locations.update(codes.index.find_by_words(split_name(fold_search_text(street))))
+    keys = compute_keys(member, other_cells)
+    for row in codes.read_candidates(sorted(locations)):
+        versions = row.iterate_versions()
+        if any(keys & compute_keys(item.member, item.other_cells) for item in versions):
+            # Only a look-up by ID is certain to include the imported row among the versions.
+            yield from codes.find_members([row.member.member_id])

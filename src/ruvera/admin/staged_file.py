@@ -1,0 +1,62 @@
+"""Files that change together with the ledger, and the lock that orders the officer's commands."""
+
+import fcntl
+import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from ruvera.election import files
+from ruvera.errors import InputError
+
+PENDING_SUFFIX = ".pending"
+
+
+class StagedFile:
+    """The next content of `path` is written before a commit, and only renamed after it.
+
+    So a full disk stops a command before it changes the ledger.
+    """
+
+    def __init__(self, path: Path, *, is_private: bool = False) -> None:
+        self.path = path
+        self.pending_path = path.with_suffix(PENDING_SUFFIX)
+        self._is_private = is_private
+
+    def stage_content(self, data: bytes) -> None:
+        """Durably and atomically make `data` the content of `pending_path`."""
+        temporary_path = self.path.with_suffix(".tmp")
+        try:
+            temporary_path.unlink(missing_ok=True)
+            files.write_new_file(temporary_path, data, is_private=self._is_private)
+            temporary_path.replace(self.pending_path)
+            files.sync_directory(self.path.parent)
+        except OSError as error:
+            raise InputError(
+                f"cannot write {self.pending_path}: {error.strerror}. An amendment is submitted "
+                "only after it is stored, so correct this and repeat the command"
+            ) from error
+
+    def publish_content(self) -> None:
+        """Durably replace `path` with the staged content."""
+        self.pending_path.replace(self.path)
+        files.sync_directory(self.path.parent)
+
+    def discard_content(self) -> None:
+        """Delete the staged content, if there is any."""
+        self.pending_path.unlink(missing_ok=True)
+
+
+@contextmanager
+def lock_path(path: Path, on_contention: Callable[[], None]) -> Iterator[None]:
+    """Lock the file or directory `path`. Call `on_contention()`, which may raise, before a wait."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            on_contention()
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,160 @@
+"""What the officer's commands restore after the ledger has lost amendments, and what they list."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from ruvera.election.credentials import read_voter_index
+from tests.admin.scripted_election import FIRST, SECOND
+
+EVA = "--name 'Eva Berg' --email eva@example.org"
+EXTEND_COMMAND = "amend extend 2100-01-01T12:00Z --yes"
+
+
+def get_history_path():
+    [path] = Path(FIRST).glob("amendments-*.json")
+    return path
+
+
+@pytest.mark.parametrize("history_version", [1, 2])
+def test_dropped_amendments_are_restored_in_order_before_a_new_one(election, history_version):
+    for command in ("revoke A1", "reissue A1", "revoke A1", "add N1"):
+        election.run_command(f"amend {command}")
+    if history_version == 1:
+        amendments = json.loads(get_history_path().read_text())["amendments"]
+        get_history_path().write_text(json.dumps({"version": 1, "amendments": amendments}))
+    expected_amendments = election.log.entries
+    election.recover_ledger(1)
+    output = election.run_command("amend reissue A1").stdout
+    assert output.count("restored after a recovery") == 3 and "Amendment 5: A1 has a new" in output
+    assert "restored" not in election.run_command("amend resume --yes").stdout
+    assert election.log.entries[:-1] == expected_amendments
+
+
+def test_amendment_that_cannot_be_restored_is_reported_and_later_codes_stay_valid(election):
+    election.run_command("amend revoke A1")
+    code = election.get_code("amend reissue A2")
+    election.roll_back_ledger(0)
+    election.ledger.open_election()
+    election.ledger.count_ballots([item for item in range(12) if item != read_voter_index(code)])
+    assert "already counted" in election.run_command("amend resume", 1).stderr
+    assert len(election.log.entries) == 1 and election.is_working(code)
+    assert "member_id A1" in election.run_command("amend list").stderr
+
+
+def test_changed_history_is_not_signed(election):
+    election.run_command("amend revoke A1")
+    get_history_path().write_text(get_history_path().read_text().replace("revoke", "remove"))
+    assert "was changed" in election.run_command("amend revoke A2", 1).stderr
+    assert len(election.log.entries) == 1
+
+
+def test_resume_compares_its_history_although_no_recovery_awaits(election):
+    election.run_command("amend revoke A1")
+    election.run_command(EXTEND_COMMAND)
+    expected_amendments = election.log.entries
+    election.roll_back_ledger(0)
+    assert election.run_command("amend resume").stdout.count("restored") == 2
+    assert election.log.entries == expected_amendments
+
+
+def test_ledger_that_has_changed_since_its_recovery_gets_a_list_of_differences(election):
+    election.run_command("amend revoke A1", computer=SECOND)
+    election.recover_ledger(0)
+    election.run_command("amend revoke A2")
+    election.run_command("amend resume --yes")
+    for command, exit_code in (("amend revoke A3", 0), ("amend resume", 1)):
+        assert "Lost in a recovery" in election.run_command(command, exit_code, SECOND).stderr
+    assert len(election.log.entries) == 2
+    election.run_command("amend revoke A1")
+    assert election.run_command("amend resume", computer=SECOND).stderr == ""
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_reissue_is_not_restored_over_a_later_one(election, is_resumed):
+    replaced_code = election.get_code("amend reissue A1", SECOND)
+    election.recover_ledger(0)
+    election.run_command(EXTEND_COMMAND)
+    latest_code = election.get_code("amend reissue A1")
+    if is_resumed:
+        election.run_command("amend resume --yes")
+    assert "Lost in a recovery" in election.run_command("amend revoke A2", 0, SECOND).stderr
+    assert election.is_working(latest_code) and not election.is_working(replaced_code)
+
+
+def test_reissue_is_not_restored_over_a_later_revocation_that_equals_an_earlier_one(election):
+    election.run_command("amend revoke A1", computer=SECOND)
+    code = election.get_code("amend reissue A1", SECOND)
+    election.recover_ledger(0)
+    election.run_command("amend revoke A1")
+    assert "Lost in a recovery" in election.restore_history(SECOND).stderr
+    assert not election.is_working(code)
+
+
+@pytest.mark.parametrize("command", ["reissue A1", "add N1"])
+def test_repeated_command_does_not_issue_a_replaced_code(election, command):
+    replaced_codes = []
+    for computer in (SECOND, FIRST, SECOND):
+        code = election.get_code(f"amend {command}", computer)
+        assert code not in replaced_codes
+        replaced_codes.append(code)
+        election.run_command(f"amend reissue {command.split()[1]}", computer=computer)
+        election.recover_ledger(0)
+        for path in Path(computer).glob("*amendments*"):
+            path.unlink()
+
+
+def test_voter_index_of_a_dropped_addition_may_belong_to_another_member(election):
+    for command in ("add ANNA", "add BORIS", "revoke ANNA"):
+        election.run_command(f"amend {command}", computer=SECOND)
+    election.recover_ledger(0)
+    boris_code = election.get_code("amend add BORIS")
+    assert election.restore_history(SECOND).stderr.count("Lost in a recovery") == 3
+    assert election.run_command("amend list", 0, SECOND).stderr.count("member_id ANNA") == 2
+    election.run_command("amend reissue ANNA", 1, SECOND)
+    assert "voted: unknown" in election.run_command("helpdesk lookup BORIS", 0, SECOND).stdout
+    anna_codes = [election.get_code("amend add ANNA")]
+    anna_codes.append(election.get_code("amend reissue ANNA", SECOND))
+    assert list(map(election.is_working, [boris_code, *anna_codes])) == [True, False, True]
+    assert election.log.member_count == 14
+
+
+@pytest.mark.parametrize("member_id", ["n1", "N77"])
+def test_addition_is_compared_with_the_members_that_its_command_restores(election, member_id):
+    code = election.get_code(f"amend add N1 {EVA}")
+    election.recover_ledger(0)
+    assert "'N1'" in election.run_command(f"amend add {member_id} {EVA}", 1).stderr
+    assert election.is_working(code) and election.log.member_count == 13
+
+
+@pytest.mark.parametrize("command", ["amend revoke A1", "amend remove A1", EXTEND_COMMAND])
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_amendment_of_a_killed_command_is_restored(election, command, is_repeated):
+    amendment = election.kill_command(command)
+    if is_repeated:
+        election.run_command(command, 0 if command == EXTEND_COMMAND else 1)
+    election.recover_ledger(0)
+    election.run_command("amend resume --yes")
+    assert election.log.entries == [amendment]
+
+
+@pytest.mark.parametrize("command", ["amend remove A1", "amend add N1", EXTEND_COMMAND])
+def test_cancelled_amendment_is_not_committed_by_a_later_command(election, command):
+    election.kill_command(command, commits=False)
+    election.run_command("amend revoke A2")
+    [amendment] = election.log.entries
+    election.recover_ledger(0)
+    election.run_command("amend resume --yes")
+    assert election.log.entries == [amendment]
+
+
+def test_recovery_during_a_command_stops_a_reissue_but_no_extension(election, monkeypatch):
+    monkeypatch.setattr("ruvera.cli.amend.MEMBER_TIMEOUT_S", 30)
+    election.run_command("amend revoke A2")
+    election.submission_hooks = [lambda _: election.recover_ledger(0)]
+    assert "a recovery has happened" in election.run_command("amend reissue A1", 1).stderr
+    election.run_command("amend reissue A1")
+    election.submission_hooks = [lambda _: election.recover_ledger(0)]
+    election.run_command(EXTEND_COMMAND)
+    assert [item.kind for item in election.log.entries] == ["extend", "revoke", "reissue"]

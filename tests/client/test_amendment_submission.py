@@ -1,0 +1,38 @@
+import asyncio
+
+import msgspec
+
+from ruvera.client.amendments import AmendmentSubmission
+from ruvera.client.api import ApiClient
+from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.server.officer_api_types import AmendmentPage
+from tests.support.elections import OFFICER_KEY, create_test_election
+from tests.support.ledgers import LedgerBuilder
+
+
+async def test_returned_servers_are_asked_again_while_another_stays_silent(monkeypatch):
+    ledger, refusing_names = LedgerBuilder(create_test_election(5, 10)), set()
+
+    async def request_value(_api, request, parse, server):
+        if server == ledger.manifest.servers[0]:
+            await asyncio.Event().wait()
+        if server.name not in refusing_names:
+            refusing_names.add(server.name)
+            raise ConnectionRefusedError
+        if request.body:
+            ledger.append_entry(amendment)
+            return {}
+        page = ledger.state.amendments.entries[int(request.path.partition("=")[2]) :]
+        proof = ledger.prove_entry(0) if page else None
+        return parse(msgspec.json.encode(AmendmentPage(page, len(page), proof)))
+
+    monkeypatch.setattr(ApiClient, "_request_value", request_value)
+    monkeypatch.setattr("ruvera.client.failover.HEDGE_DELAY_S", 0.01)
+    for name in ("READ_TIMEOUT_S", "ATTEMPT_TIMEOUT_S"):
+        monkeypatch.setattr(f"ruvera.client.amendments.{name}", 0.5, raising=False)
+    amendment = sign_amendment(
+        ledger.manifest, OFFICER_KEY, 1, AmendmentKind.EXTEND, closes_at_s=5_000_000_000
+    )
+    submission = AmendmentSubmission(AmendmentLog(ledger.manifest), lambda _: amendment)
+    # An ApiClient's default timeout would outlast this one.
+    assert await submission.wait_for_commit(25, print) == amendment
