@@ -60,7 +60,7 @@ class TallyNode:
         self.coordinator = Coordinator(
             context, placement, self.evidence, rosters, lambda: self.gateway.is_overloaded
         )
-        self.supervisor = Supervisor(context, self.clock)
+        self.supervisor = Supervisor(context, self.clock, placement.companions)
 
     def start(self) -> None:
         """Replay the ledger, rejoin, and start the timers of every service."""

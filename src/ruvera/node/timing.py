@@ -37,6 +37,8 @@ QUIET_PERIOD_S = MAX_RECONNECT_DELAY_S + DEVICE_TIMEOUT_S
 # The root lobby moves after this time, so a server that ignores tickets only delays them.
 ROOT_TURN_S = QUIET_PERIOD_S + DEVICE_TIMEOUT_S
 ROUND_TIMEOUT_S = CAST_DEADLINE_S / 5
+# After an abort, the members still have half of their deadline for another cluster.
+CLUSTER_TIMEOUT_S = CAST_DEADLINE_S / 2
 # A cluster that forms this long before the close may still send its members back in the grace.
 CLOSING_PERIOD_S = ROUND_TIMEOUT_S
 # After this wait, a gateway tells a voter without a seat to vote again.

@@ -199,11 +199,13 @@ class Coordinator:
 
     def _poll_members(self, cluster_round: Round, roster: RecoveredRoster | None = None) -> None:
         holders = self._context.state.open_clusters[cluster_round.cluster_id].holders
-        stage = Polling(cluster_round, self._fetcher, self._rosters, holders, roster)
+        stage = Polling(cluster_round, self._fetcher, holders, roster)
         cluster_round.enter_stage(stage)
 
     def _create_round(self, cluster_id: bytes, tickets: tuple[Ticket, ...]) -> Round:
-        cluster_round = Round(self._context, self._placement, self._clock, cluster_id, tickets)
+        cluster_round = Round(
+            self._context, self._placement, self._clock, self._rosters, cluster_id, tickets
+        )
         self.rounds[cluster_id] = cluster_round
         self._timer.start()
         return cluster_round

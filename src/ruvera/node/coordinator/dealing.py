@@ -53,7 +53,9 @@ class CollectingDeals(RoundStage):
         context = cluster_round.context
         own_index = context.runtime.server_index
         self._deals = deals
-        self.roster = encode(build_roster(context.electorate, message.nonce, deals.headers))
+        cluster_round.roster = encode(
+            build_roster(context.electorate, message.nonce, deals.headers)
+        )
         self._tickets = {ticket.voter_index: ticket for ticket in message.tickets}
         self._pending_tickets = dict(self._tickets)
         self._is_last = message.is_last
@@ -78,7 +80,7 @@ class CollectingDeals(RoundStage):
         return self._holders[1:2]
 
     def build_request(self, voter: int) -> bytes | None:
-        return self.roster if voter in self._pending_tickets else self._dissolve_request
+        return self.round.roster if voter in self._pending_tickets else self._dissolve_request
 
     def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
         if isinstance(reply, Deal) and voter in self._pending_tickets:

@@ -1,10 +1,11 @@
 """The stages that finish or dissolve a cluster, under its first coordinator or a successor."""
 
+from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.round import Ending, Round, RoundStage
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector, ReleaseCollector
-from ruvera.protocol.frames import ClusterReply, DissolveRequest, Progress, Release
+from ruvera.protocol.frames import ClusterReply, Deal, DissolveRequest, Progress, Release
 from ruvera.protocol.roster import map_positions
 from ruvera.serialization import encode
 
@@ -94,3 +95,8 @@ class Dissolving(RoundStage):
 
     def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
         self.has_released_member |= isinstance(reply, Progress) and reply.has_released
+        if isinstance(reply, Deal):
+            self.round.send_request(voter)  # A gateway drops a request that precedes the roster.
+
+    def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
+        self.round.send_roster(gateway, message.join_id)

@@ -17,12 +17,13 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AttachMember, ForwardRequest
+from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.messages import Ticket
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.submission import RetryingSubmitter, sign_entry
-from ruvera.node.timing import PROBE_DELAY_S, ROUND_TIMEOUT_S
+from ruvera.node.timing import CLUSTER_TIMEOUT_S, PROBE_DELAY_S, ROUND_TIMEOUT_S
 from ruvera.protocol.frames import ClusterReply, Dissolve
 
 # Once other clusters have counted this many ballots during a stage, companions are plentiful. An
@@ -35,7 +36,6 @@ MAX_ROUTES_PER_GATEWAY = 2 * MAX_CLUSTER_SIZE
 class RoundStage:
     """One step of a round. The base class requests nothing and ignores replies."""
 
-    roster: bytes | None = None
     stall_timeout_s = inf
 
     def __init__(self, cluster_round: "Round") -> None:
@@ -103,13 +103,17 @@ class Round:
         context: NodeContext,
         placement: Placement,
         clock: LiveClock,
+        rosters: RosterCache,
         cluster_id: bytes,
         tickets: Iterable[Ticket] = (),
     ) -> None:
         self.context = context
         self.placement = placement
         self.clock = clock
+        self.rosters = rosters
         self.cluster_id = cluster_id
+        # The encoded Roster, if this server has built it. `rosters` may evict its copy.
+        self.roster: bytes | None = None
         self.replication: EvidenceReplication | None = None
         self.dissolve_signatures: dict[int, MemberSignature] = {}
         self.absent_voters: tuple[int, ...] = ()
@@ -122,7 +126,7 @@ class Round:
         self._silent_voters: set[int] = set()
         self._handled_replies: set[tuple[int, int, type[ClusterReply]]] = set()
         self._abort_submitter = RetryingSubmitter(context)
-        self._deadline_s = clock.get_time_s() + ROUND_TIMEOUT_S
+        self._started_s = clock.get_time_s()
 
     def enter_stage(self, stage: RoundStage) -> None:
         """Make `stage` current and send its requests."""
@@ -145,8 +149,14 @@ class Round:
         self._routes[voter] = routes | {gateway: message.join_id}
         if self._has_roster or message.has_roster:
             self.send_request(voter)
-        else:
+        if not message.has_roster:
             self.stage.handle_unseated_voter(gateway, message)
+
+    def send_roster(self, gateway: int, join_id: bytes) -> None:
+        """Send the roster to a member that has missed it, and so cannot sign Dissolve."""
+        if self.roster is not None:
+            self.rosters.add_roster(self.cluster_id, self.roster)
+        self.rosters.send_roster(self.cluster_id, join_id, gateway)
 
     def restrict_members(self, tickets: Iterable[Ticket]) -> None:
         """Keep only the routes to the joins of `tickets`, each after its ticket's own gateway."""
@@ -177,7 +187,9 @@ class Round:
         if self.stage.get_age_s() >= PROBE_DELAY_S:
             for voter in self._silent_voters:
                 self.context.liveness.probe_server(next(reversed(self._routes[voter])))
-        is_overdue = self.clock.get_time_s() >= self._deadline_s or self.stage.is_stalled()
+        is_abort_useful = self.placement.companions.is_abort_useful(self.cluster_id)
+        deadline_s = self._started_s + (ROUND_TIMEOUT_S if is_abort_useful else CLUSTER_TIMEOUT_S)
+        is_overdue = self.clock.get_time_s() >= deadline_s or self.stage.is_stalled()
         if is_overdue and self.cluster_id not in self.context.state.abort_requests:
             self._abort_submitter.submit_if_due(self._abort_request)
         self.stage.advance()
@@ -194,7 +206,7 @@ class Round:
                 for gateway, join_id in self._routes[voter].items():
                     receivers.setdefault((gateway, frame), []).append(join_id)
         for (gateway, frame), join_ids in receivers.items():
-            is_roster = frame is self.stage.roster
+            is_roster = frame is self.roster
             message = ForwardRequest(self.cluster_id, tuple(join_ids), frame, is_roster)
             self.context.runtime.send(gateway, message)
 

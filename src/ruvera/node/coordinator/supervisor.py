@@ -10,14 +10,15 @@ from ruvera.node.coordinator.messages import AdoptionRequest
 from ruvera.node.coordinator.region_watch import RegionWatch
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import MAX_STEP_S, LiveClock
+from ruvera.node.lobby.companions import CompanionWatch
 from ruvera.node.submission import sign_entry
+from ruvera.node.timing import CLUSTER_TIMEOUT_S
 from ruvera.runtime import ConditionalTimer
 
-# An honest coordinator ends its round sooner, so one that stays live for longer is replaced.
+# Unless members are absent, an honest coordinator ends its round sooner, so any other is replaced.
 COORDINATOR_TIMEOUT_S = timing.ROUND_TIMEOUT_S + timing.DEVICE_TIMEOUT_S
-# After an abort, the members still have half of their deadline for another cluster.
-CLUSTER_TIMEOUT_S = timing.CAST_DEADLINE_S / 2
-# After the closing time, the reserve waits for the members of a stalled cluster.
+# After the closing time, the reserve waits for the members of a stalled cluster. Without a reserve,
+# the coordinator is replaced instead.
 GRACE_CLUSTER_TIMEOUT_S = timing.ROUND_TIMEOUT_S / 2
 # A device can invent cluster IDs, and each adoption costs two ledger entries and a round.
 ADOPTION_INTERVAL_PER_VOTER_S = timing.DEVICE_TIMEOUT_S
@@ -37,7 +38,10 @@ def request_adoption(context: NodeContext, cluster_id: bytes, voter_index: int) 
 class Supervisor:
     """Runs on every server and acts on the leader."""
 
-    def __init__(self, context: NodeContext, election_clock: ElectionClock) -> None:
+    def __init__(
+        self, context: NodeContext, election_clock: ElectionClock, companions: CompanionWatch
+    ) -> None:
+        self._companions = companions
         self._context = context
         self._election_clock = election_clock
         self._clock = LiveClock(context)
@@ -107,15 +111,20 @@ class Supervisor:
         self._region_watch.handle_tick()
         live_servers = set(replica.live_servers)
         is_past_close = self._election_clock.get_time_until_close_s() <= 0
-        timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_past_close else CLUSTER_TIMEOUT_S
+        epoch_timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_past_close else COORDINATOR_TIMEOUT_S
         for cluster_id, cluster in list(open_clusters.items()):
             if cluster_id in self._submitted_s:
                 continue
             age_s = now_s - self._first_seen_s.setdefault(cluster_id, now_s)
-            is_overdue = age_s >= (cluster.epoch + 1) * COORDINATOR_TIMEOUT_S
+            is_aborting = cluster_id in self._context.state.abort_requests
+            is_overdue = age_s >= (cluster.epoch + 1) * (
+                COORDINATOR_TIMEOUT_S if is_aborting else epoch_timeout_s
+            )
             if cluster.coordinator in self._context.state.suspended_servers:
                 is_overdue = age_s >= timing.DEVICE_TIMEOUT_S
-            if age_s >= timeout_s and cluster_id not in self._context.state.abort_requests:
+            is_awaited = is_past_close and self._companions.is_abort_useful(cluster_id)
+            timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_awaited else CLUSTER_TIMEOUT_S
+            if age_s >= timeout_s and not is_aborting:
                 self._submit_entry(AbortRequested(cluster_id, self._context.runtime.server_index))
             elif is_overdue or cluster.coordinator not in live_servers:
                 successor = self._select_successor(cluster)

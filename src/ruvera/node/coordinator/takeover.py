@@ -15,7 +15,6 @@ from ruvera.errors import VerificationError
 from ruvera.node.coordinator.dealing import CollectingDeals
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.messages import AttachMember
-from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.standby import RecoveredRoster
 from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S, EvidenceFetcher, Search
@@ -52,7 +51,6 @@ class Polling(RoundStage):
         self,
         cluster_round: Round,
         fetcher: EvidenceFetcher,
-        rosters: RosterCache,
         holders: tuple[int, ...],
         roster: RecoveredRoster | None = None,
     ) -> None:
@@ -60,10 +58,10 @@ class Polling(RoundStage):
         if roster is not None:
             electorate = cluster_round.context.electorate
             frame = encode(build_roster(electorate, roster.start.nonce, roster.deals.headers))
-            rosters.add_roster(cluster_round.cluster_id, frame)
+            cluster_round.roster = frame
+            cluster_round.rosters.add_roster(cluster_round.cluster_id, frame)
         self._recovered_roster = roster
         self._fetcher = fetcher
-        self._rosters = rosters
         self._holders = holders
         self._request = encode(Poll(cluster_round.cluster_id))
         self._answers: dict[int, Progress] = {}
@@ -93,7 +91,7 @@ class Polling(RoundStage):
                 _add_confirmations(*self._recovered, self._signatures[-1:])
 
     def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
-        self._rosters.send_roster(message.cluster_id, message.join_id, gateway)
+        self.round.send_roster(gateway, message.join_id)
 
     def advance(self) -> None:
         idle_s = self.get_age_s() - self._last_answer_age_s
@@ -114,7 +112,7 @@ class Polling(RoundStage):
             # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
             self._next_broadcast_age_s = 2 * self.get_age_s() + PEER_TIMEOUT_S
             if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
-                self._rosters.broadcast_roster(self.round.cluster_id)
+                self.round.rosters.broadcast_roster(self.round.cluster_id)
 
     def _can_resume(self) -> bool:
         """Return whether a new set can be proposed, with a dissolve to fall back on."""

@@ -133,6 +133,7 @@ class Lobby:
             self._runtime.broadcast(self._context.replica.live_servers, TicketsDiscarded())
         self._pool.remove_stale_tickets(now_s)
         self._clusters.check_timers(now_s)
+        self._placement.companions.announce_if_due(now_s, self._count_companions(now_s))
         if self._pool.expire_penalties(now_s):
             self._record_fault()  # The other members of the failed cluster are about to follow.
         if not self._faults.check_ledger(now_s):
@@ -144,6 +145,15 @@ class Lobby:
         if not self._was_root:
             self._last_non_root_s = now_s
             self._hand_over_voters(self._list_due_voters(now_s), now_s)
+
+    def _count_companions(self, now_s: float) -> int:
+        """Return how many voters could share a roster with the members of a stalled cluster."""
+        if not self._was_root or not self._clusters.count_stalled_voters(now_s):
+            return 0
+        return sum(
+            voter.is_reliable and not voter.exposure_count and not voter.ticket.is_silent
+            for voter in self._pool.voters.values()
+        )
 
     def _record_fault(self) -> None:
         if self._clock.period is not Period.BEFORE_OPENING:

@@ -54,6 +54,10 @@ class TicketsDiscarded(Record, frozen=True, tag="tickets_discarded"):
     """Says that the sender's lobby has discarded every ticket so far, and accepts them again."""
 
 
+class CompanionsWaiting(Record, frozen=True, tag="companions_waiting"):
+    """Says that the root lobby has enough unexposed voters to seat an exposed one."""
+
+
 class StartCluster(Record, frozen=True, tag="start_cluster"):
     """Makes the receiver the coordinator of `tickets`.
 

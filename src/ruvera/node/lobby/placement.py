@@ -13,6 +13,7 @@ from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_attester_count
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lobby.companions import CompanionWatch
 from ruvera.node.lobby.rule import ROSTER_SIZE
 from ruvera.node.lobby.traffic import RATE_WINDOW_S, ROOT_TICKET_RATE, RateMeter, TrafficMeter
 from ruvera.node.timing import HANDOVER_DELAY_S, ROOT_TURN_S, TICKET_REFRESH_INTERVAL_S
@@ -55,6 +56,7 @@ class Placement:
         self._regions = [server.region for server in context.manifest.servers]
         self._own_region = self._regions[context.runtime.server_index]
         self.traffic = TrafficMeter(context)
+        self.companions = CompanionWatch(context, self.traffic)
         self._tickets = RateMeter(context.runtime, RATE_WINDOW_S / 2)
         self._was_local = False
         self._companion_request_count = 0

@@ -1,0 +1,51 @@
+"""Whether the members of a stalled cluster would find companions after an abort that exposes them.
+
+Without companions, such an abort counts nobody, while an absent member's return can count them all.
+"""
+
+from math import inf
+
+from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.node.context import NodeContext
+from ruvera.node.lobby.messages import CompanionsWaiting
+from ruvera.node.lobby.traffic import TrafficMeter
+from ruvera.node.timing import ARRIVAL_SPREAD_S, PEER_TIMEOUT_S
+
+# An announcement lasts until the next root makes its first one.
+ANNOUNCEMENT_LIFETIME_S = ARRIVAL_SPREAD_S + 2 * PEER_TIMEOUT_S
+
+
+class CompanionWatch:
+    """Announces the root's companions. A false announcement only selects the shorter timeouts."""
+
+    def __init__(self, context: NodeContext, traffic: TrafficMeter) -> None:
+        self._context = context
+        self._traffic = traffic
+        self._due_s = inf
+        self._received_s = -inf
+        context.runtime.subscribe(CompanionsWaiting, self._handle_announcement)
+
+    def is_abort_useful(self, cluster_id: bytes) -> bool:
+        """Return whether to abort the stalled `cluster_id` before CLUSTER_TIMEOUT_S."""
+        cluster = self._context.state.open_clusters.get(cluster_id)
+        if cluster is None or not cluster.reserved_voters:
+            return True
+        age_s = self._context.runtime.get_monotonic_s() - self._received_s
+        return age_s < ANNOUNCEMENT_LIFETIME_S or self._traffic.is_heavy()
+
+    def announce_if_due(self, now_s: float, companion_count: int) -> None:
+        """Call it on every tick with the companions that this server has for a stalled cluster."""
+        context = self._context
+        if companion_count < MIN_SET_SIZE:
+            self._due_s = inf
+        elif self._due_s == inf:
+            # If the companions have just regained their network, so have the absent members.
+            self._due_s = now_s + ARRIVAL_SPREAD_S
+        elif now_s >= self._due_s and context.replica.leader_index is not None:
+            self._due_s = now_s + PEER_TIMEOUT_S
+            receivers = {cluster.coordinator for cluster in context.state.open_clusters.values()}
+            receivers.add(context.replica.leader_index)
+            context.runtime.broadcast(sorted(receivers), CompanionsWaiting())
+
+    def _handle_announcement(self, _sender: int, _message: CompanionsWaiting) -> None:
+        self._received_s = self._context.runtime.get_monotonic_s()

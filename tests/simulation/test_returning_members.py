@@ -1,0 +1,52 @@
+"""Members who lose their network during a cluster are counted after they return."""
+
+import pytest
+
+from ruvera.election.entries import ClusterAborted
+from ruvera.protocol.frames import Certificate, Proposal, Roster
+from tests.simulation.device_network import DeviceNetwork
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.observers import list_entries, list_roster_sizes
+
+
+@pytest.fixture
+def network(election, monkeypatch):
+    return DeviceNetwork(election, monkeypatch)
+
+
+@pytest.mark.parametrize(
+    ("offline_count", "offline_s", "close_delay_s"),
+    [(5, 12, 3600), (12, 22, 1), (12, 45, 1), (5, 100, 1), (5, 100, 3600)],
+)
+def test_members_who_missed_the_roster_get_it_when_they_return(
+    election, network, offline_count, offline_s, close_delay_s
+):
+    election.schedule_close(close_delay_s)
+    devices = election.add_devices(12, rtt_ms=70)
+    network.disconnect_devices(devices[:offline_count], offline_s, Roster)
+    wait_for_receipts(election, devices)
+    assert election.list_exposed_voters() == []
+
+
+@pytest.mark.parametrize("frame_type", [Proposal, Certificate])
+def test_stalled_cluster_waits_for_its_members_while_no_companion_waits(
+    election, network, frame_type
+):
+    election.schedule_close(1)
+    devices = election.add_devices(12, rtt_ms=70)
+    network.disconnect_devices(devices[:5], 80, frame_type)
+    wait_for_receipts(election, devices)
+    assert election.list_exposed_voters() == []
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "close_delay_s", "expected_s"), [(32, 1, 30), (20, 1, 150), (20, 3600, 150)]
+)
+def test_cluster_whose_members_never_return_is_aborted(
+    election, network, voter_count, close_delay_s, expected_s
+):
+    election.schedule_close(close_delay_s)
+    network.disconnect_devices(election.add_devices(voter_count, rtt_ms=70), 1000, Roster)
+    election.wait_until(lambda: list_roster_sizes(election), 30, "cluster")
+    election.wait_until(lambda: list_entries(election, ClusterAborted), expected_s + 3, "abort")
+    assert len(election.list_exposed_voters()) == 20
