@@ -4,6 +4,7 @@ from itertools import pairwise
 
 from ruvera.consensus.liveness import LIVE_TIMEOUT_S
 from ruvera.errors import InvariantError
+from ruvera.protocol.device import CAST_TIMEOUT_S
 from ruvera.protocol.frames import MAX_RECONNECT_DELAY_S
 
 # A timer of this length fires after the event loop has written the messages that are queued.
@@ -43,6 +44,8 @@ CLUSTER_TIMEOUT_S = CAST_DEADLINE_S / 2
 CLOSING_PERIOD_S = ROUND_TIMEOUT_S
 # After this wait, a gateway tells a voter without a seat to vote again.
 LOBBY_TIMEOUT_S = CAST_DEADLINE_S - ROUND_TIMEOUT_S / 2
+# A device that gets its seat later may give up during the round, and so stall its cluster.
+LAST_SEAT_WAIT_S = CAST_TIMEOUT_S - DEVICE_TIMEOUT_S
 # The root lobby seats a cast of this age, so that its roster precedes the gateway's timeout.
 MAX_HOLD_AGE_S = LOBBY_TIMEOUT_S - DEVICE_TIMEOUT_S
 
@@ -71,5 +74,6 @@ verify_ascending(
     CLOSING_PERIOD_S,
     MAX_HOLD_AGE_S,
     LOBBY_TIMEOUT_S,
+    LAST_SEAT_WAIT_S,
     CAST_DEADLINE_S,
 )

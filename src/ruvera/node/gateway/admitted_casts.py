@@ -28,6 +28,7 @@ from ruvera.node.timing import (
     DEVICE_TIMEOUT_S,
     LOBBY_TIMEOUT_S,
     PEER_TIMEOUT_S,
+    PROBE_DELAY_S,
     ROUND_TIMEOUT_S,
     TICK_INTERVAL_S,
 )
@@ -188,10 +189,7 @@ class AdmittedCasts:
             return
         session.set_state(State.LOBBY)
         now_s = self._runtime.get_monotonic_s()
-        has_met_outage = (
-            now_s >= cast.started_s + LOBBY_TIMEOUT_S and self._availability.has_met_outage(cast)
-        )
-        expiry_s = cast.compute_expiry_s(has_met_outage, tickets.joined_s)
+        expiry_s = self._compute_expiry_s(attempt, now_s)
         if get_final_index(self._context.state, cast.voter_index):
             self._refuse_cast(cast, RefusalReason.TOO_FEW_VOTERS)
         elif now_s >= cast.last_seat_s:
@@ -207,6 +205,14 @@ class AdmittedCasts:
             session.redirect(server_index=self._placement.get_root_lobby())
         else:
             self._deadlines.schedule_item(attempt, min(tickets.send_if_due(), expiry_s))
+
+    def _compute_expiry_s(self, attempt: _Attempt, time_s: float) -> float:
+        """Return the end of the wait for a seat. One after `time_s` may still be postponed."""
+        cast = attempt.cast
+        has_met_outage = (
+            time_s >= cast.started_s + LOBBY_TIMEOUT_S and self._availability.has_met_outage(cast)
+        )
+        return cast.compute_expiry_s(has_met_outage, attempt.tickets.joined_s)
 
     def _handle_timeout_barrier(self, attempt: _Attempt, has_passed: bool) -> None:
         cast = attempt.cast
@@ -246,11 +252,13 @@ class AdmittedCasts:
             attempt.tickets.handle_discard(sender)
 
     def _handle_claim(self, sender: int, message: ClaimTickets) -> None:
+        roster_due_s = self._runtime.get_monotonic_s() + PROBE_DELAY_S
         refused_join_ids = tuple(
             join_id
             for join_id in message.join_ids
             if (attempt := self._attempts.get(join_id)) is None
             or (attempt.cluster_id or attempt.relay.cluster_id) is not None
+            or roster_due_s >= self._compute_expiry_s(attempt, roster_due_s)
             or not attempt.lock.acquire(sender, message.nonce)
         )
         self._runtime.send(sender, ClaimReply(message.nonce, refused_join_ids))

@@ -1,12 +1,8 @@
 """One authenticated Hello on a gateway, from its arrival until its attempt ends."""
 
 from ruvera.node.gateway.session import Session
-from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S, LOBBY_TIMEOUT_S
-from ruvera.protocol.device import CAST_TIMEOUT_S
+from ruvera.node.timing import ARRIVAL_SPREAD_S, LAST_SEAT_WAIT_S, LOBBY_TIMEOUT_S
 from ruvera.protocol.frames import Hello, PresenceProof
-
-# A device that gets its seat later may give up during the round, and so stall its cluster.
-LAST_SEAT_WAIT_S = CAST_TIMEOUT_S - DEVICE_TIMEOUT_S
 
 
 class Cast:

@@ -6,13 +6,12 @@ from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Rej
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.coordinator.supervisor import CLUSTER_TIMEOUT_S
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.takeovers import TakeoverLog
 from ruvera.runtime import call_periodically
 
 INTERVAL_S = timing.ROUND_TIMEOUT_S / 3
-# One stalled cluster with an honest coordinator spans fewer intervals.
+# One stalled cluster with an honest coordinator spans fewer intervals, if companions wait for it.
 MAX_FAILED_INTERVAL_COUNT = round(timing.ROUND_TIMEOUT_S / INTERVAL_S) + 2
 # Shorter pauses in every interval lengthen the grace by at most half.
 MIN_PAUSE_S = INTERVAL_S / 3
@@ -127,7 +126,7 @@ class LeaderMonitor:
         self._subtotal_count, self._abort_count = len(state.subtotal_indexes), state.abort_count
         # No success excuses a cluster that an honest leader would have aborted.
         oldest_age_s = INTERVAL_S * (index - min(self._open_clusters.values(), default=index))
-        if failure_count <= success_count and oldest_age_s < CLUSTER_TIMEOUT_S:
+        if failure_count <= success_count and oldest_age_s < timing.CLUSTER_TIMEOUT_S:
             if success_count:
                 self._failed_interval_counts.clear()
                 self._preempted_coordinators.clear()

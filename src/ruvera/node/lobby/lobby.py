@@ -12,7 +12,14 @@ from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.fault_watch import FaultWatch
-from ruvera.node.lobby.messages import CancelRoster, SubmitTickets, Ticket, TicketsDiscarded
+from ruvera.node.lobby.lapse_watch import LapseWatch
+from ruvera.node.lobby.messages import (
+    CancelRoster,
+    HandOverLapses,
+    SubmitTickets,
+    Ticket,
+    TicketsDiscarded,
+)
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.roster_builder import RosterBuilder
 from ruvera.node.lobby.roster_sender import RosterSender
@@ -46,12 +53,20 @@ class Lobby:
         self._pool = TicketPool(context, self._is_root)
         self._faults = FaultWatch(context, placement, self._record_fault)
         self._clusters = ClusterWatch(context, self._faults, self._record_fault)
+        self._lapses = LapseWatch(context, self._pool, self._clusters)
         self._sender = RosterSender(context, placement, self._faults, self._clusters)
         self._rosters = RosterBuilder(
             context, placement, clock, self._pool, self._clusters, self._sender
         )
         self._driver = RuleDriver(
-            context, clock, self._pool, self._faults, self._clusters, self._rosters, is_overloaded
+            context,
+            clock,
+            self._pool,
+            self._faults,
+            self._clusters,
+            self._lapses,
+            self._rosters,
+            is_overloaded,
         )
         self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS
         # The number of tickets at which a roster may be possible before the next tick.
@@ -61,6 +76,7 @@ class Lobby:
         self._has_backlog = False
         self._last_non_root_s = -inf
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
+        context.runtime.subscribe(HandOverLapses, self._handle_lapses)
         context.runtime.subscribe(CancelRoster, self._handle_cancellation)
 
     @property
@@ -80,6 +96,17 @@ class Lobby:
     def _is_root(self) -> bool:
         return self._placement.get_root_lobby() == self._runtime.server_index
 
+    def _is_recent_root(self, server: int) -> bool:
+        """A root can form or delay any roster in its own turn, so its statements are accepted."""
+        return server in (self._placement.get_previous_root(), self._placement.get_root_lobby())
+
+    def _handle_lapses(self, sender: int, message: HandOverLapses) -> None:
+        if self._is_recent_root(sender):
+            self._lapses.apply_handover(self._runtime.get_monotonic_s(), message)
+
+    def _record_departures(self, now_s: float) -> None:
+        self._lapses.record_departures(now_s, self._rosters.get_late_member_timeout_s())
+
     def _handle_tickets(self, sender: int, message: SubmitTickets) -> None:
         if self._has_backlog or self._context.liveness.detect_backlog():
             self._has_backlog = True
@@ -90,9 +117,7 @@ class Lobby:
                 self._add_ticket(sender, ticket, now_s)
             elif sender == ticket.gateway != seat.voter.ticket.gateway:
                 seat.later_ticket = ticket
-        # A root can form or delay any roster in its own turn, so its statements are accepted.
-        roots = self._placement.get_previous_root(), self._placement.get_root_lobby()
-        if message.lobby_waits_ms and sender in roots:
+        if message.lobby_waits_ms and self._is_recent_root(sender):
             for ticket, wait_ms in zip(message.tickets, message.lobby_waits_ms, strict=False):
                 self._pool.backdate_arrival(ticket.voter_index, now_s - wait_ms / 1000)
             self._driver.update_close_times(now_s)
@@ -117,6 +142,7 @@ class Lobby:
             ticket = seat.voter.ticket
             if ticket.voter_index in message.refused_voters:
                 self._sender.record_refused_claim(ticket.join_id)
+                self._lapses.record_lapse(now_s, ticket.voter_index)
             else:
                 self._pool.voters.setdefault(ticket.voter_index, seat.voter)
             if seat.later_ticket is not None:
@@ -139,8 +165,13 @@ class Lobby:
         if not self._faults.check_ledger(now_s):
             self._wait_reason = LobbyWaitReason.LEDGER_DOWN
             return
+        self._lapses.check_timers(now_s)
         if self._pool.voters:
             self._seat_voters(now_s)
+        if self._was_root:
+            self._record_departures(now_s)
+            if not self._is_root():
+                self._lapses.send_handover(self._placement.get_root_lobby())
         self._was_root = self._is_root()
         if not self._was_root:
             self._last_non_root_s = now_s
@@ -183,6 +214,7 @@ class Lobby:
     def _apply_rule(self, now_s: float, size: int) -> int:
         """Seat the root's voters, and return the size of its reserve."""
         driver = self._driver
+        self._record_departures(now_s)
         if now_s - self._last_non_root_s < timing.HANDOVER_DELAY_S:
             # Until the previous root's handover has arrived, its tickets seem to be new or absent.
             return driver.seat_surplus(now_s, size)

@@ -43,6 +43,17 @@ class SubmitTickets(Record, frozen=True, tag="submit_tickets"):
     hold_ms: Index = 0
 
 
+class HandOverLapses(Record, frozen=True, tag="hand_over_lapses"):
+    """Tells the next root how much longer to wait for each voter who has left the sender's lobby.
+
+    `hold_ms` is how long the waiting voters have already been held for such voters.
+    """
+
+    voter_indexes: tuple[Index, ...]
+    remaining_ms: tuple[Index, ...]
+    hold_ms: Index
+
+
 class WithdrawTicket(Record, frozen=True, tag="withdraw_ticket"):
     """Removes the ticket of a device that has left."""
 

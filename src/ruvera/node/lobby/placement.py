@@ -216,14 +216,14 @@ class Placement:
         if not self.traffic.is_heavy():
             # The ledger does not show a sudden surge yet, which must not flood the root.
             server_count = max(len(self._context.replica.live_servers), 1)
-            return ROOT_TICKET_RATE / (ticket_rate * server_count)
+            return ROOT_TICKET_RATE / max(ticket_rate * server_count, 1.0)
         region = self._regions[self._root]
         regional_rate = ROSTER_SIZE * self.traffic.get_regional_cluster_rate(region)
         if region == self._own_region:
             return ROOT_TICKET_RATE / max(regional_rate, 1.0)
         # `regional_rate` includes what the other regions send, which halves the effect.
         missing_rate = min(2 * ROOT_TICKET_RATE - regional_rate, ROOT_TICKET_RATE)
-        return missing_rate / self.traffic.get_voter_rate()
+        return missing_rate / max(self.traffic.get_voter_rate(), 1.0)
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterOpened) and verdict.is_accepted:

@@ -10,11 +10,14 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.roster_sender import RosterSender
 from ruvera.node.lobby.seating import SeatingPolicy, WaitingVoter, batch_slow_voters, select_rosters
 from ruvera.node.lobby.tickets import TicketPool
-from ruvera.node.timing import ROOT_TURN_S
+from ruvera.node.timing import DEVICE_TIMEOUT_S, QUIET_PERIOD_S, ROOT_TURN_S
 
 # A report may be false, so the reserve is seated in the grace with the voters who have a single
 # report. The limit bounds the dissolves that real dealers of invalid shares can cause.
 MAX_GRACE_DISSOLVE_COUNT = 2
+# With this much of the voting period and the roll left, a late member can expect another cluster.
+MIN_REMAINING_PERIOD_S = 3600.0
+MIN_REMAINING_VOTER_COUNT = 10 * MAX_CLUSTER_SIZE
 
 
 class RosterBuilder:
@@ -29,12 +32,24 @@ class RosterBuilder:
         clusters: ClusterWatch,
         sender: RosterSender,
     ) -> None:
+        self._context = context
         self._manifest = context.manifest
         self._placement = placement
         self._clock = clock
         self._pool = pool
         self._clusters = clusters
         self._sender = sender
+
+    def get_late_member_timeout_s(self) -> float:
+        """Return how long the last voters wait for a member who has not answered its roster."""
+        if self._clock.period is Period.GRACE:
+            return QUIET_PERIOD_S
+        uncounted_count = self._manifest.roll_size - self._context.state.ballot_count
+        is_cluster_expected = (
+            self._clock.get_time_until_close_s() > MIN_REMAINING_PERIOD_S
+            and uncounted_count > MIN_REMAINING_VOTER_COUNT
+        )
+        return 0.0 if is_cluster_expected else DEVICE_TIMEOUT_S
 
     def seat_oldest(self, now_s: float, size: int, reserve_count: int) -> None:
         """Form rosters of `size` for as long as `reserve_count` unexposed voters stay."""

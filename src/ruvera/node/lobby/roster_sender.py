@@ -10,7 +10,7 @@ from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.lobby.tickets import MAX_TICKET_COUNT
-from ruvera.node.timing import TICKET_LIFETIME_S
+from ruvera.node.timing import LOBBY_TIMEOUT_S, PEER_TIMEOUT_S, TICKET_LIFETIME_S
 
 # A cancelled roster leaves no trace in the ledger. A ticket whose claims keep failing is therefore
 # seated without one, and its cluster records the absence.
@@ -58,7 +58,8 @@ class RosterSender:
         now_s = self._runtime.get_monotonic_s()
         last_loss_s = max(self._faults.last_departure_s, self._clusters.last_lost_roster_s)
         quorum = compute_confirmation_quorum(self._context.manifest, len(roster))
-        return (
-            now_s - last_loss_s < TICKET_LIFETIME_S
-            or sum(now_s >= voter.needs_claim_until_s for voter in roster) < quorum
+        certain_count = sum(
+            voter.needs_claim_until_s <= now_s < voter.cast_s + LOBBY_TIMEOUT_S - PEER_TIMEOUT_S
+            for voter in roster
         )
+        return now_s - last_loss_s < TICKET_LIFETIME_S or certain_count < quorum

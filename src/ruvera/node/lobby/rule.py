@@ -94,6 +94,10 @@ class SeatingRule:
         """Raise the hold to `until_s`, but by at most a share of the grace left at `now_s`."""
         self.hold_until_s = max(self.hold_until_s, min(until_s, self._compute_hold_limit_s(now_s)))
 
+    def is_hold_allowed(self, now_s: float, duration_s: float) -> bool:
+        """Return whether a hold that has lasted `duration_s` is within its share of the grace."""
+        return now_s < self._compute_hold_limit_s(now_s - duration_s) and self.can_wait(now_s)
+
     def can_wait(self, now_s: float) -> bool:
         """Return whether a roster that forms after `now_s` can still open in the grace."""
         return self.grace_ends_at_s - now_s > ROSTER_TIMEOUT_S

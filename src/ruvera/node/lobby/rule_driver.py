@@ -10,11 +10,18 @@ from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.fault_watch import FaultWatch
+from ruvera.node.lobby.lapse_watch import LapseWatch
 from ruvera.node.lobby.roster_builder import RosterBuilder
 from ruvera.node.lobby.rule import LobbyWaitReason, SeatingRule
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.lobby.tickets import TicketPool
-from ruvera.node.timing import DEVICE_TIMEOUT_S, QUIET_PERIOD_S
+from ruvera.node.timing import (
+    DEVICE_TIMEOUT_S,
+    LAST_SEAT_WAIT_S,
+    LOBBY_TIMEOUT_S,
+    QUIET_PERIOD_S,
+    ROSTER_TIMEOUT_S,
+)
 
 # The root refreshes and hands over this many tickets within its timeouts.
 MAX_COMPANION_COUNT = 20 * MAX_CLUSTER_SIZE
@@ -31,6 +38,7 @@ class RuleDriver:
     pool: TicketPool
     faults: FaultWatch
     clusters: ClusterWatch
+    lapses: LapseWatch
     rosters: RosterBuilder
     is_overloaded: Callable[[], bool]
     rule: SeatingRule = field(default_factory=SeatingRule)
@@ -68,6 +76,8 @@ class RuleDriver:
             return reason
         if self._should_await_silent_devices(voters, now_s):
             return LobbyWaitReason.SILENT_DEVICES
+        if self.rule.is_hold_allowed(now_s, self.lapses.hold_s) and self.lapses.extend_hold():
+            return LobbyWaitReason.SILENT_DEVICES
         self.rosters.seat_everyone(now_s)
         return None
 
@@ -75,6 +85,14 @@ class RuleDriver:
         """Line 5: seat the oldest voters before a cast times out."""
         voters = sorted(self._list_reliable_voters(), key=lambda voter: voter.cast_s)
         age_s = self._compute_oldest_age_s(voters, now_s)
+        # Casts grow old together in an outage, and must not be split while their devices return.
+        if now_s < self.faults.backoff_end_s:
+            return
+        is_voter_expected = (
+            now_s < self.faults.reconnection_end_s or self.lapses.has_absent_voters()
+        )
+        if is_voter_expected and age_s < self._compute_expiry_age_s(age_s) - ROSTER_TIMEOUT_S:
+            return
         if overdue_count := self.rule.count_overdue_voters(len(voters), age_s):
             needs_companions = any(voter.exposure_count for voter in voters)
             self.rosters.seat_everyone(now_s, () if needs_companions else voters[overdue_count:])
@@ -122,12 +140,26 @@ class RuleDriver:
         """Return the age for line 5. `voters` are in the order of the casts that they state.
 
         One overstated wait would use up the reserve. A stated age therefore counts only if ten
-        voters state it, or if a measured wait plus a reconnection or an outage explains it.
+        voters state it, or if a measured wait plus a reconnection or an outage explains it. A
+        restart loses the measured waits, and a second voter's statement then replaces them.
         """
-        # Casts grow old together in an outage, and must not be split while their devices return.
-        if len(voters) < MIN_SET_SIZE or now_s < self.faults.reconnection_end_s:
+        if len(voters) < MIN_SET_SIZE:
             return 0.0
-        explained_s = now_s - min(voter.first_arrived_s for voter in voters)
-        explained_s += max(QUIET_PERIOD_S, self.faults.get_recent_outage_s(now_s))
+        time_s = self.clock.get_time_s()
+        first_arrived_s = min(voter.first_arrived_s for voter in voters)
+        arrived_at_s = time_s - (now_s - first_arrived_s)
+        for outage in reversed(self.context.state.outages):
+            if outage.ended_at_s + QUIET_PERIOD_S < arrived_at_s:
+                break
+            arrived_at_s = min(arrived_at_s, outage.started_at_s)
+        explained_s = time_s - arrived_at_s + QUIET_PERIOD_S
+        if first_arrived_s < self.faults.reconnection_end_s:
+            explained_s = max(explained_s, now_s - voters[1].cast_s + QUIET_PERIOD_S)
         oldest_s, tenth_s = now_s - voters[0].cast_s, now_s - voters[MIN_SET_SIZE - 1].cast_s
         return max(min(oldest_s, explained_s), tenth_s)
+
+    def _compute_expiry_age_s(self, age_s: float) -> float:
+        """Return the age until which its gateway keeps a cast that is now `age_s` old."""
+        outages, cast_at_s = self.context.state.outages, self.clock.get_time_s() - age_s
+        has_met_outage = outages and outages[-1].ended_at_s > cast_at_s
+        return LAST_SEAT_WAIT_S if has_met_outage else LOBBY_TIMEOUT_S

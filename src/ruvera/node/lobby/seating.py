@@ -45,9 +45,14 @@ class WaitingVoter:
     displaced: tuple["WaitingVoter", ...] = ()
 
     @property
+    def stated_cast_s(self) -> float:
+        """The time of the cast as the device states it, from which its gateway's timeouts run."""
+        return self.joined_s - self.ticket.earlier_wait_ms / 1000
+
+    @property
     def cast_s(self) -> float:
         """The time of the cast as the device states it, or its first arrival if that is earlier."""
-        return min(self.joined_s - self.ticket.earlier_wait_ms / 1000, self.first_arrived_s)
+        return min(self.stated_cast_s, self.first_arrived_s)
 
     @property
     def is_reliable(self) -> bool:

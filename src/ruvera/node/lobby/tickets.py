@@ -11,7 +11,14 @@ from ruvera.ledger.state import MAX_REPORTS_PER_ABORT, ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket, WithdrawTicket
 from ruvera.node.lobby.seating import WaitingVoter
-from ruvera.node.timing import LOBBY_TIMEOUT_S, PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICKET_LIFETIME_S
+from ruvera.node.timing import (
+    LAST_SEAT_WAIT_S,
+    LOBBY_TIMEOUT_S,
+    MAX_HOLD_AGE_S,
+    PEER_TIMEOUT_S,
+    ROUND_TIMEOUT_S,
+    TICKET_LIFETIME_S,
+)
 from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.join import verify_header, verify_presence
 
@@ -88,7 +95,10 @@ class TicketPool:
             verify_ticket(context, ticket)
         if len(self._first_arrivals_s) >= 2 * MAX_TICKET_COUNT:
             self._forget_departed_voters()
-        if now_s - self._first_arrivals_s.get(voter_index, now_s) >= LOBBY_TIMEOUT_S:
+        # A cast that a cluster has sent back can outlast LOBBY_TIMEOUT_S.
+        is_old_cast = ticket.earlier_wait_ms / 1000 >= MAX_HOLD_AGE_S
+        max_wait_s = LAST_SEAT_WAIT_S if is_old_cast else LOBBY_TIMEOUT_S
+        if now_s - self._first_arrivals_s.get(voter_index, now_s) >= max_wait_s:
             del self._first_arrivals_s[voter_index]  # That cast has ended.
         self._seated_reported_voters.discard(voter_index)
         voter = WaitingVoter(
@@ -129,6 +139,8 @@ class TicketPool:
             voter_index: voter
             for voter_index, voter in self.voters.items()
             if voter.expires_s > now_s
+            # A roster would reach the gateway after the end of this cast's wait.
+            and now_s - voter.stated_cast_s < LAST_SEAT_WAIT_S - PEER_TIMEOUT_S
             and self._is_seatable(voter_index)
             and is_ticket_current(self._context.state, voter.ticket)
         }
