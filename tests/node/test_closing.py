@@ -13,6 +13,7 @@ from ruvera.election.checkpoint import verify_checkpoint
 from ruvera.election.closing_record import ClosingRecord
 from ruvera.election.entries import ClusterAborted, DecryptionShared, ElectionClosed
 from ruvera.errors import VerificationError
+from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.statements import Statement, StatementBatch
@@ -166,9 +167,7 @@ def test_bare_majority_does_not_close(ceremony):
     assert {server.state.phase for server in ceremony.world.list_programs()} == {Phase.OPEN}
     first.start()
     # The missed grace resumes after the cold start.
-    ceremony.wait_for_phase(
-        Phase.DECRYPTED, timeout_s=COLD_START_DELAY_S + GRACE_END_S - CLOSE_S + 15
-    )
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=COLD_START_DELAY_S + EXTENSION_WINDOW_S + 15)
 
 
 def test_server_stores_the_root_with_a_certificate_of_the_final_total(ceremony):

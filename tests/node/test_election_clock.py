@@ -8,7 +8,13 @@ from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.election.entries import GraceEnded, GraceStarted
 from ruvera.errors import VerificationError
-from ruvera.ledger.outages import Outage
+from ruvera.ledger.outages import (
+    EXTENSION_WINDOW_S,
+    MAX_EXTENSION_WINDOW_COUNT,
+    MAX_GRACE_PAUSE_S,
+    Outage,
+    compute_extension_deadline_s,
+)
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.clock import Period
 from ruvera.node.lifecycle.downtime import DowntimeReporter
@@ -199,7 +205,13 @@ def test_grace_pauses_while_the_ledger_is_down(ceremony, fault, failed_count, st
                 assert server.clock.get_remaining_grace_s() == pytest.approx(remaining_s - 4, abs=7)
     [outage] = ceremony.wait_for_leader().state.outages
     assert [time_s - START_WALL_TIME_S for time_s in outage] == pytest.approx([start_s, 202], abs=3)
-    check_transition(ceremony, 201 + remaining_s, Period.GRACE, Period.CLOSED, tolerance_s=4)
+    for time_s in range(210, 270):
+        ceremony.run_until_time(time_s)
+        for server in ceremony.world.list_programs():
+            if abs(late_s := time_s - 201 - remaining_s) >= 4:
+                assert server.clock.has_grace_expired() == (late_s > 0)
+            if abs(late_s := time_s - 201 - EXTENSION_WINDOW_S) >= 4:
+                assert server.clock.period is (Period.CLOSED if late_s > 0 else Period.GRACE)
 
 
 @pytest.mark.parametrize("fault", ["crash", "pause"])
@@ -245,22 +257,6 @@ def test_grace_stays_paused_while_the_last_report_is_delayed(ceremony, monkeypat
     monkeypatch.undo()
     ceremony.world.run_for(2)
     assert ceremony.get_distinct_periods() == {Period.GRACE}
-
-
-def test_one_servers_report_does_not_shorten_the_downtime_of_an_empty_disk():
-    ceremony = Ceremony(8, open_s=OPEN_S, close_s=CLOSE_S, grace_s=GRACE_S)
-    ceremony.run_until_time(CLOSE_S - 20)
-    _, liar, host, *_ = ceremony.list_hosts_from_leader()
-    start_s = START_WALL_TIME_S + ceremony.world.now_s - 3
-    report = liar.program.clock._downtime._create_report(Outage(start_s, start_s + 2))
-    ceremony.commit_entries(report)
-    host.crash()
-    host.wipe_disk()
-    ceremony.world.run_for(5)
-    host.start()
-    ceremony.world.run_for(5)
-    [own] = [item for item in ceremony.list_entries(type(report)) if item.server == host.index]
-    assert own.started_at_ms / 1000 - START_WALL_TIME_S == pytest.approx(OPEN_S, abs=1)
 
 
 @pytest.mark.parametrize("empty_count", [1, 2])
@@ -327,3 +323,31 @@ def test_extension_moves_the_close_until_the_grace_has_ended(ceremony, time_s):
     )
     check_transition(ceremony, 150, Period.OPEN, Period.GRACE)
     check_transition(ceremony, 150 + GRACE_S, Period.GRACE, Period.CLOSED)
+
+
+@pytest.mark.parametrize("is_extended", [False, True])
+def test_extension_can_commit_after_an_outage_that_outlasts_the_pause(ceremony, is_extended):
+    ceremony.run_until_time(CLOSE_S - 10)
+    for host in ceremony.hosts:
+        host.crash()
+    ceremony.run_until_time(return_s := 2 * MAX_GRACE_PAUSE_S)
+    for host in ceremony.hosts:
+        host.start()
+    ceremony.world.run_for(EXTENSION_WINDOW_S - 5)
+    assert ceremony.get_distinct_periods() == {Period.GRACE}
+    assert all(server.clock.has_grace_expired() for server in ceremony.world.list_programs())
+    assert "`ruvera amend extend`" in ceremony.wait_for_leader().lifecycle.describe_blocker()
+    if is_extended:
+        manifest, closes_at_s = ceremony.election.manifest, int(START_WALL_TIME_S) + 2 * return_s
+        ceremony.commit_entries(
+            sign_amendment(manifest, OFFICER_KEY, 1, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
+        )
+    ceremony.world.run_for(10)
+    assert ceremony.get_distinct_periods() == {Period.OPEN if is_extended else Period.CLOSED}
+
+
+def test_repeated_outages_delay_the_close_by_a_bounded_time():
+    outages = [Outage(time_s - 5, time_s) for time_s in range(50, 5000, 50)]
+    expected_s = 1000 + 50 * MAX_EXTENSION_WINDOW_COUNT + EXTENSION_WINDOW_S
+    assert compute_extension_deadline_s(1000, outages) == expected_s
+    assert compute_extension_deadline_s(1000, outages[:10]) == 1000

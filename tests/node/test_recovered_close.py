@@ -4,6 +4,7 @@ import pytest
 
 from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.closing_record import ClosingRecord
+from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.ledger.state import Phase
 from tests.node.ceremony import Ceremony
 
@@ -37,7 +38,7 @@ def recover_servers(ceremony, hosts, stale_count):
     ceremony.world.run_for(60)
     if (leader := ceremony.find_leader()) and leader.state.unconfirmed_recovery:
         ceremony.resume_voting()
-    ceremony.world.run_for(60)
+    ceremony.world.run_for(60 + EXTENSION_WINDOW_S)
 
 
 def list_signers_first(ceremony):

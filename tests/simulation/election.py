@@ -17,11 +17,12 @@ from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.manifest import DEFAULT_GRACE_S, ServerInfo
 from ruvera.election.receipt import verify_election_key
 from ruvera.ledger.state import ElectionState
+from ruvera.node.lifecycle import downtime
 from ruvera.node.node import TallyNode
 from ruvera.protocol.device import Device
 from ruvera.protocol.frames import Hello, decode_device_frame
 from ruvera.protocol.outcome import CastResult, Outcome
-from ruvera.runtime import Runtime, Storage
+from ruvera.runtime import Put, Runtime, Storage, Table
 from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
 from ruvera.simulator.workload import TraceRow
@@ -38,6 +39,7 @@ from tests.support.elections import TestElection, create_test_election
 ROLL_SIZE = 1024
 VOTING_PERIOD_S = 86_400
 # The voting period starts before the run does, so that a small clock error refuses no voter.
+KEY_GENERATION_TIMEOUT_S = 10
 OPENED_BEFORE_START_S = 60
 CONNECT_RETRY_INTERVAL_S = 1.0
 
@@ -131,6 +133,9 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self._powered_off_servers: set[int] = set()
         for host in self.world.hosts:
             initialize_storage(host.disk, self.manifest)
+            # The opening time is backdated, which must not make a prompt key generation an outage.
+            live_time_s = int(START_WALL_TIME_S) + KEY_GENERATION_TIMEOUT_S
+            host.disk.write([Put(Table.METADATA, downtime.STORAGE_KEY, live_time_s.to_bytes(8))])
             host.start()
 
     def __exit__(self, *exception_info: object) -> None:

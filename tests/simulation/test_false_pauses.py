@@ -1,6 +1,7 @@
 """A malicious server cannot keep the grace open with downtime reports."""
 
 from ruvera.election import entries
+from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.node.lifecycle.leader_monitor import INTERVAL_S, MAX_PAUSE_COUNT
 from ruvera.node.lifecycle.majority_time import TimeReply
 from ruvera.node.submission import sign_entry
@@ -53,9 +54,15 @@ def test_follower_cannot_delay_the_end_with_reports_of_one_more_millisecond():
         call_periodically(
             host.runtime, 0.02, lambda: report_downtime(election, start_s, lambda item: item + 1)
         )
-        wait_until_grace_ends(election, GRACE_S)
+        clocks = [node.clock for node in election.list_honest_nodes()]
+        election.wait_until(
+            lambda: all(item.has_grace_expired() for item in clocks), GRACE_S, "end"
+        )
+        expired_at_s = host.get_wall_time_s()
+        wait_until_grace_ends(election, EXTENSION_WINDOW_S)
         state = election.get_state()
-        assert state.outages and host.get_wall_time_s() - state.grace_ended_at_s < 2
+        assert expired_at_s - state.grace_ended_at_s < 2
+        assert host.get_wall_time_s() - state.outages[-1].ended_at_s < EXTENSION_WINDOW_S + 2
 
 
 def test_leader_that_keeps_pausing_the_grace_is_deposed():

@@ -1,15 +1,19 @@
 """The ledger's outages, derived from the servers' reports, and how they pause the grace."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from ruvera.election.entries import DowntimeReported
 from ruvera.election.manifest import Manifest
 
 MAX_GRACE_PAUSE_S = 3600
+# The close is irreversible, so after an outage a waiting extension gets this time to commit.
+EXTENSION_WINDOW_S = 60
+# Further outages after the grace delay the close no more.
+MAX_EXTENSION_WINDOW_COUNT = 5
 # The reports of one outage follow each other closely, so older ones cannot complete a majority.
-_RETAINED_REPORT_COUNT = 4
+RETAINED_REPORT_COUNT = 4
 
 
 class Outage(NamedTuple):
@@ -17,6 +21,10 @@ class Outage(NamedTuple):
 
     started_at_s: float
     ended_at_s: float
+
+    def intersects(self, other: "Outage") -> bool:
+        """Return whether this period and `other` share any time."""
+        return self.started_at_s < other.ended_at_s and other.started_at_s < self.ended_at_s
 
 
 class OutageLog:
@@ -32,14 +40,18 @@ class OutageLog:
         """Return the number of accepted reports of `server`."""
         return self._report_counts[server]
 
+    def get_downtimes(self, server: int) -> list[Outage]:
+        """Return the latest downtimes that `server` has reported."""
+        return self._downtimes.get(server, [])
+
     def add_report(self, report: DowntimeReported) -> None:
         """Apply the accepted `report`."""
         self._report_counts[report.server] += 1
         start_s = max(report.started_at_ms / 1000, self._manifest.opens_at_s)
         downtime = Outage(start_s, report.ended_at_ms / 1000)
-        downtimes = _merge_periods([*self._downtimes.get(report.server, ()), downtime])
-        self._downtimes[report.server] = downtimes[-_RETAINED_REPORT_COUNT:]
-        self.outages = _merge_periods(self.outages + self._find_outages(downtime))
+        downtimes = merge_periods([*self._downtimes.get(report.server, ()), downtime])
+        self._downtimes[report.server] = downtimes[-RETAINED_REPORT_COUNT:]
+        self.outages = merge_periods(self.outages + self._find_outages(downtime))
 
     def __copy__(self) -> "OutageLog":
         result = OutageLog(self._manifest)
@@ -51,27 +63,39 @@ class OutageLog:
     def _find_outages(self, window: Outage) -> list[Outage]:
         """Return where a majority of the downtimes that intersect `window` overlap."""
         downtimes = [
-            item
-            for items in self._downtimes.values()
-            for item in items
-            if item.started_at_s < window.ended_at_s and window.started_at_s < item.ended_at_s
+            item for items in self._downtimes.values() for item in items if item.intersects(window)
         ]
-        starts_s = sorted(item.started_at_s for item in downtimes)
-        ends_s = sorted(item.ended_at_s for item in downtimes)
-        # A majority overlaps while `majority + i` downtimes have started and at most i have ended.
-        return list(map(Outage, starts_s[self._manifest.majority - 1 :], ends_s))
+        return find_overlaps(downtimes, self._manifest.majority)
+
+
+def find_overlaps(periods: Collection[Outage], min_count: int) -> list[Outage]:
+    """Return where at least `min_count` of `periods` overlap, sorted and disjoint."""
+    starts_s = sorted(item.started_at_s for item in periods)
+    ends_s = sorted(item.ended_at_s for item in periods)
+    # They overlap while `min_count + i` periods have started and at most i have ended.
+    return merge_periods(map(Outage, starts_s[min_count - 1 :], ends_s))
+
+
+def compute_extension_deadline_s(grace_end_s: float, outages: Iterable[Outage]) -> float:
+    """Return until when the servers keep an extension possible, given the sorted `outages`."""
+    deadline_s, late_outage_count = grace_end_s, 0
+    for outage in outages:
+        late_outage_count += outage.ended_at_s > grace_end_s
+        if late_outage_count <= MAX_EXTENSION_WINDOW_COUNT:
+            deadline_s = max(deadline_s, outage.ended_at_s + EXTENSION_WINDOW_S)
+    return deadline_s
 
 
 def compute_grace_end_s(closes_at_s: float, grace_s: float, outages: Iterable[Outage]) -> float:
     """Return when the grace ends if `outages` pause it for up to MAX_GRACE_PAUSE_S in total."""
     end_s = closes_at_s + grace_s
-    for outage in _merge_periods(outages):
+    for outage in merge_periods(outages):
         if outage.started_at_s < end_s and outage.ended_at_s > closes_at_s:
             end_s += outage.ended_at_s - max(outage.started_at_s, closes_at_s)
     return min(end_s, closes_at_s + grace_s + MAX_GRACE_PAUSE_S)
 
 
-def _merge_periods(periods: Iterable[Outage]) -> list[Outage]:
+def merge_periods(periods: Iterable[Outage]) -> list[Outage]:
     """Return the union of the non-empty `periods`, sorted and disjoint."""
     merged: list[Outage] = []
     for start_s, end_s in sorted(periods):

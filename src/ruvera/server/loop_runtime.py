@@ -39,8 +39,8 @@ class LoopRuntime:
         self._is_closed = True
 
     def get_monotonic_s(self) -> float:
-        """Return seconds since an arbitrary origin."""
-        return time.monotonic()
+        """Return seconds since an arbitrary origin, including the time of a suspension."""
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
 
     def get_wall_time_s(self) -> float:
         """Return this server's Unix time."""

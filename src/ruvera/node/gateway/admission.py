@@ -156,6 +156,8 @@ def verify_period(clock: ElectionClock) -> None:
         raise RefusalError(RefusalReason.CLOSED)
     if clock.period is Period.BEFORE_OPENING:
         raise RefusalError(RefusalReason.NOT_OPEN)
+    if clock.has_grace_expired():
+        raise UndecidedError  # Either the end of the grace or an extension is about to commit.
 
 
 def verify_new_join(context: NodeContext, hello: Hello) -> None:

@@ -1,5 +1,7 @@
 """The election clock: the only reader of the opening and closing times on a server."""
 
+from ruvera.election.entries import convert_to_ms
+from ruvera.ledger.outages import compute_extension_deadline_s
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.downtime import DowntimeReporter
@@ -50,9 +52,15 @@ class ElectionClock:
         """Return the unused part of `grace_s`. It stays constant while the ledger is down."""
         if self.period is Period.CLOSED:
             return 0.0
+        if self.get_time_until_close_s() > 0:
+            return self._context.manifest.grace_s
         downtime = self._downtime.get_recent_downtime()
         end_s = self._context.state.compute_grace_end_s([downtime] if downtime else [])
         return min(max(end_s - self.get_time_s(), 0.0), self._context.manifest.grace_s)
+
+    def has_grace_expired(self) -> bool:
+        """Return whether no voter may be admitted or seated. An extension can reverse that."""
+        return self.get_remaining_grace_s() == 0
 
     def is_opening_ahead(self) -> bool:
         """Return whether a majority's clocks are before the opening time, as a refusal requires."""
@@ -68,11 +76,23 @@ class ElectionClock:
         return self.is_transition_overdue(0.0)
 
     def is_transition_overdue(self, delay_s: float) -> bool:
-        """Return whether a majority's clocks are `delay_s` past the grace's start or end."""
-        return self._time.is_majority_past(self._get_transition_s() + delay_s)
+        """Return whether enough clocks are `delay_s` past the grace's start or recorded end."""
+        state, manifest = self._context.state, self._context.manifest
+        if state.grace_started_index is None:
+            # Half of all clocks exceed any minority. The end is final, and needs a majority.
+            clock_count = manifest.server_count - manifest.majority + 1
+            return self._time.are_clocks_past(state.closes_at_s + delay_s, clock_count)
+        time_s = self.get_extension_deadline_s() + delay_s
+        return self._time.are_clocks_past(time_s, manifest.majority)
 
-    def _get_transition_s(self) -> float:
+    def get_extension_deadline_s(self) -> float:
+        """Return the Unix time at which the servers record the end of the grace."""
         state = self._context.state
-        return (
-            state.closes_at_s if state.grace_started_index is None else state.compute_grace_end_s()
-        )
+        # A late opening before the closing time leaves the officer the whole grace.
+        outages = [
+            item
+            for item in state.outages
+            if convert_to_ms(item.started_at_s) > convert_to_ms(state.manifest.opens_at_s)
+            or item.ended_at_s > state.closes_at_s
+        ]
+        return compute_extension_deadline_s(state.compute_grace_end_s(), outages)

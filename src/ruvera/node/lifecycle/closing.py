@@ -1,6 +1,7 @@
 """This server's statements on the start and end of the grace, and on the closing root."""
 
 from collections.abc import Iterator
+from math import ceil
 
 from ruvera.count_format import format_count
 from ruvera.election.checkpoint import is_valid_checkpoint
@@ -43,6 +44,12 @@ class Closing:
             return None
         if state.grace_ended_index is None:
             is_started = state.grace_started_index is not None
+            wait_s = self._clock.get_extension_deadline_s() - self._clock.get_time_s()
+            if wait_s > 0 and self._clock.has_grace_expired():
+                return (
+                    f"the grace is over; after an outage, the close waits another {ceil(wait_s)} s "
+                    "for `ruvera amend extend`"
+                )
             if not self._clock.is_transition_overdue(STATEMENT_TIMEOUT_S):
                 return None
             return (

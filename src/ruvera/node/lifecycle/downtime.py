@@ -12,6 +12,7 @@ from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.majority_time import MajorityTime
+from ruvera.node.lifecycle.witnesses import WitnessQuery, find_downtime_start_s
 from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.runtime import Put, Table, call_periodically
 
@@ -25,8 +26,8 @@ STORAGE_KEY = b"live_time/1"
 class DowntimeReporter:
     """Stores the time up to which it has nothing to report, so a restart loses no downtime.
 
-    A server with an empty disk uses the ledger's last evidence of progress instead: the opening
-    time, or the latest time before this process started by which f + 1 servers ended a downtime.
+    A disk may be old or empty, so the time in which this server did not run, its absence, is only
+    assumed to be downtime. It reports the part in which the other servers saw no live ledger.
     """
 
     def __init__(self, context: NodeContext, time: MajorityTime) -> None:
@@ -36,13 +37,11 @@ class DowntimeReporter:
         self._stored_time_s = int.from_bytes(
             context.storage.get(Table.METADATA, STORAGE_KEY) or b""
         )
-        self._start_monotonic_s = context.runtime.get_monotonic_s()
-        self._progress_times_s = [float(context.manifest.opens_at_s)] * len(
-            context.manifest.servers
-        )
+        self._start_monotonic_s = self._return_monotonic_s = context.runtime.get_monotonic_s()
+        self._query = WitnessQuery(context, time, self._list_downtimes)
         self._live_monotonic_s: float | None = None
         self._downtime: Outage | None = None
-        self._is_reported = False
+        self._is_reported = self._is_absence_resolved = False
         context.machine.subscribe(self._handle_entry, DowntimeReported)
         context.machine.subscribe_commits(self._handle_commit)
 
@@ -53,22 +52,41 @@ class DowntimeReporter:
     def get_recent_downtime(self) -> Outage | None:
         """Return this server's latest downtime, as long as the ledger may lack reports of it."""
         now_s = self._time.get_time_s()
-        live_at_s = self._find_live_time_s(now_s)
+        live_at_s = max(self._find_live_time_s(), self._context.manifest.opens_at_s)
         if now_s - live_at_s < MIN_DOWNTIME_S:
             return self._downtime
         if self._downtime is not None and not self._is_reported:
             live_at_s = min(live_at_s, self._downtime.started_at_s)
-        return Outage(max(live_at_s, 0), now_s)
+        return Outage(live_at_s, now_s)
 
-    def _find_live_time_s(self, now_s: float) -> float:
+    def _find_live_time_s(self) -> float:
         """Return the last Unix time at which this server knows that the ledger was live."""
         if self._live_monotonic_s is not None:
             return self._convert_to_unix_time_s(self._live_monotonic_s)
-        if self._stored_time_s:
-            return self._stored_time_s
-        is_first_start = self._context.state.phase is Phase.KEY_GENERATION
-        times_s = sorted(self._progress_times_s, reverse=True)
-        return now_s if is_first_start else times_s[self._context.manifest.fault_limit]
+        return self._stored_time_s
+
+    def _list_downtimes(self) -> list[Outage] | None:
+        if not self._stored_time_s:
+            return None
+        downtimes = self._context.state.outage_log.get_downtimes(self._context.runtime.server_index)
+        recent_downtime = self.get_recent_downtime()
+        return [*downtimes, recent_downtime] if recent_downtime else downtimes
+
+    def _resolve_absence(self) -> None:
+        """Recompute the first downtime, once the other servers have told what they saw."""
+        context = self._context
+        if (witnesses := self._query.poll_witnesses()) is None:
+            return
+        ended_at_s = self._convert_to_unix_time_s(self._start_monotonic_s)
+        absence = Outage(min(self._stored_time_s, ended_at_s), ended_at_s)
+        started_at_s = find_downtime_start_s(
+            absence, witnesses, context.state.outages, context.manifest.fault_limit
+        )
+        started_at_s = max(started_at_s, context.manifest.opens_at_s)
+        ended_at_s = self._convert_to_unix_time_s(self._return_monotonic_s)
+        is_downtime = ended_at_s - started_at_s >= MIN_DOWNTIME_S
+        self._downtime = Outage(started_at_s, ended_at_s) if is_downtime else None
+        self._is_absence_resolved = True
 
     def _convert_to_unix_time_s(self, monotonic_s: float) -> float:
         return self._time.get_time_s() - (self._context.runtime.get_monotonic_s() - monotonic_s)
@@ -79,15 +97,19 @@ class DowntimeReporter:
 
     def _record_live_ledger(self) -> None:
         context, state = self._context, self._context.state
-        # Key generation counts, since an outage may begin before this server learns of the opening.
         if state.grace_ended_index is not None or state.closed_index is not None:
             return
-        if state.is_grace_blocked:
-            return  # The wait for the officer is part of the outage.
+        self._is_absence_resolved |= state.phase is Phase.KEY_GENERATION
+        if state.phase is Phase.KEY_GENERATION or state.is_grace_blocked:
+            return  # The wait for the key or for the officer is part of the outage.
         downtime, now_s = self.get_recent_downtime(), self._time.get_time_s()
-        self._live_monotonic_s = context.runtime.get_monotonic_s()
-        if downtime != self._downtime:
+        if downtime != self._downtime or self._live_monotonic_s is None:
             self._downtime, self._is_reported = downtime, False
+            self._return_monotonic_s = context.runtime.get_monotonic_s()
+        self._live_monotonic_s = context.runtime.get_monotonic_s()
+        if not self._is_absence_resolved:
+            self._resolve_absence()
+            return
         if downtime is not None and not self._is_reported:
             if not self._stored_time_s:
                 self._store_time(downtime.started_at_s)
@@ -113,14 +135,10 @@ class DowntimeReporter:
             self._handle_report(entry)
 
     def _handle_commit(self) -> None:
-        if not self._stored_time_s and self._context.replica.is_ready:
-            self._record_live_ledger()  # The election may open before the first tick.
+        if self._live_monotonic_s is None:
+            self._handle_tick()  # The downtime before a late opening ends with its commit.
 
     def _handle_report(self, report: DowntimeReported) -> None:
-        ended_at_s = report.ended_at_ms / 1000
-        if ended_at_s < self._convert_to_unix_time_s(self._start_monotonic_s):
-            times_s = self._progress_times_s
-            times_s[report.server] = max(times_s[report.server], ended_at_s)
         if (
             self._downtime is not None
             and report.server == self._context.runtime.server_index

@@ -19,6 +19,8 @@ LASTING_READING_COUNT = 4
 # After a start, every peer is read at each poll. One that falls silent counts after this time.
 MIN_READING_AGE_S = (LASTING_READING_COUNT - 1) * POLL_INTERVAL_S
 
+UnixSeconds = Annotated[float, msgspec.Meta(ge=0, le=2**40)]
+
 
 class TimeRequest(Record, frozen=True, tag="time_request"):
     """Asks for the receiver's Unix time. `sent_at_s` is the sender's monotonic time."""
@@ -30,7 +32,7 @@ class TimeReply(Record, frozen=True, tag="time_reply"):
     """The sender's Unix time when it read the request with `sent_at_s`."""
 
     sent_at_s: float
-    wall_time_s: Annotated[float, msgspec.Meta(ge=0, le=2**40)]
+    wall_time_s: UnixSeconds
 
 
 class _Reading(NamedTuple):
@@ -80,14 +82,18 @@ class MajorityTime:
         """Return the median of all clocks. An unread one counts as equal to this server's."""
         return self._runtime.get_monotonic_s() + self._median_offset_s
 
+    def has_reading(self, server: int) -> bool:
+        """Return whether this process has read the clock of `server`."""
+        return server in self._max_offsets_s
+
     def is_majority_before(self, time_s: float) -> bool:
         """Return whether a majority of all clocks is known to be before `time_s`."""
         offset_s = time_s - self._runtime.get_monotonic_s()
         server_count = sum(item < offset_s for item in self._max_offsets_s.values())
         return server_count >= self._context.manifest.majority
 
-    def is_majority_past(self, time_s: float) -> bool:
-        """Return whether every recent reading of a majority of all clocks implies `time_s`."""
+    def are_clocks_past(self, time_s: float, clock_count: int) -> bool:
+        """Return whether the median and all recent readings of `clock_count` clocks are past."""
         if self.get_time_s() < time_s:  # This spares all but the last ticks a scan of all clocks.
             return False
         now_s = self._runtime.get_monotonic_s()
@@ -96,7 +102,7 @@ class MajorityTime:
             and now_s - self._readings[server][0].sent_at_s >= MIN_READING_AGE_S
             for server, offset_s in self._min_offsets_s.items()
         )
-        return server_count >= self._context.manifest.majority
+        return server_count >= clock_count
 
     def _poll_peers(self) -> None:
         self._read_own_clock()

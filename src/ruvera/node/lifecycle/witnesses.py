@@ -1,0 +1,111 @@
+"""Asks the other servers whether the ledger was live while this server did not run."""
+
+from collections.abc import Callable, Collection, Sequence
+from math import inf
+from typing import Annotated
+
+import msgspec
+
+from ruvera.ledger.outages import RETAINED_REPORT_COUNT, Outage, find_overlaps, merge_periods
+from ruvera.node import timing
+from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.majority_time import MajorityTime, UnixSeconds
+from ruvera.serialization import Record
+
+# The wait for the replies of all live servers, which covers a detour around a broken link.
+REPLY_TIMEOUT_S = 3 * timing.PEER_TIMEOUT_S
+
+
+class DowntimeRequest(Record, frozen=True, tag="downtime_request"):
+    """Asks for a DowntimeReply."""
+
+    request_id: int
+
+
+class Downtime(Record, frozen=True):
+    """The encoding of an Outage."""
+
+    started_at_s: UnixSeconds
+    ended_at_s: UnixSeconds
+
+
+class DowntimeReply(Record, frozen=True, tag="downtime_reply"):
+    """The sender's latest downtimes, reported or not. None if it has no record of that time."""
+
+    request_id: int
+    downtimes: (
+        Annotated[tuple[Downtime, ...], msgspec.Meta(max_length=RETAINED_REPORT_COUNT + 1)] | None
+    )
+
+
+class WitnessQuery:
+    """Both sides of the exchange. `list_downtimes` returns this server's own reply."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        time: MajorityTime,
+        list_downtimes: Callable[[], list[Outage] | None],
+    ) -> None:
+        self._context = context
+        self._time = time
+        self._list_downtimes = list_downtimes
+        self._request_id = 0
+        self._replies: dict[int, list[Outage] | None] = {}
+        self._deadline_s, self._resend_at_s = inf, -inf
+        context.runtime.subscribe(DowntimeRequest, self._handle_request)
+        context.runtime.subscribe(DowntimeReply, self._handle_reply)
+
+    def poll_witnesses(self) -> list[list[Outage]] | None:
+        """Start or continue a query. Once it is complete, return each witness's downtimes."""
+        context, now_s = self._context, self._context.runtime.get_monotonic_s()
+        if self._deadline_s == inf:
+            self._request_id, self._replies = round(1e6 * now_s), {}
+            self._deadline_s, self._resend_at_s = now_s + REPLY_TIMEOUT_S, now_s
+        # Without its peers' clocks, this server could not compare their times with its own.
+        servers = {server for server in self._replies if self._time.has_reading(server)}
+        missing_servers = sorted(set(context.replica.live_servers) - servers)
+        has_enough = len(servers) >= context.manifest.quorum - context.manifest.fault_limit
+        if has_enough and (not missing_servers or now_s >= self._deadline_s):
+            self._deadline_s = inf
+            return [downtimes for downtimes in self._replies.values() if downtimes is not None]
+        if now_s >= self._resend_at_s:
+            self._resend_at_s = now_s + timing.PROBE_DELAY_S
+            context.runtime.broadcast(missing_servers, DowntimeRequest(self._request_id))
+            for server in missing_servers if self._replies else ():
+                context.liveness.probe_server(server)
+        return None
+
+    def _handle_request(self, sender: int, request: DowntimeRequest) -> None:
+        downtimes = self._list_downtimes()
+        records = None if downtimes is None else tuple(Downtime(*item) for item in downtimes)
+        self._context.runtime.send(sender, DowntimeReply(request.request_id, records))
+
+    def _handle_reply(self, sender: int, reply: DowntimeReply) -> None:
+        if reply.request_id == self._request_id:
+            downtimes = merge_periods(
+                Outage(item.started_at_s, item.ended_at_s) for item in reply.downtimes or ()
+            )
+            self._replies[sender] = None if reply.downtimes is None else downtimes
+
+
+def find_downtime_start_s(
+    absence: Outage,
+    witnesses: Collection[Sequence[Outage]],
+    recorded_outages: Collection[Outage],
+    fault_limit: int,
+) -> float:
+    """Return the first time in `absence` at which the ledger may have had an unrecorded outage.
+
+    It was live while `fault_limit + 1` of the `witnesses` saw it so, or all of them.
+    """
+    if not witnesses:
+        return absence.started_at_s
+    downtimes = [item for items in witnesses for item in items]
+    for period in find_overlaps(downtimes, max(len(witnesses) - fault_limit, 1)):
+        is_recorded = period.ended_at_s < absence.ended_at_s and any(
+            map(period.intersects, recorded_outages)
+        )
+        if period.intersects(absence) and not is_recorded:
+            return max(period.started_at_s, absence.started_at_s)
+    return absence.ended_at_s

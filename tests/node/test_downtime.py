@@ -1,0 +1,113 @@
+"""The ledger records the outages that happened, and no others."""
+
+import pytest
+
+from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.election.entries import DowntimeReported
+from ruvera.ledger.outages import Outage
+from ruvera.ledger.state import Phase
+from ruvera.node.lifecycle.witnesses import find_downtime_start_s
+from tests.node.ceremony import Ceremony
+from tests.simulation.world import START_WALL_TIME_S
+
+
+def list_outages(ceremony):
+    outages = ceremony.wait_for_leader().state.outages
+    return [[time_s - START_WALL_TIME_S for time_s in outage] for outage in outages]
+
+
+def recover_hosts(ceremony, hosts):
+    for host in hosts:
+        record_recovery_consent(host.disk, ceremony.election.manifest)
+        host.start()
+    ceremony.wait_until_ready()
+    ceremony.resume_voting()
+    ceremony.world.run_for(10)
+
+
+@pytest.mark.parametrize("has_returned", [False, True])
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_lost_disks_do_not_turn_one_servers_downtime_into_an_outage(disk, has_returned):
+    ceremony = Ceremony(5, close_s=1000)
+    ceremony.run_until_time(20)
+    _, _, absent_host, *hosts = ceremony.list_hosts_from_leader()
+    snapshots = [host.disk.create_snapshot() for host in hosts]
+    absent_host.pause()
+    ceremony.run_until_time(60)
+    if has_returned:
+        absent_host.resume()
+    ceremony.run_until_time(80)
+    for host, snapshot in zip(hosts, snapshots, strict=True):
+        host.wipe_disk() if disk == "empty" else host.restore_disk(snapshot)
+    ceremony.run_until_time(100)
+    absent_host.resume()
+    for host in hosts:
+        host.start()
+    ceremony.run_until_time(130)
+    assert list_outages(ceremony) == [pytest.approx([80, 102], abs=4)]
+
+
+@pytest.mark.parametrize(("data_count", "liar_count"), [(1, 0), (2, 0), (2, 1)])
+def test_outage_of_a_recovery_with_empty_disks_starts_at_the_failure(data_count, liar_count):
+    ceremony = Ceremony(5, close_s=1000)
+    ceremony.run_until_time(100)
+    for host in ceremony.hosts:
+        host.crash() if host.index < data_count else host.wipe_disk()
+    ceremony.run_until_time(200)
+
+    def deny_downtime():
+        for host in ceremony.hosts[:liar_count]:
+            host.program.clock._downtime.get_recent_downtime = lambda: None
+
+    ceremony.world.schedule(1, deny_downtime)
+    recover_hosts(ceremony, ceremony.hosts[:4])
+    assert list_outages(ceremony) == [pytest.approx([100, ceremony.world.now_s - 10], abs=4)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K98: one witness of the last receipts may be lying"
+)
+def test_outage_starts_at_the_failure_if_one_of_two_surviving_disks_is_old():
+    ceremony = Ceremony(5, close_s=1000)
+    ceremony.run_until_time(50)
+    _, absent_host, *lost_hosts = hosts = ceremony.list_hosts_from_leader()
+    absent_host.crash()
+    ceremony.run_until_time(100)
+    for host in hosts:
+        host.wipe_disk() if host in lost_hosts else host.crash()
+    recover_hosts(ceremony, hosts)
+    assert list_outages(ceremony)[0][0] == pytest.approx(100, abs=4)
+
+
+def test_witnesses_hide_no_earlier_outage_that_lacks_this_servers_report():
+    witnesses = 3 * [[Outage(100, 200), Outage(240, 260)]]
+    assert find_downtime_start_s(Outage(99, 250), witnesses, [], 1) == 100
+    assert find_downtime_start_s(Outage(99, 250), witnesses, [Outage(100, 200)], 1) == 240
+
+
+@pytest.mark.parametrize("open_s", [0, 1000])
+def test_outage_during_key_generation_adds_no_rejected_report(open_s, monkeypatch):
+    monkeypatch.setattr(
+        "ruvera.node.lifecycle.statements.StatementExchange.send_statements", lambda _: None
+    )
+    ceremony = Ceremony(5, open_s=open_s, close_s=2000)
+    ceremony.run_until_time(10)
+    ceremony.world.isolate_servers([0, 1])
+    ceremony.run_until_time(20)
+    ceremony.world.heal_partitions()
+    ceremony.run_until_time(60)
+    assert ceremony.wait_for_leader().state.phase is Phase.KEY_GENERATION
+    assert not ceremony.list_entries(DowntimeReported)
+
+
+@pytest.mark.parametrize(("server_count", "late_count"), [(5, 2), (9, 3)])
+def test_late_key_generation_is_an_outage_that_pauses_the_grace(server_count, late_count):
+    ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=60)
+    for host in ceremony.hosts[-late_count:]:
+        host.crash()
+    ceremony.run_until_time(200)
+    for host in ceremony.hosts:
+        host.start()
+    ceremony.run_until_time(230)
+    assert list_outages(ceremony) == [pytest.approx([20, 203], abs=3)]
+    assert ceremony.wait_for_leader().clock.get_remaining_grace_s() == pytest.approx(33, abs=3)

@@ -1,0 +1,22 @@
+"""The servers keep the deadline even while too few clocks are known to record it."""
+
+from ruvera.protocol.outcome import Outcome
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
+
+GRACE_S = 40
+
+
+def test_slow_clock_and_unread_clock_neither_admit_late_voters_nor_lose_timely_ones():
+    with SimulatedElection(seed=0, server_count=4, grace_s=GRACE_S) as election:
+        election.crash_server(3)
+        election.world.hosts[2].clock_offset_s = -150
+        election.wait_until_open(timeout_s=300)
+        election.schedule_close(delay_s=30)
+        timely_devices = election.add_devices(12, reading_s=35)
+        late_devices = election.add_devices(12, reading_s=30 + GRACE_S + 5)
+        wait_for_receipts(election, timely_devices)
+        assert election.get_state().grace_started_index is not None
+        election.wait_for_devices(late_devices)
+        assert all(device.result.outcome is not Outcome.RECEIPT for device in late_devices)
+        assert election.get_state().ballot_count == len(timely_devices)
