@@ -39,8 +39,8 @@ from tests.support.elections import TestElection, create_test_election
 ROLL_SIZE = 1024
 VOTING_PERIOD_S = 86_400
 # The voting period starts before the run does, so that a small clock error refuses no voter.
-KEY_GENERATION_TIMEOUT_S = 10
 OPENED_BEFORE_START_S = 60
+KEY_GENERATION_TIMEOUT_S = 10
 CONNECT_RETRY_INTERVAL_S = 1.0
 
 

@@ -1,5 +1,7 @@
 """The servers keep the deadline even while too few clocks are known to record it."""
 
+import pytest
+
 from ruvera.protocol.outcome import Outcome
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
@@ -7,7 +9,10 @@ from tests.simulation.final_checks import wait_for_receipts
 GRACE_S = 40
 
 
-def test_slow_clock_and_unread_clock_neither_admit_late_voters_nor_lose_timely_ones():
+@pytest.mark.parametrize("does_gateway_check", [True, False])
+def test_slow_clock_and_unread_clock_count_only_the_timely_voters(monkeypatch, does_gateway_check):
+    if not does_gateway_check:
+        monkeypatch.setattr("ruvera.node.gateway.admission.verify_period", lambda _: None)
     with SimulatedElection(seed=0, server_count=4, grace_s=GRACE_S) as election:
         election.crash_server(3)
         election.world.hosts[2].clock_offset_s = -150

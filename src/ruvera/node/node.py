@@ -58,7 +58,12 @@ class TallyNode:
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
         self.lobby = Lobby(context, placement, self.clock, lambda: self.gateway.is_overloaded)
         self.coordinator = Coordinator(
-            context, placement, self.evidence, rosters, lambda: self.gateway.is_overloaded
+            context,
+            placement,
+            self.evidence,
+            rosters,
+            self.clock,
+            lambda: self.gateway.is_overloaded,
         )
         self.supervisor = Supervisor(context, self.clock, placement.companions)
 

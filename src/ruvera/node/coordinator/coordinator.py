@@ -19,6 +19,7 @@ from ruvera.node.coordinator.standby import RecoveredRoster, Standby
 from ruvera.node.coordinator.takeover import Polling
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.messages import EvidenceStored
+from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.node.lobby.placement import Placement
@@ -45,6 +46,7 @@ class Coordinator:
         placement: Placement,
         fetcher: EvidenceFetcher,
         rosters: RosterCache,
+        election_clock: ElectionClock,
         is_overloaded: Callable[[], bool],
     ) -> None:
         self.rounds: dict[bytes, Round] = {}
@@ -52,6 +54,7 @@ class Coordinator:
         self._placement = placement
         self._fetcher = fetcher
         self._rosters = rosters
+        self._election_clock = election_clock
         self._is_overloaded = is_overloaded
         self._standby = Standby(context)
         self._clock = LiveClock(context)
@@ -98,7 +101,7 @@ class Coordinator:
         may_open = (
             is_listed and context.replica.is_ready and context.state.unconfirmed_recovery is None
         )
-        is_stale = context.liveness.detect_backlog()
+        is_stale = context.liveness.detect_backlog() or self._election_clock.has_grace_expired()
         if is_stale or not may_open or len(self.rounds) >= MAX_ROUND_COUNT:
             return
         voters = [ticket.voter_index for ticket in message.tickets]

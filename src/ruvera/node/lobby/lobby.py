@@ -192,7 +192,7 @@ class Lobby:
 
     def _seat_voters(self, now_s: float) -> None:
         self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS
-        if self._clock.period is Period.CLOSED:
+        if self._clock.has_grace_expired():
             return
         self._driver.update_close_times(now_s)
         size, reserve_count = self._placement.get_roster_size(), 0
