@@ -111,3 +111,31 @@ def test_late_key_generation_is_an_outage_that_pauses_the_grace(server_count, la
     ceremony.run_until_time(230)
     assert list_outages(ceremony) == [pytest.approx([20, 203], abs=3)]
     assert ceremony.wait_for_leader().clock.get_remaining_grace_s() == pytest.approx(33, abs=3)
+
+
+@pytest.mark.parametrize(
+    ("server_count", "frozen_count"),
+    [
+        (4, 2),
+        (5, 3),
+        pytest.param(
+            5,
+            5,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K90: it equals a step of all clocks"
+            ),
+        ),
+    ],
+)
+def test_outage_of_machines_whose_clocks_stop_pauses_the_grace(server_count, frozen_count):
+    ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=90)
+    ceremony.run_until_time(50)
+    for host in ceremony.hosts[:frozen_count]:
+        host.pause()
+    ceremony.run_until_time(200)
+    for host in ceremony.hosts[:frozen_count]:
+        host.runtime._monotonic_origin_s -= 150
+        host.resume()
+    ceremony.run_until_time(230)
+    assert list_outages(ceremony) == [pytest.approx([50, 201], abs=4)]
+    assert ceremony.wait_for_leader().clock.get_remaining_grace_s() == pytest.approx(61, abs=4)

@@ -351,3 +351,13 @@ def test_repeated_outages_delay_the_close_by_a_bounded_time():
     expected_s = 1000 + 50 * MAX_EXTENSION_WINDOW_COUNT + EXTENSION_WINDOW_S
     assert compute_extension_deadline_s(1000, outages) == expected_s
     assert compute_extension_deadline_s(1000, outages[:10]) == 1000
+
+
+def test_step_of_all_clocks_counts_within_four_fast_turns(monkeypatch):
+    monkeypatch.setattr("ruvera.node.lifecycle.majority_time.FAST_TURN_S", turn_s := 4)
+    ceremony = Ceremony(16, open_s=OPEN_S, close_s=3600, grace_s=3600)
+    ceremony.run_until_time(OPEN_S)
+    for host in ceremony.hosts:
+        host.clock_offset_s = 3600
+    ceremony.world.run_for(LASTING_READING_COUNT * turn_s + 2)
+    assert ceremony.list_entries(GraceStarted)

@@ -1,8 +1,10 @@
 """A malicious server cannot keep the grace open with downtime reports."""
 
+import pytest
+
 from ruvera.election import entries
 from ruvera.ledger.outages import EXTENSION_WINDOW_S
-from ruvera.node.lifecycle.leader_monitor import INTERVAL_S, MAX_PAUSE_COUNT
+from ruvera.node.lifecycle.leader_monitor import INTERVAL_S
 from ruvera.node.lifecycle.majority_time import TimeReply
 from ruvera.node.submission import sign_entry
 from ruvera.runtime import call_periodically
@@ -70,7 +72,7 @@ def test_leader_that_keeps_pausing_the_grace_is_deposed():
         start_grace(election, lambda elapsed_s: elapsed_s % 12 < 11)
         start_s = election.world.hosts[FIRST_LEADER].get_wall_time_s()
         report_downtime(election, start_s, lambda _: 3_600_000)
-        wait_until_grace_ends(election, GRACE_S + (MAX_PAUSE_COUNT + 2) * INTERVAL_S)
+        wait_until_grace_ends(election, GRACE_S + 4 * INTERVAL_S)
         assert election.get_state().outages and election.find_leader() != FIRST_LEADER
 
 
@@ -94,3 +96,42 @@ def test_clock_of_one_server_makes_no_restarted_server_report_a_downtime():
         world.message_filters.remove(filter_honest_replies)
         wait_until_grace_ends(election, 25 + GRACE_S)
         assert not election.get_state().outages
+
+
+def test_leader_that_pauses_the_grace_in_small_steps_is_deposed():
+    with ScriptedElection(SERVER_COUNT) as election:
+        start_grace(election, lambda elapsed_s: elapsed_s % INTERVAL_S < 4)
+        start_s = election.world.hosts[FIRST_LEADER].get_wall_time_s()
+        report_downtime(election, start_s, lambda _: 3_600_000)
+        election.world.run_for(4 * INTERVAL_S)
+        assert election.find_leader() not in (None, FIRST_LEADER)
+
+
+def test_follower_that_reports_an_old_downtime_in_parts_deposes_no_leader():
+    with ScriptedElection(SERVER_COUNT) as election:
+        start_grace(election, lambda elapsed_s: elapsed_s < 20)
+        host, replica = election.world.hosts[FIRST_LEADER], election.context.replica
+        start_s = host.get_wall_time_s()
+        election.world.run_for(21)
+        replica._view_change.handle_tick = lambda: None
+        replica._step_down()
+        election.world.run_for(2)
+        term = election.get_state().term
+        for _ in range(3):
+            report_downtime(election, start_s, lambda sequence: 6500 * (sequence + 1))
+            election.world.run_for(INTERVAL_S)
+        [outage] = election.get_state().outages
+        assert outage.ended_at_s - outage.started_at_s > 18 and election.get_state().term == term
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K29: a malicious leader gets one false pause"
+)
+def test_leader_cannot_pause_the_grace_while_servers_admit_voters():
+    with ScriptedElection(SERVER_COUNT) as election:
+        start_grace(election, lambda elapsed_s: elapsed_s < 10)
+        start_s = election.world.hosts[FIRST_LEADER].get_wall_time_s()
+        report_downtime(election, start_s, lambda _: 10_000)
+        wait_until_grace_ends(election, GRACE_S + EXTENSION_WINDOW_S)
+        state = election.get_state()
+        assert state.grace_ended_at_s == state.closes_at_s + GRACE_S

@@ -76,6 +76,11 @@ def find_overlaps(periods: Collection[Outage], min_count: int) -> list[Outage]:
     return merge_periods(map(Outage, starts_s[min_count - 1 :], ends_s))
 
 
+def sum_durations_s(outages: Iterable[Outage], since_s: float) -> float:
+    """Return how much of the disjoint `outages` lies after the Unix time `since_s`."""
+    return sum(max(end_s - max(start_s, since_s), 0.0) for start_s, end_s in outages)
+
+
 def compute_extension_deadline_s(grace_end_s: float, outages: Iterable[Outage]) -> float:
     """Return until when the servers keep an extension possible, given the sorted `outages`."""
     deadline_s, late_outage_count = grace_end_s, 0

@@ -1,5 +1,7 @@
 """Reports each period in which this server saw no live ledger."""
 
+from math import inf
+
 from ruvera.election.entries import (
     DowntimeReported,
     Entry,
@@ -7,7 +9,7 @@ from ruvera.election.entries import (
     convert_to_ms,
     encode_entry,
 )
-from ruvera.ledger.outages import Outage
+from ruvera.ledger.outages import Outage, find_overlaps
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -41,6 +43,9 @@ class DowntimeReporter:
         self._query = WitnessQuery(context, time, self._list_downtimes)
         self._live_monotonic_s: float | None = None
         self._downtime: Outage | None = None
+        # The majority's time minus the monotonic time, and the period that it last skipped.
+        self._time_offset_s = inf
+        self._skipped_period: Outage | None = None
         self._is_reported = self._is_absence_resolved = False
         context.machine.subscribe(self._handle_entry, DowntimeReported)
         context.machine.subscribe_commits(self._handle_commit)
@@ -95,6 +100,31 @@ class DowntimeReporter:
         if self._context.replica.is_live:
             self._record_live_ledger()
 
+    def _find_frozen_period(self) -> Outage | None:
+        """Return the others' downtime in a period that this server's monotonic clock skipped.
+
+        No clock of a paused virtual machine runs, so to itself the pause resembles a clock step.
+        """
+        context, skipped = self._context, self._skipped_period
+        if skipped is None or self._time.get_time_s() > skipped.ended_at_s + timing.ROUND_TIMEOUT_S:
+            return None
+        log, servers = context.state.outage_log, range(context.manifest.server_count)
+        downtimes = [item for server in servers for item in log.get_downtimes(server)]
+        for period in find_overlaps(downtimes, context.manifest.fault_limit + 1):
+            ended_at_s = min(period.ended_at_s, skipped.ended_at_s)
+            if ended_at_s - max(period.started_at_s, skipped.started_at_s) >= MIN_DOWNTIME_S:
+                self._skipped_period = None
+                # The skip is noticed some seconds after the pause, so only its length is exact.
+                earliest_s = ended_at_s - (skipped.ended_at_s - skipped.started_at_s)
+                return Outage(max(period.started_at_s, earliest_s), ended_at_s)
+        return None
+
+    def _detect_skipped_period(self, now_s: float) -> None:
+        offset_s = now_s - self._context.runtime.get_monotonic_s()
+        if (step_s := offset_s - self._time_offset_s) >= MIN_DOWNTIME_S:
+            self._skipped_period = Outage(now_s - step_s, now_s)
+        self._time_offset_s = offset_s
+
     def _record_live_ledger(self) -> None:
         context, state = self._context, self._context.state
         if state.grace_ended_index is not None or state.closed_index is not None:
@@ -110,6 +140,10 @@ class DowntimeReporter:
         if not self._is_absence_resolved:
             self._resolve_absence()
             return
+        self._detect_skipped_period(now_s)
+        if (downtime is None or self._is_reported) and (period := self._find_frozen_period()):
+            self._downtime = downtime = period
+            self._is_reported = False
         if downtime is not None and not self._is_reported:
             if not self._stored_time_s:
                 self._store_time(downtime.started_at_s)

@@ -3,6 +3,7 @@
 from collections import ChainMap, Counter, defaultdict
 
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Rejection, Verdict
+from ruvera.ledger.outages import Outage, sum_durations_s
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -13,10 +14,8 @@ from ruvera.runtime import call_periodically
 INTERVAL_S = timing.ROUND_TIMEOUT_S / 3
 # One stalled cluster with an honest coordinator spans fewer intervals, if companions wait for it.
 MAX_FAILED_INTERVAL_COUNT = round(timing.ROUND_TIMEOUT_S / INTERVAL_S) + 2
-# Shorter pauses in every interval lengthen the grace by at most half.
-MIN_PAUSE_S = INTERVAL_S / 3
-# A leader's first pause is usually the outage that preceded its election.
-MAX_PAUSE_COUNT = 2
+# The sum of a leader's pauses after its first, which is usually the outage before its election.
+MAX_PAUSE_S = INTERVAL_S / 3
 
 
 class LeaderMonitor:
@@ -36,8 +35,10 @@ class LeaderMonitor:
         self._preempted_coordinators = defaultdict[int | None, set[int]](set)
         self._subtotal_count = self._abort_count = 0
         self._failed_interval_counts: Counter[int | None] = Counter()
-        self._grace_duration_s: float = context.manifest.grace_s
-        self._pause_counts: Counter[int | None] = Counter()  # by leader
+        self._outages: list[Outage] = []
+        # By leader: the Unix time at which its first pause was seen, and the pauses since then.
+        self._first_pause_times_s: dict[int | None, float] = {}
+        self._pause_durations_s = defaultdict[int | None, float](float)
         self._takeovers = TakeoverLog(context)
         # The coordinator of each cluster that opened in this interval, and in the previous one.
         self._first_coordinators = ChainMap[bytes, int]({}, {})
@@ -97,13 +98,19 @@ class LeaderMonitor:
     def _check_pauses(self) -> str | None:
         """Detect a leader that pauses the grace with fewer outage reports than would depose it."""
         state, leader = self._context.state, self._context.replica.leader_index
-        previous_duration_s = self._grace_duration_s
-        self._grace_duration_s = state.compute_grace_end_s() - state.closes_at_s
-        if self._grace_duration_s - previous_duration_s < MIN_PAUSE_S:
+        previous_outages, self._outages = self._outages, state.outages
+        # A follower can complete the reports of an earlier outage at any time, and in many parts.
+        since_s = max(self._first_pause_times_s.get(leader, 0.0), state.closes_at_s)
+        pause_s = sum_durations_s(state.outages, since_s) - sum_durations_s(
+            previous_outages, since_s
+        )
+        if pause_s > 0 and leader not in self._first_pause_times_s:
+            self._first_pause_times_s[leader] = self._clock.get_time_s()
             return None
-        self._pause_counts[leader] += 1
-        count = self._pause_counts[leader]
-        return f"outages paused the grace {count} times" if count >= MAX_PAUSE_COUNT else None
+        self._pause_durations_s[leader] += pause_s
+        total_s = self._pause_durations_s[leader]
+        is_excessive = pause_s > 0 and total_s >= MAX_PAUSE_S
+        return f"further outages paused the grace for {total_s:.0f} s" if is_excessive else None
 
     def _check_clusters(self) -> str | None:
         """Detect a leader that invents clusters, seizes them, or replaces no coordinator."""

@@ -1,6 +1,7 @@
 """The Unix time of a majority of the servers, so that a minority's wrong clocks have no effect."""
 
 from collections import defaultdict, deque
+from math import ceil, inf
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -18,6 +19,9 @@ MAX_ROUND_TRIP_S = 2 * timing.PEER_TIMEOUT_S
 LASTING_READING_COUNT = 4
 # After a start, every peer is read at each poll. One that falls silent counts after this time.
 MIN_READING_AGE_S = (LASTING_READING_COUNT - 1) * POLL_INTERVAL_S
+# The longest turn of the poll after clocks have stepped. A shorter one would let a brief error of a
+# majority close the election.
+FAST_TURN_S = 20.0
 
 UnixSeconds = Annotated[float, msgspec.Meta(ge=0, le=2**40)]
 
@@ -69,6 +73,8 @@ class MajorityTime:
         self._min_offsets_s: dict[int, float] = {}
         self._median_offset_s = 0.0
         self._polled_server = context.runtime.server_index
+        self._stepped_servers: set[int] = set()
+        self._fast_poll_until_s = -inf
         self._read_own_clock()
         context.runtime.subscribe(TimeRequest, self._handle_request)
         context.runtime.subscribe(TimeReply, self._handle_reply)
@@ -107,13 +113,15 @@ class MajorityTime:
     def _poll_peers(self) -> None:
         self._read_own_clock()
         context, server_count = self._context, self._context.manifest.server_count
-        self._polled_server = (self._polled_server + 1) % server_count
         # A failed probe routes the requests through the leader.
         for server in set(context.replica.live_servers).difference(self._max_offsets_s):
             context.liveness.probe_server(server)
         servers = context.replica.live_servers or range(server_count)
         receivers = {item for item in servers if len(self._readings[item]) < LASTING_READING_COUNT}
-        receivers.add(self._polled_server)
+        is_fast = self._runtime.get_monotonic_s() < self._fast_poll_until_s
+        for _ in range(ceil(server_count * POLL_INTERVAL_S / FAST_TURN_S) if is_fast else 1):
+            self._polled_server = (self._polled_server + 1) % server_count
+            receivers.add(self._polled_server)
         self._runtime.broadcast(sorted(receivers), TimeRequest(self._runtime.get_monotonic_s()))
 
     def _read_own_clock(self) -> None:
@@ -136,7 +144,17 @@ class MajorityTime:
         self._min_offsets_s[server] = min(item.min_offset_s for item in readings)
         self._update_median(server, reading.max_offset_s)
 
+    def _record_step(self, server: int) -> None:
+        self._stepped_servers.add(server)
+        is_credible = len(self._stepped_servers) > self._context.manifest.fault_limit
+        if is_credible or server == self._runtime.server_index:
+            self._stepped_servers.clear()
+            duration_s = LASTING_READING_COUNT * FAST_TURN_S
+            self._fast_poll_until_s = self._runtime.get_monotonic_s() + duration_s
+
     def _update_median(self, server: int, max_offset_s: float) -> None:
+        if abs(max_offset_s - self._max_offsets_s.get(server, max_offset_s)) > MAX_ROUND_TRIP_S:
+            self._record_step(server)
         self._max_offsets_s[server] = max_offset_s
         own_offset_s = self._max_offsets_s[self._runtime.server_index]
         # Otherwise the first peer to reply after a start would set the time alone.
