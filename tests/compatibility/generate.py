@@ -7,6 +7,7 @@ import shutil
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -68,37 +69,54 @@ def create_election(directory: Path, member_count: int, port: int, closes_at: da
 
 
 async def cast_ballots(
-    directory: Path, manifest: Manifest, first_index: int, final_stage: Stage
+    directory: Path, manifest: Manifest, cluster_stages: list[Stage], waiting_count: int = 0
 ) -> list[dict]:
-    """Run one cluster's devices up to `final_stage`, and return what each has stored."""
+    """Stop one cluster at each of `cluster_stages`, and return what each device has stored.
+
+    All cast together, so that no stalled cluster is aborted before the servers stop.
+    `waiting_count` further devices stay in the lobby.
+    """
     with (directory / "codes.csv").open(encoding="utf-8-sig") as stream:
         codes = [row["code"] for row in csv.DictReader(stream)]
     async with ApiClient(manifest) as api:
         election_key = await api.get_election_key()
-
-    def stop_at_final_stage(progress: CastProgress) -> None:
-        if progress.stage is final_stage:
-            raise DeviceStoppedError
+    stages_by_cluster = defaultdict(iter(cluster_stages).__next__)
 
     async def cast_ballot(row_index: int) -> dict:
+        def stop_at_final_stage(progress: CastProgress) -> None:
+            nonlocal final_stage
+            if progress.stage is Stage.DEALT:
+                final_stage = stages_by_cluster[
+                    client.device._state.attempt.seat.cluster.cluster_id
+                ]
+            if progress.stage is final_stage:
+                raise DeviceStoppedError
+
         credential, choice = parse_code(codes[row_index]), row_index % OPTION_COUNT
+        final_stage = None
         with open_file_store(directory / "devices", manifest, credential.voter_index) as store:
             client = VoterClient(
                 manifest, election_key, credential, store, on_progress=stop_at_final_stage
             )
-            with suppress(DeviceStoppedError):
+            with suppress(DeviceStoppedError, asyncio.CancelledError):
                 await client.cast(choice)
-        assert client.device.stage is final_stage
+        assert client.device.stage is (final_stage or Stage.JOINED)
         return {
             "member_id": f"A{row_index}",
             "code": codes[row_index],
             "voter_index": credential.voter_index,
             "choice": choice,
-            "stage": final_stage.value,
+            "stage": client.device.stage.value,
             "commitment": client.device.commitment_digests[-1].hex(),
         }
 
-    return await asyncio.gather(*map(cast_ballot, range(first_index, first_index + CLUSTER_SIZE)))
+    voter_count = len(cluster_stages) * CLUSTER_SIZE + waiting_count
+    tasks = pending = [asyncio.create_task(cast_ballot(index)) for index in range(voter_count)]
+    while len(pending) > waiting_count:
+        _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+    for task in pending:
+        task.cancel()
+    return await asyncio.gather(*tasks)
 
 
 def write_expected_values(directory: Path, manifest: Manifest, voters: list[dict]) -> None:
@@ -117,7 +135,7 @@ def generate_closed_election(directory: Path) -> None:
     create_election(directory, CLUSTER_SIZE + 5, 21410, closes_at)
     with start_servers(directory) as manifest:
         sleep_until(manifest.opens_at_s)
-        voters = asyncio.run(cast_ballots(directory, manifest, 0, Stage.SAVED))
+        voters = asyncio.run(cast_ballots(directory, manifest, [Stage.SAVED]))
         code = voters[0]["code"]
         run_ruvera(directory, f"receipt --election election --code {code} --output receipt.json")
         sleep_until(manifest.closes_at_s + manifest.grace_s + 5)
@@ -126,13 +144,12 @@ def generate_closed_election(directory: Path) -> None:
 
 
 def generate_open_election(directory: Path) -> None:
-    stages = (Stage.SAVED, Stage.RELEASED, Stage.CONFIRMED, Stage.DEALT, Stage.JOINED)
-    create_election(directory, len(stages) * CLUSTER_SIZE, 21420, datetime(2200, 1, 1, tzinfo=UTC))
-    voters: list[dict] = []
+    stages = [Stage.SAVED, Stage.RELEASED, Stage.CONFIRMED, Stage.DEALT]
+    member_count = (len(stages) + 1) * CLUSTER_SIZE
+    create_election(directory, member_count, 21420, datetime(2200, 1, 1, tzinfo=UTC))
     with start_servers(directory) as manifest:
         sleep_until(manifest.opens_at_s)
-        for stage in stages:
-            voters += asyncio.run(cast_ballots(directory, manifest, len(voters), stage))
+        voters = asyncio.run(cast_ballots(directory, manifest, stages, CLUSTER_SIZE))
     write_expected_values(directory, manifest, voters)
 
 

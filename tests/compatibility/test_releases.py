@@ -4,6 +4,8 @@ import asyncio
 import json
 import os
 import shutil
+import subprocess
+import sys
 import time
 from collections import Counter
 from pathlib import Path
@@ -35,7 +37,8 @@ def extract_election(release, phase, directory):
 
 
 def query_json(directory, arguments):
-    return json.loads(run_ruvera(directory, f"{arguments} --election election --json"))
+    command = [sys.executable, "-m", "ruvera", *arguments.split(), "--election=election", "--json"]
+    return json.loads(subprocess.check_output(command, cwd=directory))
 
 
 def has_result(directory, server):

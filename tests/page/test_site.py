@@ -152,7 +152,7 @@ def test_first_translation_is_the_default(tmp_path):
 @pytest.mark.parametrize(
     ("changes", "expected_error"),
     [
-        ({"version": 4}, "has version 4"),
+        ({"version": 5}, "has version 5"),
         ({"language": "en_US"}, "$.language"),
         ({"messages": {"code.title": None}}, "lacks the messages ['code.title']"),
         ({"messages": {"code.titel": "x"}}, "unknown messages ['code.titel']"),
