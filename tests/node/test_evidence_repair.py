@@ -2,6 +2,7 @@
 
 import pytest
 
+from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S
 from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
 from ruvera.node.lobby import placement
 from tests.node.test_evidence_store import (
@@ -73,3 +74,30 @@ def test_copies_span_the_three_live_regions_while_the_fourth_is_down(monkeypatch
             election.world.run_for(delay_s)
         for entry in election.ledger.subtotals:
             assert len({host.region for host in list_copy_hosts(election, entry)}) == 3
+
+
+def test_server_is_not_ready_until_it_has_the_evidence_of_a_lost_source_that_returns(election):
+    entry = commit_subtotal(election)
+    source, holder, *other_holders = list_copy_hosts(election, entry)
+    source.crash()
+    for host in other_holders:
+        host.disk.write([DELETE_ALL_EVIDENCE])
+    repair = restart_without_evidence(election, holder.index)
+    election.wait_until(lambda: repair.is_restored, 2 * REPAIR_TIME_S, "end of the wait")
+    source.start()
+    election.wait_until(lambda: source.program.evidence_repair.is_restored, 20, "ready source")
+    election.world.run_for(0.5)
+    assert has_valid_copy(holder, entry) or not repair.is_restored
+    election.wait_until(lambda: repair.is_restored, 60, "restored evidence")
+
+
+def test_holders_that_are_down_share_one_timeout():
+    with SimulatedElection(seed=0, server_count=17) as election:
+        election.wait_until_open()
+        entry = commit_subtotal(election)
+        for host in list_copy_hosts(election, entry):
+            host.crash()
+        election.world.run_for(10)
+        start_s = election.world.now_s
+        assert fetch_evidence(election, election.find_leader(), entry) is None
+        assert election.world.now_s - start_s < 2 * REQUEST_TIMEOUT_S

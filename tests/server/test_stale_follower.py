@@ -12,8 +12,10 @@ from ruvera.client.amendments import AmendmentSubmission
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.consensus.authentication import sign_append
+from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Append
 from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.receipt import verify_receipt
 from ruvera.server.loop_runtime import LoopRuntime
 from tests.server.support import TIMEOUT_S, wait_until
 from tests.support.elections import OFFICER_KEY
@@ -41,6 +43,8 @@ async def withhold_commits(deployment, monkeypatch, follower):
     def send_message(runtime, receiver, message):
         broadcast_false_round(runtime, [receiver], message)
 
+    # The follower would leave the leader after 15 s, and then refuse for lack of a quorum.
+    monkeypatch.setattr(ReplicaContext, "suspect_leader", lambda *_: None)
     monkeypatch.setattr(LoopRuntime, "broadcast", broadcast_false_round)
     monkeypatch.setattr(LoopRuntime, "send", send_message)
     await wait_until(lambda: heartbeats)
@@ -89,6 +93,7 @@ async def test_follower_that_lacks_a_commit_denies_nothing(deployment, monkeypat
 
     assert (await fetch_status(follower))["has_quorum"]
     names = ("receipts/0", f"roll/{AMENDED_VOTER}", "roll/0", "voted", "amendments", "recovery")
+    names += (f"evidence/{verify_receipt(manifest, results[0].receipt).cluster_id.hex()}",)
     revocation = msgspec.json.encode(sign_change(2, AmendmentKind.REVOKE))
     status_codes = await asyncio.gather(
         *(fetch_status_code(f"/v1/{name}") for name in (*names, "result", "record")),

@@ -157,6 +157,8 @@ class _Handlers:
     async def get_election_key(self, _: web.Request) -> web.Response:
         context = self._get_ready_context()
         if context.state.opened_index is None:
+            await self._reader.fetch_state()
+        if context.state.opened_index is None:
             raise self._reader.build_error(
                 409, "not_available", "the election key is not generated yet"
             )
@@ -179,6 +181,8 @@ class _Handlers:
         if not _CLUSTER_ID_PATTERN.fullmatch(cluster_id):
             raise ApiError(400, "bad_request", "cluster_id must be 64 hexadecimal digits")
         context = self._get_ready_context()
+        if context.state.get_cluster_end_index(bytes.fromhex(cluster_id)) is None:
+            await self._reader.fetch_voter_state()
         end_index = context.state.get_cluster_end_index(bytes.fromhex(cluster_id))
         entry = None if end_index is None else views.read_subtotal_entry(context, end_index)
         if entry is None:

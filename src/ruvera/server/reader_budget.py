@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 
 from ruvera.server.cpu_scheduler import CpuScheduler
 from ruvera.server.downloads import Download
-from ruvera.server.responses import ApiError
+from ruvera.server.responses import REFUSAL_KEY, ApiError
 
 # A write counts once, although the handler and the transport each hold a copy.
 MAX_UNSENT_BYTES = 24 * 2**20
@@ -23,6 +23,7 @@ MAX_UNSENT_BYTES = 24 * 2**20
 HANDSHAKE_COST_S = 1e-3
 REQUEST_COST_S = 1e-4
 SEND_COST_S_PER_BYTE = 4e-9
+REFUSED_REQUEST_COST_S = 1e-3
 HEADER_COST_S = 1e-6
 HEADER_COST_S_PER_BYTE = 1e-8
 TARGET_COST_S_PER_BYTE = 3e-7
@@ -110,6 +111,8 @@ class ReaderBudget:
 
 
 def _estimate_cost_s(request: web.Request) -> float:
+    if REFUSAL_KEY in request:
+        return REFUSED_REQUEST_COST_S
     header_costs_s = (
         HEADER_COST_S + HEADER_COST_S_PER_BYTE * (len(name) + len(value))
         for name, value in request.raw_headers

@@ -6,9 +6,8 @@ from typing import cast
 
 from aiohttp import web
 
-from ruvera.server.api_types import ErrorResponse
 from ruvera.server.connection_pool import ConnectionPool
-from ruvera.server.responses import build_json_response
+from ruvera.server.responses import REFUSAL_KEY, ApiError
 
 MAX_REQUEST_BYTES = 16 * 2**10
 # aiohttp's router takes time that is quadratic in the number of path segments.
@@ -88,15 +87,15 @@ async def dispatch_request(handler: RequestHandler, request: web.BaseRequest) ->
         return web.Response(status=400)  # The reader has disconnected.
     if len(request.raw_path) > MAX_TARGET_BYTES:
         message = f"the path and query have more than {MAX_TARGET_BYTES} bytes"
-        return _build_final_error(400, "bad_request", message)
-    if request.headers.get("Expect", "").lower() not in ("", "100-continue"):
-        return _build_final_error(417, "expectation_failed", "Expect must be 100-continue")
+        request = _mark_refused(request, ApiError(400, "bad_request", message))
+    elif request.headers.get("Expect", "").lower() not in ("", "100-continue"):
+        message = "Expect must be 100-continue"
+        request = _mark_refused(request, ApiError(417, "expectation_failed", message))
     return await connection.serve_request(request, handler)
 
 
-def _build_final_error(status: int, code: str, message: str) -> web.Response:
-    """Return a refusal that ends the connection, because no middleware limits its CPU time."""
-    response = build_json_response(ErrorResponse(code, message), status)
-    response.headers["Access-Control-Allow-Origin"] = "*"
-    response.force_close()
-    return response
+def _mark_refused(request: web.BaseRequest, error: ApiError) -> web.BaseRequest:
+    """Return a request that is cheap to route, and that gets `error` within the CPU budget."""
+    request = request.clone(rel_url="/", headers={})
+    request[REFUSAL_KEY] = error
+    return request

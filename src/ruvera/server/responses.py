@@ -23,6 +23,9 @@ class ApiError(RuveraError):
         self.code = code
 
 
+REFUSAL_KEY = web.RequestKey("refusal", ApiError)
+
+
 def build_json_response(body: object, status: int = 200) -> web.Response:
     """Return a response with `body` as JSON. Wrap encoded JSON in msgspec.Raw."""
     return web.Response(
@@ -42,6 +45,8 @@ def parse_integer(name: str, text: str, minimum: int = 0, maximum: int = MAX_IND
 async def convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Give every refusal an ErrorResponse body."""
     try:
+        if REFUSAL_KEY in request:
+            raise request.pop(REFUSAL_KEY)
         return await handler(request)
     except ApiError as error:
         response = build_json_response(ErrorResponse(error.code, str(error)), error.status)

@@ -136,6 +136,10 @@ class EvidenceRepair:
         }
         if lost_servers - self._lost_servers:
             self._schedule_scan(now_s)
+        if self.missing_clusters and self._lost_servers - lost_servers:
+            # The server that has returned may have the last copy.
+            self.is_restored = self._is_scan_successful = False
+            self._scan_times_s = [now_s, *self._scan_times_s[-1:]]
         self._lost_servers = lost_servers
 
     def _schedule_scan(self, time_s: float) -> None:
