@@ -101,3 +101,15 @@ def test_holders_that_are_down_share_one_timeout():
         start_s = election.world.now_s
         assert fetch_evidence(election, election.find_leader(), entry) is None
         assert election.world.now_s - start_s < 2 * REQUEST_TIMEOUT_S
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="K12: only the holders have evidence")
+def test_evidence_survives_every_loss_of_disks_that_the_ledger_survives():
+    with SimulatedElection(seed=0, server_count=17) as election:
+        election.wait_until_open()
+        entry = commit_subtotal(election)
+        tolerated_count = election.manifest.server_count - election.manifest.quorum
+        for host in list_copy_hosts(election, entry)[:tolerated_count]:
+            host.disk.write([DELETE_ALL_EVIDENCE])
+        if fetch_evidence(election, 0, entry) is None:
+            raise LookupError("no server has the evidence")

@@ -1,5 +1,7 @@
 import json
 import logging
+import subprocess
+import sys
 
 from ruvera.consensus.errors import LedgerError, SupersededError
 from ruvera.server.fatal import abort_process
@@ -39,3 +41,18 @@ def test_only_a_superseded_process_exits_with_the_status_that_prevents_a_restart
     abort_process(SupersededError.__new__(SupersededError))
     abort_process(LedgerError("unusable"))
     assert [exit_statuses.pop(0), exit_statuses.pop(0)] == [3, 1]
+
+
+def test_unraisable_exceptions_are_rate_limited_json_lines():
+    program = """
+from ruvera.server.logs import configure_logging
+configure_logging("server-0", "info")
+class FailingFinalizer:
+    def __del__(self):
+        b"\\xff".decode("ascii")
+for _ in range(1000):
+    FailingFinalizer()
+"""
+    output = subprocess.run([sys.executable, "-c", program], capture_output=True, check=True).stderr
+    records = [json.loads(line) for line in output.splitlines()]
+    assert MAX_RECORDS_PER_WINDOW <= len(records) <= 2 * MAX_RECORDS_PER_WINDOW
