@@ -19,7 +19,7 @@ def run_command(tmp_path, monkeypatch):
 
     def invoke_main(arguments, expected_exit_code=0, stdin=None):
         result = CliRunner().invoke(main, shlex.split(arguments), stdin, catch_exceptions=False)
-        assert result.exit_code == expected_exit_code, result.output
+        assert expected_exit_code in (None, result.exit_code), result.output
         return result
 
     return invoke_main

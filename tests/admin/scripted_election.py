@@ -77,7 +77,10 @@ class ScriptedElection:
             arguments += f" --election {computer}/election"
         if not arguments.startswith(("amend extend", "amend resume")):
             arguments += f" --codes {computer}/codes.csv"
-        return self._run_command(arguments, expected_exit_code, stdin)
+        print(f"$ {arguments}")
+        result = self._run_command(arguments, expected_exit_code, stdin)
+        print(result.output, end="")
+        return result
 
     def get_code(self, arguments, computer=FIRST):
         """Run a command that prints a code."""
@@ -110,6 +113,7 @@ class ScriptedElection:
 
     def roll_back_ledger(self, amendment_count):
         """Drop each entry after the first `amendment_count` amendments, without a recovery."""
+        print(f"The ledger keeps {amendment_count} of {len(self.log.entries)} amendments.")
         indexes = self.ledger.state.amendment_indexes
         entries = self.ledger.log[: indexes[amendment_count - 1] + 1 if amendment_count else 0]
         self.ledger = LedgerBuilder(self.ledger.election)

@@ -158,3 +158,23 @@ def test_recovery_during_a_command_stops_a_reissue_but_no_extension(election, mo
     election.submission_hooks = [lambda _: election.recover_ledger(0)]
     election.run_command(EXTEND_COMMAND)
     assert [item.kind for item in election.log.entries] == ["extend", "revoke", "reissue"]
+
+
+@pytest.mark.parametrize("kind", ["reissue", "remove"])
+def test_former_member_is_not_added_again_over_a_later_amendment(election, kind):
+    election.run_command("amend remove A1", computer=SECOND)
+    code = election.get_code("amend add A1", SECOND)
+    election.recover_ledger(0)
+    election.run_command(f"amend {kind} A1")
+    assert "Lost in a recovery: member added" in election.restore_history(SECOND).stderr
+    assert not election.is_working(code)
+
+
+def test_former_member_is_not_added_again_after_voting_with_the_first_code(election):
+    election.run_command("amend remove A1")
+    code = election.get_code("amend add A1")
+    election.roll_back_ledger(0)
+    election.ledger.open_election()
+    election.ledger.count_ballots(range(12))
+    election.run_command("amend resume", 1)
+    assert not election.is_working(code)

@@ -13,6 +13,7 @@ from ruvera.admin.member import Member
 from ruvera.admin.officer_key import derive_added_credential, derive_legacy_credential
 from ruvera.admin.staged_file import lock_path
 from ruvera.client.amendments import AmendmentRejectedError
+from ruvera.count_format import format_count
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.election.credentials import Credential, generate_credential
 from ruvera.errors import InputError
@@ -72,8 +73,11 @@ class Amender:
             if not allows_similar:
                 new_member.check_no_unknown_additions(codes, log)
             credential = self._create_first_credential(log, member.member_id)
+            addition = self._sign_grant(log, AmendmentKind.ADD, credential)
+            if (former_index := self._find_former_index(log, member.member_id)) is not None:
+                self._session.record_former_index(addition.public_key, former_index)
             self._stage_row(checked_member, other_cells, credential)
-            return self._sign_grant(log, AmendmentKind.ADD, credential)
+            return addition
 
         with self._open_step():
             staged_row = codes.read_staged_row()
@@ -128,13 +132,35 @@ class Amender:
         for other in self._codes.find_near_matches(member_id):
             if (index := other.find_voter_index(log)) is not None and log.is_member(index):
                 cause += f"; {other.member.member_id!r} is a member"
+        if indexes := new_member.list_unknown_additions(self._codes, log):
+            cause += (
+                f"; another copy of the files has added {format_count(len(indexes), 'member')}, "
+                "possibly this person"
+            )
         raise AmendmentRejectedError(cause)
 
     def _recognize_addition(self, log: AmendmentLog, member_id: str) -> Credential | None:
         """Return the first credential of the member, if it was added and has no row for that."""
+        voter_indexes = new_member.list_unknown_additions(self._codes, log)
+        return self._search_additions(log, member_id, voter_indexes)
+
+    def _find_former_index(self, log: AmendmentLog, member_id: str) -> int | None:
+        """Return the last voter index of a removed member."""
+        added_indexes = reversed(range(log.manifest.roll_size, log.index_count))
+        removed_indexes = [index for index in added_indexes if not log.is_member(index)]
+        credential = self._search_additions(log, member_id, removed_indexes)
+        indexes = [row.find_voter_index(log) for row in self._codes.find_near_matches(member_id)]
+        indexes.append(credential.voter_index if credential else None)
+        return max(
+            (item for item in indexes if item is not None and not log.is_member(item)), default=None
+        )
+
+    def _search_additions(
+        self, log: AmendmentLog, member_id: str, voter_indexes: Sequence[int]
+    ) -> Credential | None:
         session = self._session
-        recovery_ids = [b"", *(item.recovery_id for item in session.recovery.recoveries)]
-        for voter_index in new_member.list_unknown_additions(self._codes, log):
+        recovery_ids = [b"", *session.document.recovery_ids]
+        for voter_index in voter_indexes:
             addition = log.get_history(voter_index)[0]
             for spelling in {member_id, self._codes.identity_rule.fold_id(member_id)}:
                 arguments = (log.manifest, session.officer_key, spelling)
@@ -150,13 +176,13 @@ class Amender:
         return None
 
     def _create_first_credential(self, log: AmendmentLog, member_id: str) -> Credential:
-        document = self._session.document
+        document, recoveries = self._session.document, self._session.recovery.recoveries
         credential = derive_added_credential(
             log.manifest,
             self._session.officer_key,
             self._codes.identity_rule.fold_id(member_id),
             log.index_count,
-            document.recovery_ids[-1] if document.recovery_ids else b"",
+            recoveries[-1].recovery_id if recoveries else b"",
         )
         # Restored snapshots can drop an addition without leaving a recovery in the ledger.
         lost_keys = {item.public_key for item in (*document.dropped, *document.superseded)}

@@ -21,10 +21,11 @@ _MAX_HISTORY_BYTES = 2**30
 
 
 class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The amendments that one computer has seen, last in a ledger with `recovery_ids`.
+    """The amendments and the recoveries that one computer has seen.
 
-    That ledger has `amendments`, or they are being restored. It lacks the `dropped` ones, which
+    The ledger has `amendments`, or they are being restored. It lacks the `dropped` ones, which
     only another recovery may restore, and the `superseded` ones, which are never restored.
+    `former_indexes` has, by the key of an addition, the voter index that its member had before.
     """
 
     version: int = AMENDMENT_HISTORY_VERSION
@@ -32,6 +33,7 @@ class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     dropped: list[Amended] = []
     superseded: list[Amended] = []
     recovery_ids: list[Bytes32] = []
+    former_indexes: dict[bytes, int] = {}
 
     def count_survivors(self, recoveries: Sequence[PastRecovery]) -> int | None:
         """Return how many amendments outlasted the new ones of `recoveries`, if any is new."""

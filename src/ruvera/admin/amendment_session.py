@@ -28,7 +28,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.server.officer_api_types import AwaitedRecovery
 
-SUPERSEDED_CAUSE = "the ledger has another amendment of this voter, or another addition"
+SUPERSEDED_CAUSE = "the ledger may have a later amendment or addition of this member"
 DROPPED_CAUSE = "no recovery awaits the officer, and the ledger has changed since"
 
 
@@ -111,6 +111,11 @@ class AmendmentSession:
                 self.history.publish_content()
                 self.history.delete_extension_files(len(self.log.entries))
         return amendment
+
+    def record_former_index(self, public_key: bytes, voter_index: int) -> None:
+        """Store that the member who is about to be added with `public_key` had `voter_index`."""
+        former_indexes = self.document.former_indexes | {public_key: voter_index}
+        self._store_document(replace(self.document, former_indexes=former_indexes))
 
     def extend_voting(self, closes_at_s: int) -> Amended:
         """Move the closing time to the later Unix time `closes_at_s`, trying until then.
@@ -220,6 +225,8 @@ class AmendmentSession:
                 return amendment
             if comparison.is_superseded(log, position):
                 raise AmendmentRejectedError(SUPERSEDED_CAUSE)
+            if comparison.lacks_earlier_removal(log, position):
+                raise AmendmentRejectedError("a lost removal may be that of the same person")
             return self.sign_amendment(
                 log.next_sequence,
                 stored.kind,

@@ -50,6 +50,13 @@ class HistoryComparison:
         committed = _list_member_changes(log.get_history(stored.voter_index))
         return committed != self._chains[stored.voter_index][: min(offset, len(committed))]
 
+    def lacks_earlier_removal(self, log: AmendmentLog, position: int) -> bool:
+        """Return whether an addition at `position` may be of a member whose removal `log` lacks."""
+        return self._stored[position].kind is AmendmentKind.ADD and any(
+            item.kind is AmendmentKind.REMOVE and log.is_member(item.voter_index)
+            for item in self._stored[:position]
+        )
+
 
 def compare_history(
     document: HistoryDocument, log: AmendmentLog, recovery: AwaitedRecovery
@@ -62,7 +69,8 @@ def compare_history(
     result = HistoryDocument(
         amendments=list(log.entries),
         superseded=list(document.superseded),
-        recovery_ids=recovery_ids,
+        former_indexes=document.former_indexes,
+        recovery_ids=list(dict.fromkeys(document.recovery_ids + recovery_ids)),
     )
     stored = document.amendments + document.dropped
     if stored == log.entries[: len(stored)]:
@@ -71,22 +79,26 @@ def compare_history(
     changes = _list_member_changes(log.entries)
     is_prefix = changes == _list_member_changes(document.amendments)[: len(changes)]
     survivor_count = document.count_survivors(recovery.recoveries)
-    # A revocation after the recovery looks like a stored one, but may be a later decision.
-    newly_revoked_indexes = {
+    # A withdrawal after the recovery looks like a stored one, but may be a later decision.
+    withdrawn_indexes = {
         item.voter_index
         for item in ([] if survivor_count is None else log.entries[survivor_count:])
-        if item.kind is AmendmentKind.REVOKE and not log.has_key(item.voter_index)
+        if item.kind is not AmendmentKind.EXTEND and not log.has_key(item.voter_index)
     }
-    broken_indexes = set()
+    broken_indexes, has_lost_removal = set(), False
     for position, amendment in enumerate(stored):
         if comparison.find_commit(log, position):
             continue
         verify_amendment(log.manifest, amendment)
-        if amendment.public_key and amendment.voter_index in newly_revoked_indexes:
-            broken_indexes.add(amendment.voter_index)
-        is_broken = not amendment.closes_at_s and amendment.voter_index in broken_indexes
+        kind, voter_index, key = amendment.kind, amendment.voter_index, amendment.public_key
+        if (key and document.former_indexes.get(key, voter_index) in withdrawn_indexes) or (
+            kind is AmendmentKind.ADD and has_lost_removal
+        ):
+            broken_indexes.add(voter_index)
+        is_broken = kind is not AmendmentKind.EXTEND and voter_index in broken_indexes
         if is_broken or comparison.is_superseded(log, position):
             result.superseded.append(amendment)
+            has_lost_removal |= kind is AmendmentKind.REMOVE
         elif recovery.digest is not None or (is_prefix and position < len(document.amendments)):
             result.amendments.append(amendment)
         else:
