@@ -49,3 +49,16 @@ def test_failed_fsync_keeps_the_previous_state(tmp_path, monkeypatch):
         assert store.load() == b"first"
         store.save(b"third")
         assert store.load() == b"third"
+
+
+def test_damaged_copy_is_never_returned(tmp_path):
+    with open_file_store(tmp_path, MANIFEST, 0) as store:
+        store.save(b"state")
+        data = store.path.read_bytes()
+        for index in range(len(data)):
+            store.path.write_bytes(data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :])
+            assert store.load() == b"state"
+        for damaged_data in (b"", data[:7], bytes(len(data))):
+            store.path.write_bytes(damaged_data)
+            with pytest.raises(InputError, match="damaged"):
+                store.load()

@@ -42,6 +42,7 @@ def observe_device(
     for frame in server_frames[:-1]:
         device.handle_frame(frame)
     device.gateway_name = "the server of the last frame"
+    is_casting = device.is_casting  # An idle page has no lock, and so persists no step.
     try:
         step = device.handle_frame(server_frames[-1])
     except VerificationError:
@@ -56,7 +57,7 @@ def observe_device(
             "retryAfterMs": step.retry_after_s and step.retry_after_s * 1000,
             "nextFrameMs": step.next_frame_s * 1000,
             "stage": device.stage.value,
-            "isPersisted": step.state is not None,
+            "isPersisted": is_casting and step.state is not None,
             "exposureCount": msgspec.msgpack.decode(step.state or state)["exposure_count"],
             "refusal": device.status and device.status.refusal,
             "closesAtS": device.status.closes_at_s if device.status and not step.result else None,
@@ -175,8 +176,12 @@ def record_welcomes(recorder: Recorder) -> None:
     ledger.start_grace()
     unproven = replace(welcome, period=frames.Period.GRACE, time_until_close_ms=-30_000)
     grace = replace(unproven, grace_entry=prove_last_entry())
-    recorder.add_valid("grace after a timely start", grace)
+    recorder.add_valid("grace after a timely start", replace(grace, time_until_close_ms=-24_000))
+    recorder.add_valid(
+        "grace on a slow device clock", *[replace(grace, time_until_close_ms=-60_000)] * 2
+    )
     begin_voter(closes_at_s + 10)
+    recorder.add_valid("revoked code in the grace", *[replace(grace, voter_key=None)] * 2)
     recorder.add_valid("one grace after a late start", grace)
     recorder.add_valid("grace after a late start", grace, grace)
     recorder.add_valid("cast in the grace after a late start", grace, grace, choice=1)

@@ -86,8 +86,9 @@ def test_receipt_erases_the_choice_and_answers_a_resumption(cluster):
     receipt = voter.result.receipt
     state = msgspec.msgpack.decode(voter.state)
     assert (state["encrypted_choice"], state["attempt"]) == (b"", None)
-    voter.cast_ballot(None)
-    assert (voter.result.outcome, voter.result.receipt) == (Outcome.RECEIPT, receipt)
+    voter.apply_step(voter.load_device().cast(None))
+    assert voter.result is None
+    assert (deliver_receipt(voter), voter.result.receipt) == (Outcome.RECEIPT, receipt)
     for _ in range(2):
         voter.cast_ballot(0)
         assert (voter.result, voter.join.header.exposure_count) == (None, 1)
@@ -196,8 +197,15 @@ def test_invalid_receipts_are_refused(cluster, ledger):
             cluster.members[1].deliver_frame(frames.Counted(invalid_receipt))
 
 
-@pytest.mark.parametrize(("server_count", "required_count"), [(1, 1), (3, 2), (9, 3)])
-@pytest.mark.parametrize("reason", ["not_open", "wrong_code", "invalid_ballot", "wrong_election"])
+@pytest.mark.parametrize(
+    ("reason", "server_count", "required_count"),
+    [
+        (reason, *counts)
+        for reason in ("not_open", "wrong_code", "invalid_ballot", "wrong_election")
+        # Three of nine servers that run another election leave a quorum.
+        for counts in [(1, 1), (3, 2), (9, 4 if reason == "wrong_election" else 3)]
+    ],
+)
 def test_unproven_refusal_needs_more_servers_than_may_lie(reason, server_count, required_count):
     device = start_voters(create_open_ledger(server_count), [0])[0].load_device()
     refusal = encode(frames.Refused(frames.RefusalReason(reason)))

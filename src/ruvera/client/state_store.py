@@ -5,15 +5,19 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from hashlib import sha256
 from pathlib import Path
 from typing import Protocol
 
-from ruvera.election.files import write_new_file
+from ruvera.election.files import sync_directory, write_new_file
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
 _STATE_FILE = "state.bin"
 _TEMPORARY_FILE = "state.new"
+_CHECKSUM_SIZE = 32
+# Before 0.5.0 the file was the state itself: a MessagePack map with this first key.
+_UNFRAMED_STATE_KEY = b"\xa7version"
 
 
 class StateStore(Protocol):
@@ -42,21 +46,35 @@ class MemoryStateStore:
 
 
 class FileStateStore:
-    """A StateStore in a file that only its owner can read. Obtain one from `open_file_store`."""
+    """A StateStore in a file that only its owner can read. Obtain one from `open_file_store`.
+
+    The file has two copies, each after its SHA-256, since a lost state loses the exposure count.
+    """
 
     def __init__(self, directory: Path, directory_descriptor: int) -> None:
         self.path = directory / _STATE_FILE
         self._directory_descriptor = directory_descriptor
 
     def load(self) -> bytes | None:
-        """Return the last saved state, or None."""
-        return self.path.read_bytes() if self.path.exists() else None
+        """Return the last saved state, or None. Raise InputError if both copies are damaged."""
+        if not self.path.exists():
+            return None
+        data = self.path.read_bytes()
+        for record in (data[: len(data) // 2], data[len(data) // 2 :]):
+            if sha256(record[_CHECKSUM_SIZE:]).digest() == record[:_CHECKSUM_SIZE]:
+                return record[_CHECKSUM_SIZE:]
+        if data.startswith(_UNFRAMED_STATE_KEY, 1):
+            return data
+        raise InputError(
+            "the device state is damaged. `ruvera receipt` shows whether your ballot is saved; "
+            "if it is not, vote with another --state directory"
+        )
 
     def save(self, state: bytes) -> None:
         """Replace the state atomically, and return after fsync."""
         temporary_path = self.path.with_name(_TEMPORARY_FILE)
         temporary_path.unlink(missing_ok=True)
-        write_new_file(temporary_path, state, is_private=True)
+        write_new_file(temporary_path, 2 * (sha256(state).digest() + state), is_private=True)
         temporary_path.replace(self.path)
         os.fsync(self._directory_descriptor)
 
@@ -70,7 +88,10 @@ def open_file_store(
     Two processes with one state could be made to accept two rosters or to confirm two sets.
     """
     directory = state_directory / f"{manifest.digest.hex()[:16]}-voter-{voter_index}"
+    new_directories = [path for path in (directory, *directory.parents) if not path.exists()]
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for path in new_directories:
+        sync_directory(path.parent)
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         try:

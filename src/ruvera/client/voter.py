@@ -32,6 +32,8 @@ DEAL_COMPUTE_TIME_S = 0.02
 IDLE_TIMEOUT_S = 1800.0
 # An earlier receipt needs f further servers. The surplus covers a failed region.
 LOOK_UP_FACTOR = 1.5
+# For the servers' confirmation of a stored receipt.
+RECEIPT_CHECK_TIMEOUT_S = 30.0
 
 DeviceFactory = Callable[[Manifest, Point | None, Credential, bytes | None, Random], Device]
 
@@ -113,8 +115,11 @@ class VoterClient:
         same store can resume.
         """
         async with self._cast_lock:
+            if self._task is not None and self._task.cancelling():
+                await self.close()
             if not self._is_running():
                 self.device.open()
+            self.device.timer_clock = asyncio.get_running_loop().time
             try:
                 step = self._apply_step(self.device.cast(choice))
                 self._result = step.result
@@ -122,8 +127,11 @@ class VoterClient:
                     await self.close()
                 elif self._link is not None:
                     self._link.interrupt()
+                timeout_s = CAST_TIMEOUT_S - self.device.get_cast_duration_s()
+                if self.device.stage is Stage.SAVED:
+                    timeout_s = RECEIPT_CHECK_TIMEOUT_S
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(CAST_TIMEOUT_S - self.device.get_cast_duration_s()):
+                    async with asyncio.timeout(timeout_s):
                         while self._result is None:
                             await self._start_task()
                 # The deadline may pass while the connection closes, after the result.
@@ -133,9 +141,11 @@ class VoterClient:
 
     async def close(self) -> None:
         """Release the connection. This cancels a running cast, which can be resumed."""
-        if self._task is not None:
-            await cancel_tasks([self._task], None)
-            self._task = None
+        if (task := self._task) is not None:
+            # A second cancellation would interrupt the release of the task's connections.
+            await (asyncio.wait([task]) if task.cancelling() else cancel_tasks([task], None))
+            if self._task is task:
+                self._task = None
 
     def _is_running(self) -> bool:
         """Return whether the background task runs. Raise, once, the error that has ended it."""
@@ -245,8 +255,7 @@ class VoterClient:
         return None
 
     def _finish_cast(self) -> CastResult:
-        self._apply_step(self.device.give_up())
-        return build_result("no_receipt")
+        return self._apply_step(self.device.give_up()).result or build_result("no_receipt")
 
     def _apply_step(self, step: Step) -> Step:
         if step.state is not None:
@@ -258,7 +267,7 @@ class VoterClient:
         return step
 
     def _report_progress(self, server: ServerInfo | None, is_queued: bool = False) -> None:
-        if self._on_progress is None or not self.device.is_casting:
+        if not self._on_progress or not self.device.is_casting or self.device.stage is Stage.SAVED:
             return
         progress = CastProgress(self.device.stage, server, is_queued)
         if progress != self._progress:

@@ -20,11 +20,13 @@ _RETIRED_KEYS = {
     "ballot.late",
     "casting.few_voters",
     "check.invalid",
+    "check.valid",
     "code.error.unknown",
     "conduct.grace_ballots",
     "failure.unreachable.text",
     "failure.unreachable.title",
     "result.percentages",
+    "review.warning",
     "servers.no_quorum",
     "status.blockers",
 }

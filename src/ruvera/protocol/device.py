@@ -3,6 +3,7 @@
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from copy import copy
 from dataclasses import replace
 from enum import Enum
 from math import inf
@@ -50,10 +51,22 @@ from ruvera.serialization import encode
 CAST_TIMEOUT_S = 285.0
 # A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
 MIN_EXPIRED_CAST_S = 265.0
+# A recovery may drop a receipt, and takes longer than this.
+RECENT_RECEIPT_S = 15.0
+# A voter who began in time by the device's clock may be this late by a gateway's.
+CLOCK_TOLERANCE_S = 5.0
+# A cast has time for this many connections.
+MAX_MISMATCH_COUNT = 16
 # An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 QUEUED_SLACK_S = 5.0
 # From an honest server, each of these shows that the voter's cluster never opened or has ended.
 _REFUSALS_AFTER_DEAL = (RefusalReason.WRONG_CODE, RefusalReason.CLOSED)
+# An honest server that still runs another election or release sends these.
+_MISMATCH_REFUSALS = (
+    RefusalReason.WRONG_ELECTION,
+    RefusalReason.UNSUPPORTED_VERSION,
+    RefusalReason.MALFORMED_FRAME,
+)
 
 
 class Stage(Enum):
@@ -90,7 +103,8 @@ class Device:
     VerificationError, after which the driver connects to another server.
 
     `status` is what the gateways have said since `open`. `wall_clock` returns Unix seconds.
-    The driver sets `gateway_name` to the name of the server with which it exchanges frames.
+    The driver sets `gateway_name` to the name of the server with which it exchanges frames,
+    and `timer_clock` to the clock of its timeout.
     """
 
     def __init__(
@@ -102,6 +116,7 @@ class Device:
         rng: Random,
     ) -> None:
         self.wall_clock: Callable[[], float] = time.time
+        self.timer_clock: Callable[[], float] | None = None
         self.gateway_name = ""
         self.status: BallotStatus | None = None
         self._manifest = manifest
@@ -115,10 +130,11 @@ class Device:
         self.is_casting = self._state.cast_at_s is not None
         self._closes_at_s: float = manifest.closes_at_s
         self._prepared_join: PreparedJoin | None = None
-        self._agreeing_servers: defaultdict[RefusalReason | ReceiptDetails, set[str]]
+        self._agreeing_servers: defaultdict[RefusalReason | ReceiptDetails | None, set[str]]
         self._agreeing_servers = defaultdict(set)
         self._response_time_ms = 0
         self._dealt_at_s = self._receipt_at_s = -inf
+        self._cast_started_s: float | None = None
         self._busy_next_frame_s = 0.0
         self._default_next_frame_s = DEFAULT_NEXT_FRAME_S
 
@@ -151,30 +167,43 @@ class Device:
         return self.is_casting and has_join
 
     def get_cast_duration_s(self) -> float:
-        """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S."""
+        """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S.
+
+        A running cast follows `timer_clock`, so that gateways and the driver share one deadline.
+        """
         if self._state.cast_at_s is None:
             return 0.0
-        return min(max(self.wall_clock() - self._state.cast_at_s, 0.0), CAST_TIMEOUT_S)
+        duration_s = self.wall_clock() - self._state.cast_at_s
+        if self.timer_clock is not None and self._cast_started_s is not None:
+            duration_s = self.timer_clock() - self._cast_started_s
+        return min(max(duration_s, 0.0), CAST_TIMEOUT_S)
 
     def open(self) -> Step:
         """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""
         self.status, self.is_casting = None, False
         self._agreeing_servers.clear()
-        self._get_begin_time_s()
+        if self._get_begin_time_s() < self._manifest.opens_at_s:
+            self._state.began_at_s = self.wall_clock()
         return Step(encode(self._state))
 
     def cast(self, choice: int | None) -> Step:
         """Start a cast for the option index `choice`, or resume the stored one if it is None.
 
         An attempt that has dealt is always resolved first, since it may still be counted. A stored
-        receipt answers a new cast only while it is recent, since a recovery may drop its ballot.
+        receipt needs the servers' confirmation unless it is recent, since a recovery may drop it.
         """
         state = self._state
         if choice is not None and not 0 <= choice <= self._manifest.slot_count:
             raise InputError(f"choice is {choice}, expected 0 to {self._manifest.slot_count}")
-        if state.receipt is not None and (choice is None or self._is_recent(self._receipt_at_s)):
-            reason = "saved" if choice is None and state.cast_digests else "already_voted"
-            return Step(result=build_result(reason, state.receipt))
+        self._agreeing_servers.clear()  # An earlier refusal may no longer hold.
+        if state.receipt is not None and self._is_recent(self._receipt_at_s):
+            if choice is not None:
+                state.erase_cast()
+            reason = "saved" if state.cast_digests else "already_voted"
+            return Step(encode(state), result=build_result(reason, state.receipt))
+        if state.receipt is not None and choice is None:
+            self.is_casting = True
+            return Step(retry_after_s=0.0)
         state.archive_receipt()
         if choice is None:
             if state.attempt is None and not state.encrypted_choice:
@@ -182,13 +211,13 @@ class Device:
         elif choice != self._decrypt_choice():
             state.erase_cast()
             state.encrypted_choice = self._cipher.encrypt(bytes([choice]))
-        if state.cast_at_s is None or self.get_cast_duration_s() == CAST_TIMEOUT_S:
-            state.cast_at_s = self.wall_clock()
+        if state.cast_at_s is None or self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S:
+            state.cast_at_s, self._cast_started_s = self.wall_clock(), None
+        if self.timer_clock is not None:
+            self._cast_started_s = self.timer_clock() - self.get_cast_duration_s()
         self.is_casting = True
-        self._agreeing_servers.clear()  # An earlier refusal may no longer hold.
         # Only a Welcome can show whether a voter who began after the closing time is too late.
-        is_welcome = self.status is not None and self.status.refusal is None
-        if self._get_begin_time_s() < self._closes_at_s or is_welcome:
+        if self._get_begin_time_s() < self._closes_at_s or state.began_in_time:
             self._start_attempt()
         # A gateway that has refused without sending the election key may never update its Welcome.
         is_refused = self._election_key is None and self.status is not None
@@ -232,6 +261,8 @@ class Device:
                 return self._handle_welcome(frame)
             case frames.Counted():
                 return self._handle_receipt(frame.receipt)
+            case frames.Waiting() if self._is_opening_overdue():
+                return Step(retry_after_s=0.0)
             case frames.Waiting():
                 self._default_next_frame_s = frame.default_next_frame_ms / 1000
                 slack_s = QUEUED_SLACK_S if frame.reason is WaitReason.QUEUED else 0.0
@@ -276,7 +307,7 @@ class Device:
 
     def give_up(self) -> Step:
         """End the cast at the client's own deadline."""
-        return self._finish_cast("no_receipt")
+        return self._finish_cast("unconfirmed_receipt" if self._state.receipt else "no_receipt")
 
     def _get_attempt(self) -> Attempt:
         if self._state.attempt is None:
@@ -284,7 +315,12 @@ class Device:
         return self._state.attempt
 
     def _is_recent(self, time_s: float) -> bool:
-        return 0 <= self.wall_clock() - time_s < CAST_TIMEOUT_S
+        return 0 <= self.wall_clock() - time_s < RECENT_RECEIPT_S
+
+    def _is_opening_overdue(self) -> bool:
+        """Return whether the gateway may be withholding the Welcome that opens the ballot."""
+        is_refused = self.status is not None and self.status.refusal is RefusalReason.NOT_OPEN
+        return is_refused and not self.is_casting and self.wall_clock() >= self._manifest.opens_at_s
 
     def _get_begin_time_s(self) -> float:
         if self._state.began_at_s is None:
@@ -312,35 +348,39 @@ class Device:
         # A join may already hold a seat, so only the answer to its Hello can end it.
         if state.attempt is None or not self.is_casting:
             period = verify_period(manifest, welcome.grace_entry, self._closes_at_s)
+            if not is_own_key:
+                return self._refuse_if_confirmed(RefusalReason.WRONG_CODE, welcome.period)
             # One server may omit the voter's receipt, or the extension that superseded the grace.
             if period is Period.CLOSED:
                 return self._refuse_if_confirmed(RefusalReason.CLOSED, welcome.period)
             if period is Period.GRACE and self._has_begun_late(welcome):
                 return self._refuse_if_confirmed(RefusalReason.TOO_LATE, welcome.period)
-        if state.attempt is None and (not is_own_key or welcome.period is Period.BEFORE_OPENING):
-            reason = RefusalReason.NOT_OPEN if is_own_key else RefusalReason.WRONG_CODE
-            if not self._confirm_refusal(reason):
+        if self.is_casting and state.receipt is not None:
+            is_agreed = self._count_agreement(None) >= self._get_required_refusal_count()
+            return self.give_up() if is_agreed else Step(retry_after_s=0.0)
+        previous_state = copy(state)
+        if state.attempt is None and welcome.period is Period.BEFORE_OPENING:
+            if not self._confirm_refusal(RefusalReason.NOT_OPEN):
                 return Step(retry_after_s=0.0)
-            if self.is_casting or not is_own_key:
-                return self._refuse(reason, welcome.period)
-            status = replace(status, refusal=reason)
+            if self.is_casting:
+                return self._refuse(RefusalReason.NOT_OPEN, welcome.period)
+            status, state.began_at_s = replace(status, refusal=RefusalReason.NOT_OPEN), None
         if self._election_key is None and status.refusal is None:
             return Step(retry_after_s=0.0)
-        self.status, had_attempt = status, state.attempt is not None
+        self.status = status
+        state.began_in_time |= welcome.period is not Period.BEFORE_OPENING
         self._start_attempt()
-        is_changed = state.attempt is not None and not had_attempt
         return Step(
-            encode(state) if is_changed else None, next_frame_s=welcome.next_frame_ms / 1000
+            None if state == previous_state else encode(state),
+            next_frame_s=welcome.next_frame_ms / 1000,
         )
 
     def _has_begun_late(self, welcome: frames.Welcome) -> bool:
-        """Return whether the voter is late by both the device's and the gateway's clock."""
+        """Compare durations, which an offset of the device's clock does not change."""
         began_at_s = self._get_begin_time_s()
-        return (
-            self._state.attempt_count == 0
-            and began_at_s >= self._closes_at_s
-            and self.wall_clock() - began_at_s < -welcome.time_until_close_ms / 1000
-        )
+        lateness_s = -welcome.time_until_close_ms / 1000 - (self.wall_clock() - began_at_s)
+        tolerance_s = CLOCK_TOLERANCE_S if began_at_s < self._closes_at_s else 0.0
+        return not self._state.began_in_time and lateness_s > tolerance_s
 
     def _start_attempt(self) -> None:
         """Create the next join, or as much of it as the election key and the choice allow."""
@@ -492,10 +532,17 @@ class Device:
     def _confirm_refusal(self, reason: RefusalReason) -> bool:
         """Count one server's refusal, and return whether an honest server is among those."""
         manifest = self._manifest
-        required_count = min(max(2, manifest.fault_limit + 1), manifest.server_count)
+        required_count = self._get_required_refusal_count()
+        if reason in _MISMATCH_REFUSALS:
+            # The cast can succeed while a quorum runs this election.
+            blocking_count = manifest.server_count - manifest.quorum + 1
+            required_count = max(required_count, min(blocking_count, MAX_MISMATCH_COUNT))
         return self._count_agreement(reason) >= required_count or (
             reason is RefusalReason.NOT_OPEN and self.wall_clock() < manifest.opens_at_s
         )
+
+    def _get_required_refusal_count(self) -> int:
+        return min(max(2, self._manifest.fault_limit + 1), self._manifest.server_count)
 
     def _confirm_receipt(self, details: ReceiptDetails) -> bool:
         """Count one server's receipt, and return whether the ledger has recently held its entry.
@@ -509,13 +556,17 @@ class Device:
             return True
         return self._count_agreement(details) > self._manifest.fault_limit
 
-    def _count_agreement(self, claim: RefusalReason | ReceiptDetails) -> int:
-        """Record that the gateway has made `claim`, and return how many servers have."""
+    def _count_agreement(self, claim: RefusalReason | ReceiptDetails | None) -> int:
+        """Record the gateway's `claim`, None for no receipt. Return how many servers made it."""
         self._agreeing_servers[claim].add(self.gateway_name)
         return len(self._agreeing_servers[claim])
 
     def _refuse(self, reason: RefusalReason, period: Period | None = None) -> Step:
         self.status = BallotStatus(period, self._closes_at_s, refusal=reason)
+        if reason is RefusalReason.NOT_OPEN:
+            self._state.began_at_s = None
+        elif reason is RefusalReason.TOO_LATE:  # A slow clock must not admit the next cast.
+            self._state.began_at_s = max(self._get_begin_time_s(), self._closes_at_s)
         if self.is_casting:
             return self._finish_cast(reason.value)
         return Step(result=build_result(reason.value))
@@ -539,7 +590,8 @@ class Device:
         return Step(encode(state), result=build_result(reason, receipt))
 
     def _finish_cast(self, reason: str) -> Step:
-        self._state.erase_cast()
+        if self._state.receipt is None:
+            self._state.erase_cast()
         if reason == RefusalReason.CLOSED.value:
             self._state.attempt = None  # No seat can still be counted.
         self.is_casting = False

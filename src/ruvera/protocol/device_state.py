@@ -54,8 +54,9 @@ class Attempt(Struct, array_like=True):
 class DeviceState(Struct):
     """The stored state of one voter on one device. Times are Unix seconds on the device's clock.
 
-    `began_at_s` is when the voter first opened the ballot. `cast_at_s`, `encrypted_choice` and
-    `cast_digests`, which names the commitments made for the choice, exist only during a cast.
+    `began_at_s` is when the voter first opened the ballot, and `began_in_time` whether a Welcome
+    has allowed a cast. `cast_at_s`, `encrypted_choice` and `cast_digests`, which names the
+    commitments made for the choice, exist only during a cast.
     `earlier_receipt` is from before the latest cast, and a recovery may have dropped its ballot.
     """
 
@@ -66,6 +67,7 @@ class DeviceState(Struct):
     attempt_count: int = 0
     exposure_count: int = 0
     began_at_s: float | None = None
+    began_in_time: bool = False
     cast_at_s: float | None = None
     encrypted_choice: bytes = b""
     cast_digests: tuple[bytes, ...] = ()
@@ -141,6 +143,7 @@ def _migrate_version_1(
     fields: dict[str, Any], manifest: Manifest, cipher: StateCipher
 ) -> dict[str, Any]:
     fields |= {"version": DEVICE_STATE_VERSION, "exposure_count": int(fields["is_exposed"])}
+    fields["began_in_time"] = fields["attempt_count"] > 0
     if fields["choice"] is not None:
         fields["encrypted_choice"] = cipher.encrypt(bytes([fields["choice"]]))
     if fields["attempt"] is None:

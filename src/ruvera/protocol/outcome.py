@@ -36,6 +36,11 @@ _RESULTS = {
         Outcome.VOTE_AGAIN,
         "No receipt arrived in time. Vote again; you cannot be counted twice.",
     ),
+    "unconfirmed_receipt": (
+        Outcome.VOTE_AGAIN,
+        "This device has a receipt, but the servers do not confirm that its ballot is still in the "
+        "count. Check with `ruvera receipt`, or vote again; you cannot be counted twice.",
+    ),
     "too_few_voters": (
         Outcome.VOTE_AGAIN,
         "Your ballot is not saved: too few members were voting to keep it secret. "

@@ -34,7 +34,8 @@ export async function fetchAgreedValue<T>(
 export function fetchAgreedResult(manifest: Manifest, signal: AbortSignal): Promise<Result | null> {
   return fetchAgreedValue(
     manifest,
-    (server, requestSignal) => fetchResource(server, "/v1/result", Result, requestSignal),
+    (server, requestSignal) =>
+      fetchResource(server, "/v1/result", Result, requestSignal, manifest.digest),
     JSON.stringify,
     signal,
   );

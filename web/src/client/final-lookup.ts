@@ -9,6 +9,7 @@ import type { Manifest } from "../election/manifest.ts";
 import { type Receipt, RECEIPT_VERSION, verifyReceipt } from "../election/receipt.ts";
 import { Base64Bytes, Index } from "../serialization.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
+import type { Certificate } from "./api-types.ts";
 import { fetchCertificate, fetchFinalFile } from "./final-data.ts";
 
 const VOTERS_PER_FILE = 256;
@@ -29,9 +30,30 @@ export async function fetchFinalStatus(
 ): Promise<BallotStatus> {
   const certificate = await fetchCertificate(manifest, siteUrl);
   const status = { period: "closed", closesAtS: certificate.closes_at_s, receipt: null } as const;
-  if (voterIndex >= manifest.rollSize + (certificate.amendment_counts.add ?? 0)) {
+  const voter = await fetchVoter(manifest, siteUrl, certificate, voterIndex);
+  if (!voter || !equalBytes(voter.publicKey, signingKey.publicKey)) {
     return { ...status, refusal: "wrong_code" };
   }
+  return { ...status, receipt: voter.receipt, refusal: voter.receipt ? null : "closed" };
+}
+
+/** Returns null if the final count has no ballot of `voterIndex`. Throws like `fetchFinalStatus`. */
+export async function fetchFinalReceipt(
+  manifest: Manifest,
+  siteUrl: string,
+  voterIndex: number,
+): Promise<Receipt | null> {
+  const certificate = await fetchCertificate(manifest, siteUrl);
+  return (await fetchVoter(manifest, siteUrl, certificate, voterIndex))?.receipt ?? null;
+}
+
+async function fetchVoter(
+  manifest: Manifest,
+  siteUrl: string,
+  certificate: Certificate,
+  voterIndex: number,
+): Promise<{ publicKey: Uint8Array; receipt: Receipt | null } | null> {
+  if (voterIndex >= manifest.rollSize + (certificate.amendment_counts.add ?? 0)) return null;
   const fileNumber = Math.floor(voterIndex / VOTERS_PER_FILE);
   const { voters, proof, grants } = await fetchFinalFile(
     siteUrl,
@@ -43,10 +65,8 @@ export async function fetchFinalStatus(
   );
   await verifyMemberKeys(manifest, new Map(keys.filter(([, key]) => key.length)), proof, grants);
   const voter = voters[voterIndex % VOTERS_PER_FILE];
-  if (!voter || !equalBytes(voter.public_key, signingKey.publicKey)) {
-    return { ...status, refusal: "wrong_code" };
-  }
-  if (voter.ledger_index === null) return { ...status, refusal: "closed" };
+  if (!voter) return null;
+  if (voter.ledger_index === null) return { publicKey: voter.public_key, receipt: null };
   const entry = await fetchProvenEntry(siteUrl, voter.ledger_index);
   const receipt = {
     version: RECEIPT_VERSION,
@@ -55,7 +75,7 @@ export async function fetchFinalStatus(
     entry,
   };
   await verifyReceipt(manifest, receipt);
-  return { ...status, receipt, refusal: null };
+  return { publicKey: voter.public_key, receipt };
 }
 
 async function fetchProvenEntry(siteUrl: string, index: number): Promise<Receipt["entry"]> {

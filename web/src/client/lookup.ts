@@ -23,7 +23,13 @@ export class Lookup {
       this.manifest,
       async (server, signal) => {
         const path = `/v1/receipts/${voterIndex}`;
-        const receipt = await fetchResource(server, path, JsonReceipt, signal);
+        const receipt = await fetchResource(
+          server,
+          path,
+          JsonReceipt,
+          signal,
+          this.manifest.digest,
+        );
         if (receipt) await verifyVoterReceipt(this.manifest, receipt, voterIndex);
         return receipt;
       },

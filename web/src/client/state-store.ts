@@ -1,13 +1,22 @@
 /** Durable device state in IndexedDB, which only one tab at a time can write. */
 
 import { type DBSchema, type IDBPDatabase, openDB } from "idb";
+import { equalBytes } from "../bytes.ts";
+import { hashFields } from "../crypto/hashing.ts";
+import { sleep } from "./timers.ts";
 
 const DATABASE_NAME = "ruvera";
 const DATABASE_VERSION = 1;
 const STORE_NAME = "devices";
+// The timeout is a count of short timers, so that a suspended page does not use it up.
+const TIMEOUT_TICK_COUNT = 10;
+const TIMEOUT_TICK_MS = 1000;
 
+/** A lost state loses the exposure count, hence `copy`. Releases before 0.5.0 stored only `data`. */
 export interface StoredState {
   data: Uint8Array;
+  copy?: Uint8Array;
+  checksum?: Uint8Array;
 }
 
 interface Row {
@@ -19,7 +28,7 @@ interface Schema extends DBSchema {
   [STORE_NAME]: { key: string; value: Row };
 }
 
-/** The browser refused to read or write the state. */
+/** The browser refused or failed to read or write the state. */
 export class StorageError extends Error {}
 /** Another tab has claimed the state. */
 export class SupersededError extends Error {}
@@ -39,23 +48,32 @@ export class StateStore {
       ownerId: this.#ownerId,
       state: oldRow?.state ?? null,
     }));
-    return row?.state ?? null;
+    return row?.state ? { data: selectIntactCopy(row.state) } : null;
   }
 
   /** Durably stores `data`, or throws SupersededError or StorageError. */
   async save(data: Uint8Array): Promise<void> {
-    const state = { data };
+    const state = createStoredState(data);
     const row = await this.#updateRow((oldRow) =>
       oldRow?.ownerId === this.#ownerId ? { ...oldRow, state } : oldRow,
     );
     if (row?.state !== state) throw new SupersededError("another tab has claimed the device state");
   }
 
+  /** Atomically applies `transform` to the state, if there is one, and keeps its owner. */
+  async update(transform: (data: Uint8Array) => Uint8Array): Promise<void> {
+    await this.#updateRow((row) =>
+      row?.state
+        ? { ...row, state: createStoredState(transform(selectIntactCopy(row.state))) }
+        : row,
+    );
+  }
+
   /** Replaces the state by the result of `minimize`, or deletes it if that is null. */
   async shrink(minimize: (data: Uint8Array) => Uint8Array | null): Promise<void> {
     await this.#updateRow((row) => {
-      const data = row?.state && minimize(row.state.data);
-      return data ? { ownerId: this.#ownerId, state: { data } } : undefined;
+      const data = row?.state && minimize(selectIntactCopy(row.state));
+      return data ? { ownerId: this.#ownerId, state: createStoredState(data) } : undefined;
     });
   }
 
@@ -75,15 +93,48 @@ export function listStateKeys(): Promise<string[]> {
   return accessDatabase((database) => database.getAllKeys(STORE_NAME));
 }
 
-async function accessDatabase<T>(
-  operation: (database: IDBPDatabase<Schema>) => Promise<T>,
-): Promise<T> {
+function createStoredState(data: Uint8Array): StoredState {
+  return { data, copy: data.slice(), checksum: computeChecksum(data) };
+}
+
+function computeChecksum(data: Uint8Array): Uint8Array {
+  return hashFields("stored-state", data);
+}
+
+function selectIntactCopy({ data, copy = data, checksum }: StoredState): Uint8Array {
+  if (equalBytes(data, copy)) return data;
+  const intact = [data, copy].find(
+    (item) => checksum && equalBytes(computeChecksum(item), checksum),
+  );
+  if (!intact) throw new StorageError("both copies of the device state are damaged");
+  return intact;
+}
+
+type Operation<T> = (database: IDBPDatabase<Schema>) => Promise<T>;
+
+async function accessDatabase<T>(operation: Operation<T>): Promise<T> {
+  const finished = new AbortController();
+  const rejectAfterTimeout = async () => {
+    for (let tick = 0; tick < TIMEOUT_TICK_COUNT && !finished.signal.aborted; tick++) {
+      await sleep(TIMEOUT_TICK_MS, finished.signal);
+    }
+    throw new StorageError("the access to the device state has timed out");
+  };
+  try {
+    return await Promise.race([runOperation(operation, finished.signal), rejectAfterTimeout()]);
+  } finally {
+    finished.abort();
+  }
+}
+
+async function runOperation<T>(operation: Operation<T>, signal: AbortSignal): Promise<T> {
   let database: IDBPDatabase<Schema> | undefined;
   try {
     // A browser may close a long-lived connection while the page is suspended.
     database = await openDB<Schema>(DATABASE_NAME, DATABASE_VERSION, {
       upgrade: (newDatabase) => newDatabase.createObjectStore(STORE_NAME),
     });
+    signal.throwIfAborted();
     return await operation(database);
   } catch (error) {
     throw new StorageError("cannot access the device state", { cause: error });

@@ -1,5 +1,8 @@
 import { SupersededError } from "./state-store.ts";
 
+/** Another tab has held the lock for the whole timeout. */
+export class LockTimeoutError extends Error {}
+
 /** A Web Lock that lets one tab at a time run a voter's device. */
 export class TabLock {
   #wait = new AbortController();
@@ -9,14 +12,18 @@ export class TabLock {
   /**
    * Runs `task` with the lock, after calling `onContended` if another tab holds it.
    *
-   * If another tab takes over, aborts the signal of `task` and throws SupersededError.
+   * If another tab takes over, aborts the signal of `task` and throws SupersededError. Throws
+   * LockTimeoutError after waiting for `timeoutMs`.
    */
   async runExclusive<T>(
     task: (signal: AbortSignal) => Promise<T>,
     onContended: () => void,
+    timeoutMs: number,
   ): Promise<T> {
     const ownership = new AbortController();
+    let hasStarted = false;
     const runTask = () => {
+      hasStarted = true;
       // A late `takeOver` must not turn the loss of this lock into a second run of `task`.
       this.#wait = new AbortController();
       return task(ownership.signal);
@@ -29,10 +36,14 @@ export class TabLock {
       );
       if (uncontended) return uncontended.value;
       const { signal } = (this.#wait = new AbortController());
+      const timeout = AbortSignal.timeout(timeoutMs);
       onContended();
       return await navigator.locks
-        .request(this.name, { signal }, runTask)
+        .request(this.name, { signal: AbortSignal.any([signal, timeout]) }, runTask)
         .catch((error: unknown) => {
+          if (timeout.aborted && !hasStarted) {
+            throw new LockTimeoutError(`another tab has held the lock for ${timeoutMs} ms`);
+          }
           if (!signal.aborted) throw error;
           return navigator.locks.request(this.name, { steal: true }, runTask);
         });

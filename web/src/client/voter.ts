@@ -2,11 +2,13 @@
 
 import { decodePoint } from "../crypto/group.ts";
 import type { Credential } from "../election/credentials.ts";
+import type { Server } from "../election/manifest.ts";
 import { VerificationError } from "../errors.ts";
 import { ElectionContext } from "../protocol/context.ts";
 import {
   CAST_TIMEOUT_MS,
   type CastResult,
+  type Confirmation,
   Device,
   type Stage,
   type Step,
@@ -21,7 +23,10 @@ import type { Lookup } from "./lookup.ts";
 import type { StateStore } from "./state-store.ts";
 import { sleep } from "./timers.ts";
 
-const FINAL_LOOKUP_TIMEOUT_MS = 8000;
+// With CAST_TIMEOUT_MS and one stalled write, this stays under 5 minutes.
+const FINAL_LOOKUP_TIMEOUT_MS = 4000;
+// On some systems, a sleep stops timers but not `performance.now`.
+const DEADLINE_CHECK_INTERVAL_MS = 1000;
 // An abandoned ballot releases its connection after this time. A later cast opens a new one.
 const IDLE_TIMEOUT_MS = 1_800_000;
 // An earlier receipt needs f further servers. The surplus covers a failed region.
@@ -54,7 +59,7 @@ export class VoterClient {
   #onProgress: CastOptions["onProgress"] | undefined;
 
   constructor(
-    private readonly lookup: Pick<Lookup, "manifest" | "rotation" | "fetchReceipt">,
+    private readonly lookup: Pick<Lookup, "manifest" | "rotation">,
     credential: Credential,
   ) {
     const { manifest } = lookup;
@@ -91,10 +96,10 @@ export class VoterClient {
   }
 
   /** Votes for the option index `choice`. The ballot is saved only if the result has a receipt. */
-  cast(choice: number, options: CastOptions): Promise<CastResult> {
+  cast(choice: number, options: CastOptions, confirmation?: Confirmation): Promise<CastResult> {
     return this.#runCast(options, async () => {
       const startMs = performance.now() - this.device.preparationTimeMs;
-      const step = await this.persistStep(await this.device.cast(choice));
+      const step = await this.persistStep(await this.device.cast(choice, confirmation));
       if (this.device.stage === "joined") {
         this.#dealTimeMs = DEAL_TO_JOIN_TIME_RATIO * (performance.now() - startMs);
       }
@@ -129,8 +134,7 @@ export class VoterClient {
       let result = (await this.#serialize(start)).result ?? null;
       this.#onProgress = options.onProgress;
       this.#run?.link.interrupt();
-      const timeoutMs = CAST_TIMEOUT_MS - device.getCastDurationMs();
-      const deadline = sleep(timeoutMs, cancelSignal).then(() => "deadline" as const);
+      const deadline = this.#waitForDeadline(cancelSignal);
       while (!result && !device.hasCastExpired) {
         const event = await Promise.race([this.#startRun(), deadline]);
         if (event === "deadline") break;
@@ -151,14 +155,20 @@ export class VoterClient {
     }
   }
 
+  async #waitForDeadline(signal: AbortSignal): Promise<"deadline"> {
+    while (!signal.aborted && !this.device.hasCastExpired) {
+      const remainingMs = CAST_TIMEOUT_MS - this.device.getCastDurationMs();
+      await sleep(Math.min(remainingMs, DEADLINE_CHECK_INTERVAL_MS), signal);
+    }
+    return "deadline";
+  }
+
   async #finishAtDeadline(): Promise<CastResult> {
-    const { device } = this;
+    const { manifest, rotation } = this.lookup;
     // A page that was suspended past its deadline has not yet asked whether its ballot counted.
-    const receipt = await this.lookup
-      .fetchReceipt(device.credential.voterIndex, FINAL_LOOKUP_TIMEOUT_MS)
-      .catch(() => null);
-    const step = receipt ? await device.handleReceipt(receipt) : device.giveUp();
-    return (await this.persistStep(step)).result;
+    const servers = rotation.listServers(Math.ceil(LOOK_UP_FACTOR * (manifest.faultLimit + 1)));
+    const step = await this.#lookUpReceipt(servers, FINAL_LOOKUP_TIMEOUT_MS);
+    return step?.result ?? (await this.persistStep(this.device.giveUp())).result;
   }
 
   /** Returns the result of a cast, or null if the connection ends without one. */
@@ -233,7 +243,7 @@ export class VoterClient {
       await this.persistStep(await device.replaceJoin());
       step = { retryAfterMs: 0 };
     }
-    if (step.needsAgreement) step = (await this.#lookUpReceipt(connection)) ?? step;
+    if (step.needsAgreement) step = (await this.#confirmReceipt(connection)) ?? step;
     if (device.status && device.status !== status) {
       if (!device.isActive && !step.result) this.#onStatus?.(device.status);
       void this.#prepareBallot(link);
@@ -255,15 +265,19 @@ export class VoterClient {
   }
 
   /** Asks other servers at once. Returns the device's last step if enough agree with `gateway`. */
-  async #lookUpReceipt(gateway: Connection): Promise<Step | null> {
-    const { device } = this;
+  #confirmReceipt(gateway: Connection): Promise<Step | null> {
     const { servers, faultLimit } = this.lookup.manifest;
     const rotation = new ServerRotation(servers.filter(({ name }) => name !== gateway.server.name));
-    for await (const [server, reply] of iterateReplies(
+    return this.#lookUpReceipt(
       rotation.listServers(Math.ceil(LOOK_UP_FACTOR * faultLimit)),
-      encodeDeviceFrame(device.buildOpen()),
       HEDGE_DELAY_MS + CONNECT_ROUND_TRIP_COUNT * gateway.roundTripMs,
-    )) {
+    );
+  }
+
+  async #lookUpReceipt(servers: Server[], timeoutMs: number): Promise<Step | null> {
+    const { device } = this;
+    const frame = encodeDeviceFrame(device.buildOpen());
+    for await (const [server, reply] of iterateReplies(servers, frame, timeoutMs)) {
       device.gatewayName = server.name;
       try {
         const step = await this.persistStep(await device.handleLookUp(reply));

@@ -55,7 +55,10 @@ const commonFields = {
   receipt: z.nullable(Receipt),
 };
 
-/** Unlike the Python state it has no choice: a browser cannot erase what it wrote to disk. */
+/**
+ * Unlike the Python state it has no choice: a browser cannot erase what it wrote to disk.
+ * `cast_id` instead names the click that confirmed the choice.
+ */
 const DeviceState = z.object({
   version: z.literal(DEVICE_STATE_VERSION),
   ...commonFields,
@@ -63,6 +66,9 @@ const DeviceState = z.object({
   began_at_s: z.nullable(z.number()),
   cast_at_s: z.nullable(z.number()),
   attempt: z.nullable(Attempt),
+  began_in_time: z._default(z.boolean(), false),
+  cast_id: z._default(z.nullable(z.string()), null),
+  receipt_at_s: z._default(z.nullable(z.number()), null),
 });
 export type DeviceState = z.output<typeof DeviceState>;
 
@@ -130,6 +136,9 @@ export function createDeviceState(manifestDigest: Uint8Array, voterIndex: number
     cast_digests: [],
     attempt: null,
     receipt: null,
+    began_in_time: false,
+    cast_id: null,
+    receipt_at_s: null,
   };
 }
 
@@ -160,12 +169,21 @@ export function eraseCast(state: DeviceState): void {
   if (!state.attempt?.seat) state.attempt = null;
 }
 
-/** Returns the part of the state `data` that still protects a ballot, or null if none does. */
+/** Returns the part of the state `data` that an uncounted member still needs, or null. */
 export function minimizeDeviceState(data: Uint8Array): Uint8Array | null {
   const stored = decodeMessage(StoredState, data, "device state");
   const state = stored.version === DEVICE_STATE_VERSION ? stored : migrateVersion1(stored);
   eraseCast(state);
-  if (state.receipt || (!state.attempt && state.exposure_count === 0)) return null;
+  const hasBegun = state.began_in_time || state.began_at_s !== null;
+  if (state.receipt || (!hasBegun && !state.attempt && state.exposure_count === 0)) return null;
+  return encodeDeviceState(state);
+}
+
+/** Returns the state `data` with the record of when the voter began in `source`. */
+export function copyBeginTime(source: DeviceState, data: Uint8Array): Uint8Array {
+  const state = decodeMessage(DeviceState, data, "device state");
+  state.began_at_s = source.began_at_s;
+  state.began_in_time ||= source.began_in_time;
   return encodeDeviceState(state);
 }
 
@@ -178,6 +196,9 @@ function migrateVersion1(
     version: DEVICE_STATE_VERSION,
     exposure_count: Number(is_exposed),
     began_at_s: null,
+    began_in_time: fields.attempt_count > 0,
+    cast_id: null,
+    receipt_at_s: null,
     cast_at_s: attempt && fields.cast_digests.length > 0 ? 0 : null,
     attempt: attempt && {
       join: attempt.join,

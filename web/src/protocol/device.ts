@@ -19,6 +19,7 @@ import { VerificationError } from "../errors.ts";
 import { ElectionContext } from "./context.ts";
 import {
   type Attempt,
+  copyBeginTime,
   createDeviceState,
   decryptSecrets,
   type DeviceState,
@@ -51,10 +52,22 @@ import { type BallotStatus, verifyPeriod, verifyWelcome } from "./welcome.ts";
 export const CAST_TIMEOUT_MS = 285_000;
 // A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
 const MIN_EXPIRED_CAST_MS = 265_000;
+// A recovery may drop a receipt, and takes longer than this.
+export const RECENT_RECEIPT_MS = 15_000;
+// A voter who began in time by the device's clock may be this late by a gateway's.
+const CLOCK_TOLERANCE_MS = 5000;
+// A cast has time for this many connections.
+const MAX_MISMATCH_COUNT = 16;
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
 // From an honest server, each of these shows that the voter's cluster never opened or has ended.
 const REFUSALS_AFTER_DEAL: readonly RefusalReason[] = ["wrong_code", "closed"];
+// An honest server that still runs another election or release sends these.
+export const MISMATCH_REFUSALS: readonly (RefusalReason | null)[] = [
+  "wrong_election",
+  "unsupported_version",
+  "malformed_frame",
+];
 
 export type Stage = "idle" | "joined" | "dealt" | "confirmed" | "released" | "saved";
 export type FailureReason = RefusalReason | "no_receipt" | "exposed";
@@ -82,6 +95,12 @@ export interface Step {
   needsAgreement?: boolean;
 }
 
+/** The click that confirmed a choice. `timeMs` is on the clock of `performance.now`. */
+export interface Confirmation {
+  castId: string;
+  timeMs: number;
+}
+
 interface FinalStep extends Step {
   result: CastResult;
 }
@@ -105,6 +124,7 @@ export class Device {
   #preparedJoin: PreparedJoin | null = null;
   #responseTimeMs = 0;
   #dealtAtMs = -Infinity;
+  #castStartedMs = 0;
   #busyNextFrameMs = 0;
   #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
 
@@ -145,32 +165,53 @@ export class Device {
     return this.#preparedJoin?.durationMs ?? 0;
   }
 
-  /** The digest of each ballot commitment of the current cast. */
-  get castDigests(): readonly Uint8Array[] {
-    return this.#state.cast_digests;
+  /** The `castId` of the latest cast, which another tab may have confirmed. */
+  get castId(): string | null {
+    return this.#state.cast_id;
   }
 
   get storedReceipt(): Receipt | null {
     return this.#state.receipt;
   }
 
-  /** Returns the time since the cast, across reloads, from 0 to CAST_TIMEOUT_MS. */
+  /**
+   * Returns the time since the cast, across reloads, from 0 to CAST_TIMEOUT_MS.
+   *
+   * A running cast follows the monotonic clock, so that gateways and the driver share one deadline.
+   */
   getCastDurationMs(): number {
-    const castAtS = this.#state.cast_at_s;
-    if (castAtS === null) return 0;
-    return Math.min(Math.max(Math.round(Date.now() - 1000 * castAtS), 0), CAST_TIMEOUT_MS);
+    if (!this.isCasting) return 0;
+    return Math.min(Math.round(performance.now() - this.#castStartedMs), CAST_TIMEOUT_MS);
   }
 
   /** Replaces the state, which another tab may have changed, and records when the voter began. */
   async load(storedState: Uint8Array | null): Promise<Step> {
     const { manifest, credential } = this;
-    const beganAtS = this.#getBeginTimeS();
-    this.#state = storedState
+    const previousState = this.#state;
+    const state = storedState
       ? await loadDeviceState(storedState, manifest.digest, credential)
       : createDeviceState(manifest.digest, credential.voterIndex);
-    this.#state.began_at_s = Math.min(beganAtS, this.#getBeginTimeS());
+    const beginTimesS = [previousState, state].map((item) => item.began_at_s ?? Infinity);
+    state.began_at_s = Math.min(
+      Date.now() / 1000,
+      ...beginTimesS.filter((timeS) => timeS >= manifest.opensAtS),
+    );
+    state.began_in_time ||= previousState.began_in_time;
+    if (state.receipt && !isRecent(1000 * (state.receipt_at_s ?? -Infinity))) {
+      // The servers must confirm it. If a recovery has dropped its sum, that sum is an exposure.
+      state.receipt = null;
+      state.exposure_count += 1;
+    }
+    const castAgeMs = Math.max(Date.now() - 1000 * (state.cast_at_s ?? Infinity), 0);
+    this.#castStartedMs = performance.now() - castAgeMs;
+    this.#state = state;
     this.#choice = null;
-    return { state: encodeDeviceState(this.#state) };
+    return { state: encodeDeviceState(state) };
+  }
+
+  /** Returns `storedState` with what the gateways have shown about when the voter began. */
+  recordBeginTime(storedState: Uint8Array): Uint8Array {
+    return copyBeginTime(this.#state, storedState);
   }
 
   /** Forgets what earlier gateways said. A stored cast is suspended until `resume`. */
@@ -194,21 +235,23 @@ export class Device {
   }
 
   /** Starts a cast. An attempt that has dealt is resolved first, since it may still be counted. */
-  async cast(choice: number): Promise<Step> {
+  async cast(choice: number, confirmation?: Confirmation): Promise<Step> {
     const { slotCount } = this.manifest;
     if (!Number.isInteger(choice) || choice < 0 || choice > slotCount) {
       throw new RangeError(`choice is ${choice}, expected 0 to ${slotCount}`);
     }
     const state = this.#state;
     eraseCast(state);
+    state.cast_id = confirmation?.castId ?? null;
     if (state.receipt) return this.handleReceipt(state.receipt);
     if (!this.election && this.status?.refusal) return this.#finishCast(this.status.refusal);
     this.#choice = choice;
     this.isActive = true;
     this.#agreeingServers.clear(); // An earlier refusal may no longer hold.
-    state.cast_at_s = Date.now() / 1000;
+    this.#castStartedMs = confirmation?.timeMs ?? performance.now();
+    state.cast_at_s = (Date.now() - (performance.now() - this.#castStartedMs)) / 1000;
     // Only a Welcome can show whether a voter who began after the closing time is too late.
-    if (this.#getBeginTimeS() < this.#closesAtS || this.status?.refusal === null) {
+    if (this.#getBeginTimeS() < this.#closesAtS || state.began_in_time) {
       await this.#startAttempt();
     }
     return { state: encodeDeviceState(state) };
@@ -271,6 +314,7 @@ export class Device {
       case "counted":
         return this.#acceptReceipt(frame.receipt, null);
       case "waiting":
+        if (this.#isOpeningOverdue()) return { retryAfterMs: 0 };
         this.#defaultNextFrameMs = frame.defaultNextFrameMs;
         return {
           frame: frame.isReplyRequired ? { tag: "present" } : null,
@@ -339,6 +383,12 @@ export class Device {
     return (this.#state.began_at_s ??= Date.now() / 1000);
   }
 
+  /** Returns whether the gateway may be withholding the Welcome that opens the ballot. */
+  #isOpeningOverdue(): boolean {
+    const isRefused = this.status?.refusal === "not_open";
+    return isRefused && !this.isActive && Date.now() >= 1000 * this.manifest.opensAtS;
+  }
+
   #isFromThisCast(commitmentDigest: Uint8Array): boolean {
     return this.#state.cast_digests.some((digest) => equalBytes(digest, commitmentDigest));
   }
@@ -366,32 +416,33 @@ export class Device {
     // A join may already hold a seat, so only the answer to its Hello can end it.
     if (!this.#state.attempt || !this.isActive) {
       const provenPeriod = await verifyPeriod(manifest, welcome.graceEntry, this.#closesAtS);
+      if (!isOwnKey) return this.#refuseIfConfirmed("wrong_code", period);
       // One server may omit the voter's receipt, or the extension that superseded the grace.
       if (provenPeriod === "closed") return this.#refuseIfConfirmed("closed", period);
       if (provenPeriod === "grace" && this.#hasBegunLate(welcome)) {
         return this.#refuseIfConfirmed("too_late", period);
       }
     }
-    if (!this.#state.attempt && (!isOwnKey || period === "before_opening")) {
-      refusal = isOwnKey ? "not_open" : "wrong_code";
+    if (!this.#state.attempt && period === "before_opening") {
+      refusal = "not_open";
       if (!this.#confirmRefusal(refusal)) return { retryAfterMs: 0 };
-      if (this.isActive || !isOwnKey) return this.#refuse(refusal, period);
+      if (this.isActive) return this.#refuse(refusal, period);
+      this.#state.began_at_s = null;
     }
     if (!this.election && !refusal) return { retryAfterMs: 0 };
     this.#setStatus(period, { refusal });
+    this.#state.began_in_time ||= period !== "before_opening";
     if (!this.isActive || this.#state.attempt) return { nextFrameMs };
     await this.#startAttempt();
     return { state: encodeDeviceState(this.#state), nextFrameMs };
   }
 
-  /** Returns whether the voter is late by both the device's and the gateway's clock. */
+  /** Compares durations, which an offset of the device's clock does not change. */
   #hasBegunLate({ timeUntilCloseMs }: Welcome): boolean {
     const beganAtS = this.#getBeginTimeS();
-    return (
-      this.#state.attempt_count === 0 &&
-      beganAtS >= this.#closesAtS &&
-      Date.now() - 1000 * beganAtS < -timeUntilCloseMs
-    );
+    const latenessMs = -timeUntilCloseMs - (Date.now() - 1000 * beganAtS);
+    const toleranceMs = beganAtS < this.#closesAtS ? CLOCK_TOLERANCE_MS : 0;
+    return !this.#state.began_in_time && latenessMs > toleranceMs;
   }
 
   /** Creates a join if there is none, and the election key and the choice are known. */
@@ -494,9 +545,12 @@ export class Device {
 
   /** Counts one server's refusal, and returns whether an honest server is among those. */
   #confirmRefusal(reason: RefusalReason): boolean {
-    const { faultLimit, servers } = this.manifest;
+    const { faultLimit, quorum, servers } = this.manifest;
+    // The cast can succeed while a quorum runs this election.
+    const blockingCount = MISMATCH_REFUSALS.includes(reason) ? servers.length - quorum + 1 : 0;
+    const requiredCount = Math.max(2, faultLimit + 1, Math.min(blockingCount, MAX_MISMATCH_COUNT));
     return (
-      this.#countAgreement(reason) >= Math.min(Math.max(2, faultLimit + 1), servers.length) ||
+      this.#countAgreement(reason) >= Math.min(requiredCount, servers.length) ||
       (reason === "not_open" && Date.now() < 1000 * this.manifest.opensAtS)
     );
   }
@@ -508,9 +562,8 @@ export class Device {
    */
   #confirmReceipt({ clusterId, ledgerIndex }: ReceiptDetails): boolean {
     const seat = this.#state.attempt?.seat;
-    const seatedMs = Date.now() - this.#dealtAtMs;
-    const isRecent = seatedMs >= 0 && seatedMs < CAST_TIMEOUT_MS;
-    if (seat && equalBytes(seat.cluster.clusterId, clusterId) && isRecent) return true;
+    if (seat && equalBytes(seat.cluster.clusterId, clusterId) && isRecent(this.#dealtAtMs))
+      return true;
     const claim = `${ledgerIndex}/${bytesToHex(clusterId)}`;
     return this.#countAgreement(claim) > this.manifest.faultLimit;
   }
@@ -524,6 +577,11 @@ export class Device {
 
   #refuse(refusal: RefusalReason, period: Period | null): Step {
     this.#setStatus(period, { refusal });
+    if (refusal === "not_open") this.#state.began_at_s = null;
+    // A slow clock must not admit the next cast.
+    if (refusal === "too_late") {
+      this.#state.began_at_s = Math.max(this.#getBeginTimeS(), this.#closesAtS);
+    }
     return this.isActive ? this.#finishCast(refusal) : { isFinalStatus: true };
   }
 
@@ -539,6 +597,7 @@ export class Device {
     const state = this.#state;
     const isFromThisCast = this.#isFromThisCast(details.commitmentDigest);
     state.cast_digests = isFromThisCast ? [details.commitmentDigest] : [];
+    if (receipt !== state.receipt) state.receipt_at_s = Date.now() / 1000;
     state.receipt = receipt;
     state.attempt = state.cast_at_s = this.#choice = null;
     this.isActive = false;
@@ -553,6 +612,11 @@ export class Device {
     if (reason === "closed") this.#state.attempt = null; // No seat can still be counted.
     return { state: encodeDeviceState(this.#state), result: { reason } };
   }
+}
+
+function isRecent(timeMs: number): boolean {
+  const ageMs = Math.round(Date.now() - timeMs);
+  return ageMs >= 0 && ageMs < RECENT_RECEIPT_MS;
 }
 
 function answerRequest(

@@ -1,4 +1,4 @@
-import { useLayoutEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { SessionView } from "../worker/views.ts";
 import { BallotScreen } from "./ballot-screen.tsx";
 import { CastingScreen, LoadingScreen, OtherTabScreen } from "./casting-screen.tsx";
@@ -7,7 +7,13 @@ import { FailureScreen } from "./failure-screen.tsx";
 import { OwnerScreen } from "./owner-screen.tsx";
 import { ReceiptScreen } from "./receipt-screen.tsx";
 import { INITIAL_STATE, SessionContext } from "./screen.tsx";
-import { saveTab, setCurrentMember, type TabContent } from "./tab-storage.ts";
+import {
+  canDetectOtherMembers,
+  isTabSuperseded,
+  saveTab,
+  setCurrentMember,
+  type TabContent,
+} from "./tab-storage.ts";
 import { useInactivityTimeout } from "./use-inactivity-timeout.ts";
 import { isScheduleShown, usePublicSchedule } from "./use-public-schedule.ts";
 import { useSession } from "./use-session.ts";
@@ -25,26 +31,44 @@ interface VoterAppProps {
 
 export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: VoterAppProps) {
   const [code, setCode] = useState(content && "code" in content ? content.code : "");
-  const { state, updateState, isSupported, callSession } = useSession(
-    content && "finalState" in content
-      ? content.finalState
-      : { ...INITIAL_STATE, view: { kind: code ? "loading" : "code" } },
-  );
+  const castId = useRef(content && "code" in content ? content.castId : undefined);
+  const finalState = content && "finalState" in content ? content.finalState : null;
+  const { state, updateState, isSupported, callSession } = useSession({
+    ...(finalState ?? INITIAL_STATE),
+    view: { kind: code || finalState ? "loading" : "code" },
+  });
   const { view, member } = state;
   const graceEndS = usePublicSchedule(state, (schedule) => {
     void callSession((session) => session.followSchedule(schedule));
   });
   const [isOwnerConfirmed, setIsOwnerConfirmed] = useState(!isRestored);
-  useInactivityTimeout(view.kind, () => {
+  // A running cast keeps its tab although another member's code has been opened.
+  const isSuperseded = isTabSuperseded();
+  const requireOwnerConfirmation = () => {
     if (member) setIsOwnerConfirmed(false);
-  });
+  };
+  useInactivityTimeout(view.kind, requireOwnerConfirmation);
+  useLayoutEffect(() => {
+    if (isSuperseded) requireOwnerConfirmation();
+  }, [isSuperseded]);
+  const saveContent = (newContent: TabContent) => {
+    if (isTabSuperseded()) requireOwnerConfirmation();
+    if (member) saveTab(member, newContent);
+  };
   const openCode = (newCode: string) => {
     setCode(newCode);
-    void callSession((session) => session.open(newCode));
+    void callSession((session) => session.open(newCode, castId.current));
   };
   const castBallot = (choice: number) => {
+    // The storage event of another member's code may not have arrived yet.
+    if (isTabSuperseded()) {
+      requireOwnerConfirmation();
+      return;
+    }
+    const newCastId = (castId.current = crypto.randomUUID());
+    saveContent({ code, isCasting: true, castId: newCastId });
     updateState({ view: { kind: "casting", stage: "idle", isConnected: false, waitReason: null } });
-    void callSession((session) => session.cast(choice));
+    void callSession((session) => session.cast(choice, newCastId));
   };
   const finishSession = () => {
     void callSession((session) => session.finish()).finally(() => {
@@ -53,24 +77,37 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
     });
   };
   useLayoutEffect(() => {
+    const finalView = finalState?.view;
     if (code) openCode(code);
+    if (finalView && "receipt" in finalView) {
+      void callSession((session) => session.restoreOutcome(finalView));
+    }
   }, []);
   useLayoutEffect(() => {
     if (member && code) setCurrentMember(member);
+    const checkOwner = () => {
+      if (!canDetectOtherMembers()) requireOwnerConfirmation();
+    };
+    document.addEventListener("visibilitychange", checkOwner);
+    return () => {
+      document.removeEventListener("visibilitychange", checkOwner);
+    };
   }, [member?.tag]);
   useLayoutEffect(() => {
-    const isCasting = view.kind === "casting";
-    if (member) saveTab(member, "receipt" in view ? { finalState: state } : { code, isCasting });
+    if ("receipt" in view) saveContent({ finalState: state });
+    else if (code)
+      saveContent({ code, isCasting: view.kind === "casting", castId: castId.current });
   }, [member?.tag, view.kind]);
 
   const renderScreen = () => {
     if (!isSupported) return <FailureScreen reason="unsupported" />;
     // A cast continues without the answer, since its cluster cannot wait for one.
-    if (!isOwnerConfirmed && member && !PROGRESS_VIEWS.includes(view.kind)) {
+    if ((!isOwnerConfirmed || isSuperseded) && member && !PROGRESS_VIEWS.includes(view.kind)) {
       return (
         <OwnerScreen
           codeSuffix={member.codeSuffix}
           onConfirm={() => {
+            setCurrentMember(member);
             setIsOwnerConfirmed(true);
           }}
           onDeny={finishSession}
@@ -106,7 +143,8 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
           <FailureScreen
             reason={view.reason}
             onRetry={() => {
-              openCode(code);
+              if (code) openCode(code);
+              else finishSession();
             }}
             onCancel={finishSession}
           />

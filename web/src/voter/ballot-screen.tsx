@@ -106,7 +106,7 @@ function ReviewScreen({
         </Fact>
       </dl>
       <Notice tone="warning" icon="clock">
-        {translate("review.warning")}
+        {translate("review.notice")}
       </Notice>
       <div class="actions">
         <button class="primary" onClick={castOnSingleClick}>

@@ -12,6 +12,7 @@ export interface CheckScreenProps {
 
 export function CheckScreen({ checkReceipt, onBack }: CheckScreenProps) {
   const [check, setCheck] = useState<ReceiptCheck & { fileName: string }>();
+  const [isChecking, setIsChecking] = useState(false);
   const latestFile = useRef<File>(null);
   const checkSelection = async (input: HTMLInputElement) => {
     const file = input.files?.[0];
@@ -20,10 +21,11 @@ export function CheckScreen({ checkReceipt, onBack }: CheckScreenProps) {
     input.value = "";
     latestFile.current = file;
     setCheck(undefined);
+    setIsChecking(true);
     const newCheck = await checkReceipt(file);
     if (newCheck && latestFile.current === file) setCheck({ ...newCheck, fileName: file.name });
   };
-  const isValid = check?.verdict === "valid";
+  const isCounted = check?.verdict === "counted";
   return (
     <Screen title={translate("check.title")}>
       <p>{translate("check.text")}</p>
@@ -39,15 +41,16 @@ export function CheckScreen({ checkReceipt, onBack }: CheckScreenProps) {
           {translate("check.label")}
         </label>
         <div role="status">
+          {isChecking && !check && <p class="hint">{translate("loading.text")}</p>}
           {check && (
-            <Notice tone={isValid ? "success" : "warning"} icon={isValid ? "check" : "warning"}>
+            <Notice tone={isCounted ? "success" : "warning"} icon={isCounted ? "check" : "warning"}>
               <strong dir="auto">{check.fileName}</strong>
               <p>{translate(`check.${check.verdict}`)}</p>
             </Notice>
           )}
         </div>
       </div>
-      {isValid && <ReceiptFacts receipt={check.receipt} />}
+      {check && "receipt" in check && <ReceiptFacts receipt={check.receipt} />}
       <button onClick={onBack}>{translate("check.back")}</button>
     </Screen>
   );

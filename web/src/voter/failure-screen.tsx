@@ -12,6 +12,7 @@ const MESSAGE_GROUPS = {
   ended: "ended",
   too_late: "too_late",
   revoked: "revoked",
+  dropped: "dropped",
   exposed: "exposed",
   storage: "storage",
   unsupported: "unsupported",
@@ -32,7 +33,7 @@ interface FailureScreenProps {
 export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps) {
   const { period, closesAtS } = useContext(SessionContext).schedule;
   const group = MESSAGE_GROUPS[reason];
-  const isVoteAgain = group === "no_receipt" || group === "too_few_voters" || group === "exposed";
+  const isVoteAgain = ["no_receipt", "too_few_voters", "exposed", "dropped"].includes(group);
   const isOver = group === "closed" || group === "ended" || group === "too_late";
   const icon = isOver || group === "not_open" ? "clock" : "warning";
   const time = formatDateTime(group === "not_open" ? manifest.opensAtS : closesAtS);

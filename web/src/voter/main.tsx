@@ -2,11 +2,14 @@
 
 import "../polyfills.ts";
 import { renderPage } from "../ui/layout.tsx";
+import { translate } from "../ui/translation.ts";
 import { VoterApp } from "./app.tsx";
 import {
   clearTab,
+  isTabCasting,
   isTabSuperseded,
   restoreTab,
+  setCurrentMember,
   type TabContent,
   takeLinkCode,
 } from "./tab-storage.ts";
@@ -38,7 +41,7 @@ function restoreApp(isReload: boolean): void {
 }
 
 function resetIfSuperseded(): void {
-  if (isTabSuperseded()) resetApp(true);
+  if (isTabSuperseded() && !isTabCasting()) resetApp(true);
 }
 
 function isReload(): boolean {
@@ -50,7 +53,14 @@ function isReload(): boolean {
 
 // A personal link that opens in a tab that already shows this page changes only the fragment.
 addEventListener("hashchange", () => {
-  location.reload();
+  // The browser's own prompt at the reload would not report that the member has cancelled it.
+  if (isTabCasting() && !confirm(translate("casting.leave"))) {
+    takeLinkCode();
+    setCurrentMember(null);
+  } else {
+    renderPage("vote", null);
+    location.reload();
+  }
 });
 // The back/forward cache keeps the document and the heap as they are after this event.
 addEventListener("pagehide", () => {

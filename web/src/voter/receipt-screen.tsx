@@ -5,7 +5,12 @@ import { formatDateTime, translate } from "../ui/translation.ts";
 import type { OutcomeView, ReceiptView } from "../worker/views.ts";
 import { QuestionFact, Screen } from "./screen.tsx";
 
-export function ReceiptScreen({ kind, receipt, onFinish }: OutcomeView & { onFinish: () => void }) {
+export function ReceiptScreen({
+  receipt,
+  onFinish,
+  ...view
+}: OutcomeView & { onFinish: () => void }) {
+  const kind = view.isUnchecked ? "unchecked" : view.kind;
   const badge =
     kind === "saved"
       ? ({ tone: "success", icon: "check" } as const)

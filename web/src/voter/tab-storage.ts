@@ -10,13 +10,21 @@ import type { Member, SessionState } from "../worker/views.ts";
 const TAB_KEY = `ruvera-tab:${siteUrl}`;
 const MEMBER_KEY = `ruvera-member:${siteUrl}`;
 
-/** A tab keeps the code until there is a receipt, and then only the screen with the receipt. */
-export type TabContent = { code: string; isCasting: boolean } | { finalState: SessionState };
+/**
+ * A tab keeps the code until there is a receipt, and then only the screen with the receipt.
+ * `castId` names the cast that the member confirmed last in this tab.
+ */
+export type TabContent =
+  { code: string; isCasting: boolean; castId?: string | undefined } | { finalState: SessionState };
 
 interface TabRecord {
   content: TabContent;
-  currentTag: string;
+  /** What `localStorage` held when the record was saved. Null if it cannot be written. */
+  currentTag: string | null;
 }
+
+// `sessionStorage` may be full, so a page load reads it only once.
+let tabRecord: TabRecord | null = null;
 
 /** Returns null if the browser blocks site data. The worker detects that too, and reports it. */
 function accessStorage<T>(operation: () => T): T | null {
@@ -27,8 +35,16 @@ function accessStorage<T>(operation: () => T): T | null {
   }
 }
 
-function loadRecord(): TabRecord | null {
-  return accessStorage(() => JSON.parse(sessionStorage.getItem(TAB_KEY) ?? "") as TabRecord);
+function loadCurrentTag(): string | null {
+  return accessStorage(() => localStorage.getItem(MEMBER_KEY));
+}
+
+function saveRecord(content: TabContent): void {
+  clearTab(); // A failed write must not leave an earlier `castId`.
+  tabRecord = { content, currentTag: loadCurrentTag() };
+  accessStorage(() => {
+    sessionStorage.setItem(TAB_KEY, JSON.stringify(tabRecord));
+  });
 }
 
 /** Moves the code of a personal link out of the address bar, and returns it. */
@@ -44,31 +60,36 @@ export function takeLinkCode(): string | null {
 }
 
 /** Returns whether another tab has since finished, or opened another member's code. */
-export function isTabSuperseded(isCastExempt = true): boolean {
-  const record = loadRecord();
-  if (!record || (isCastExempt && "code" in record.content && record.content.isCasting))
-    return false;
-  return record.currentTag !== accessStorage(() => localStorage.getItem(MEMBER_KEY));
+export function isTabSuperseded(): boolean {
+  return tabRecord !== null && tabRecord.currentTag !== loadCurrentTag();
+}
+
+/** Returns false if `isTabSuperseded` would miss another member, since `localStorage` is full. */
+export function canDetectOtherMembers(): boolean {
+  return tabRecord?.currentTag !== null;
+}
+
+export function isTabCasting(): boolean {
+  return tabRecord !== null && "code" in tabRecord.content && tabRecord.content.isCasting;
 }
 
 /** Only a reload restores a receipt: after a navigation, the next member may hold the device. */
 export function restoreTab(isReload: boolean): TabContent | null {
-  const content = loadRecord()?.content;
-  if (content && !isTabSuperseded(isReload) && (isReload || "code" in content)) return content;
+  tabRecord = accessStorage(() => JSON.parse(sessionStorage.getItem(TAB_KEY) ?? "") as TabRecord);
+  const content = tabRecord?.content;
+  const isCurrent = !isTabSuperseded() || (isReload && isTabCasting());
+  if (content && isCurrent && (isReload || "code" in content)) return content;
   clearTab();
   return null;
 }
 
 export function saveTab(member: Member, content: TabContent): void {
-  accessStorage(() => {
-    const currentTag = localStorage.getItem(MEMBER_KEY);
-    if (currentTag === null) setCurrentMember(member);
-    const record: TabRecord = { content, currentTag: currentTag ?? member.tag };
-    sessionStorage.setItem(TAB_KEY, JSON.stringify(record));
-  });
+  if (loadCurrentTag() === null) setCurrentMember(member);
+  saveRecord(content);
 }
 
 export function clearTab(): void {
+  tabRecord = null;
   accessStorage(() => {
     sessionStorage.removeItem(TAB_KEY);
   });
@@ -80,4 +101,5 @@ export function setCurrentMember(member: Member | null): void {
     if (member) localStorage.setItem(MEMBER_KEY, member.tag);
     else localStorage.removeItem(MEMBER_KEY);
   });
+  if (member && tabRecord) saveRecord(tabRecord.content);
 }

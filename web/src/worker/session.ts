@@ -8,12 +8,15 @@ import { sleep } from "../client/timers.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { extractCode, parseCode } from "../election/credentials.ts";
 import type { Manifest } from "../election/manifest.ts";
+import { decodeReceipt } from "../election/receipt.ts";
+import { MISMATCH_REFUSALS } from "../protocol/device.ts";
 import type { RefusalReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
-import { checkReceiptFile, type ReceiptCheck } from "./receipt-check.ts";
+import { checkCount, checkReceiptFile, type ReceiptCheck } from "./receipt-check.ts";
 import {
   describeError,
   describeRefusal,
+  type OutcomeView,
   type Schedule,
   type SessionState,
   type SessionView,
@@ -50,23 +53,40 @@ export class VoterSession {
     return "subtle" in crypto && "locks" in navigator && "throwIfAborted" in AbortSignal.prototype;
   }
 
-  /** Checks `code`, then shows its receipt, resumes its unfinished cast or shows the ballot. */
-  open(code: string): Promise<void> {
+  /**
+   * Checks `code`, then shows its receipt, resumes its unfinished cast or shows the ballot.
+   * `castId` is that of this tab's last call of `cast`, in any page load.
+   */
+  open(code: string, castId: string | undefined): Promise<void> {
     return this.#reportErrors(async () => {
       this.#leaveIdleView();
       const runner = await this.#selectMember(code);
+      runner.confirmedCastId = castId;
       const outcome = await runner.resume();
       minimizeStates(runner.storageKey).catch(console.error);
       await this.#showOutcome(runner, outcome);
     });
   }
 
-  cast(choice: number): Promise<void> {
+  /** Shows the receipt of an earlier page load, unless its ballot is no longer in the count. */
+  restoreOutcome(view: OutcomeView): Promise<void> {
+    return this.#reportErrors(async () => {
+      const receipt = decodeReceipt(view.receipt.fileContent);
+      const verdict = await checkCount(this.#lookup, this.siteUrl, receipt);
+      this.#showView(
+        verdict === "dropped"
+          ? { kind: "failure", reason: verdict }
+          : { ...view, isUnchecked: verdict === "unchecked" },
+      );
+    });
+  }
+
+  cast(choice: number, castId: string): Promise<void> {
     return this.#reportErrors(async () => {
       const runner = this.#runner;
       if (!runner) throw new Error("no voting code has been opened");
       this.#leaveIdleView();
-      await this.#showOutcome(runner, await runner.cast(choice));
+      await this.#showOutcome(runner, await runner.cast(choice, castId));
     });
   }
 
@@ -102,7 +122,7 @@ export class VoterSession {
   }
 
   checkReceipt(file: Blob): Promise<ReceiptCheck> {
-    return checkReceiptFile(this.manifest, file);
+    return checkReceiptFile(this.#lookup, this.siteUrl, file);
   }
 
   async #selectMember(code: string): Promise<VoterRunner> {
@@ -145,7 +165,10 @@ export class VoterSession {
     const { client } = runner;
     const showStatus = (status: BallotStatus) =>
       void this.#reportErrors(async () => {
+        // The connection stays open while a cast waits for the lock.
+        if (this.#idleView !== idleView) return;
         const { receipt, refusal } = status;
+        runner.saveBeginTime().catch(console.error);
         if (receipt) this.#leaveIdleView();
         const view = receipt
           ? await runner.resume(receipt)
@@ -158,7 +181,9 @@ export class VoterSession {
     const controller = (this.#statusRequest = new AbortController());
     void this.#showBallotAfterTimeout(idleView, controller.signal);
     const [status, isFinal] = await Promise.race([
-      client.open(showStatus).then((item) => [item, false] as const),
+      client
+        .open(showStatus)
+        .then(async (item) => [await this.#replaceMismatch(runner, item), false] as const),
       this.#waitForFinalStatus(runner, controller.signal).then((item) => [item, true] as const),
     ]).catch((error: unknown) => {
       // A cast takes over the connection, and may end it before any status arrives.
@@ -169,6 +194,14 @@ export class VoterSession {
     controller.abort();
     showStatus(status);
     if (isFinal) client.close();
+  }
+
+  /** Prefers the site's final files to `status` if the servers now run another election. */
+  async #replaceMismatch({ client }: VoterRunner, status: BallotStatus): Promise<BallotStatus> {
+    if (!MISMATCH_REFUSALS.includes(status.refusal)) return status;
+    return fetchFinalStatus(this.manifest, this.siteUrl, client.device.credential).catch(
+      () => status,
+    );
   }
 
   /**

@@ -24,6 +24,7 @@ export type PageFailure =
   | Exclude<FailureReason, "wrong_code">
   | "ended"
   | "revoked"
+  | "dropped"
   | "storage"
   | "unsupported"
   | "internal";
@@ -31,6 +32,8 @@ export type PageFailure =
 export interface OutcomeView {
   kind: "saved" | "already_voted";
   receipt: ReceiptView;
+  /** The receipt is from an earlier page load, and nothing confirms that it still counts. */
+  isUnchecked?: boolean;
 }
 
 export type SessionView =

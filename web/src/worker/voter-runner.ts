@@ -3,12 +3,12 @@
 import { bytesToHex } from "../bytes.ts";
 import type { Lookup } from "../client/lookup.ts";
 import { listStateKeys, StateStore, SupersededError } from "../client/state-store.ts";
-import { TabLock } from "../client/tab-lock.ts";
+import { LockTimeoutError, TabLock } from "../client/tab-lock.ts";
 import { type CastOptions, VoterClient } from "../client/voter.ts";
 import type { Credential } from "../election/credentials.ts";
 import type { Receipt } from "../election/receipt.ts";
 import { minimizeDeviceState } from "../protocol/device-state.ts";
-import type { CastResult } from "../protocol/device.ts";
+import { CAST_TIMEOUT_MS, type CastResult } from "../protocol/device.ts";
 import { describeResult, type SessionView } from "./views.ts";
 
 type Task = (options: CastOptions) => Promise<CastResult | null>;
@@ -18,6 +18,8 @@ export class VoterRunner {
   readonly client: VoterClient;
   readonly storageKey: string;
   readonly lock: TabLock;
+  /** The cast that the member confirmed last in this tab. Only its ballot is shown as "saved". */
+  confirmedCastId: string | undefined;
 
   constructor(
     lookup: Lookup,
@@ -29,21 +31,35 @@ export class VoterRunner {
     this.lock = new TabLock(this.storageKey);
   }
 
-  cast(choice: number): Promise<SessionView | null> {
-    return this.#runTask((options) => this.client.cast(choice, options));
+  cast(choice: number, castId: string): Promise<SessionView | null> {
+    const timeMs = performance.now();
+    this.confirmedCastId = castId;
+    return this.#runTask(timeMs, (options) =>
+      this.client.cast(choice, options, { castId, timeMs }),
+    );
   }
 
-  /** Finishes what the stored state has begun. */
-  resume(fetchedReceipt: Receipt | null = null): Promise<SessionView | null> {
+  /** Finishes what the stored state has begun. The wait for the lock counts from `startMs`. */
+  resume(
+    fetchedReceipt: Receipt | null = null,
+    startMs = performance.now(),
+  ): Promise<SessionView | null> {
     const { client } = this;
-    return this.#runTask(async (options) => {
+    return this.#runTask(startMs, async (options) => {
       const receipt = client.device.storedReceipt ?? fetchedReceipt;
       if (!receipt) return client.device.isCasting ? client.resume(options) : null;
       return (await client.persistStep(await client.device.handleReceipt(receipt))).result;
     });
   }
 
-  async #runTask(task: Task): Promise<SessionView | null> {
+  /** Stores what a status has shown about when the member began. This needs no lock. */
+  saveBeginTime(): Promise<void> {
+    return new StateStore(this.storageKey).update((data) =>
+      this.client.device.recordBeginTime(data),
+    );
+  }
+
+  async #runTask(startMs: number, task: Task): Promise<SessionView | null> {
     const runLocked = async (signal: AbortSignal) => {
       const store = new StateStore(this.storageKey);
       await this.client.load(store, (await store.claim())?.data ?? null);
@@ -54,30 +70,28 @@ export class VoterRunner {
         },
       });
     };
+    const showWait = () => {
+      this.showProgress({ kind: "other_tab" });
+    };
     try {
-      const result = await this.lock.runExclusive(runLocked, () => {
-        this.showProgress({ kind: "other_tab" });
-      });
+      const timeoutMs = Math.max(Math.round(startMs + CAST_TIMEOUT_MS - performance.now()), 0);
+      const result = await this.lock.runExclusive(runLocked, showWait, timeoutMs);
       // The tabs that already wait for the lock read the receipt before it is deleted.
       if (result && "receipt" in result) minimizeState(this.storageKey, {}).catch(console.error);
+      if (result?.reason === "saved" && this.client.device.castId !== this.confirmedCastId) {
+        return describeResult({ ...result, reason: "already_voted" });
+      }
       return result && describeResult(result);
     } catch (error) {
+      const noReceipt = { kind: "failure", reason: "no_receipt" } as const;
+      if (error instanceof LockTimeoutError) return noReceipt;
       if (!(error instanceof SupersededError)) throw error;
-      return this.#followSuccessor();
+      return (await this.resume(null, startMs)) ?? noReceipt;
     }
-  }
-
-  /** Waits for the tab that took over, which may have cast another choice than this one. */
-  async #followSuccessor(): Promise<SessionView> {
-    const ownFingerprints = this.client.device.castDigests.map((digest) => bytesToHex(digest));
-    const view = (await this.resume()) ?? { kind: "failure", reason: "no_receipt" };
-    const isOtherBallot =
-      view.kind === "saved" && !ownFingerprints.includes(view.receipt.fingerprint);
-    return isOtherBallot ? { ...view, kind: "already_voted" } : view;
   }
 }
 
-/** Reduces each state but `keptKey` and those in use to what protects an uncounted ballot. */
+/** Reduces each state but `keptKey` and those in use to what an uncounted member needs. */
 export async function minimizeStates(keptKey?: string): Promise<void> {
   const keys = (await listStateKeys()).filter((key) => key !== keptKey);
   await Promise.all(keys.map((key) => minimizeState(key, { ifAvailable: true })));

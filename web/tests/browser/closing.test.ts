@@ -1,7 +1,9 @@
 /** The pages through amendments, the closing time, the grace and the end of the servers. */
 
 import { join } from "node:path";
+import { encode } from "@msgpack/msgpack";
 import { expect, onTestFinished, test } from "vitest";
+import { sleep } from "../../src/client/timers.ts";
 import {
   abandonCast,
   checkScreen,
@@ -9,6 +11,7 @@ import {
   downloadFile,
   launchBrowser,
   openDevice,
+  prependWorkerSource,
   reviewChoice,
   waitForHeading,
 } from "../support/browser.ts";
@@ -18,6 +21,17 @@ import { runRuvera } from "../support/python.ts";
 const DURATION_S = 20;
 const EXTENSION_S = 60;
 const ADDED_VOTER_INDEX = 400;
+const NEXT_ELECTION_SOURCE = `self.WebSocket = class {
+  static OPEN = 1;
+  readyState = 1;
+  constructor() {
+    setTimeout(() => {
+      this.onopen();
+      this.onmessage({ data: Uint8Array.of(${encode(["refused", "wrong_election", null]).join()}).buffer });
+    });
+  }
+  close() {}
+};`;
 
 test("an added member votes in the grace, and finds the receipt after the servers stop", async () => {
   const browser = await launchBrowser();
@@ -93,6 +107,11 @@ test("an added member votes in the grace, and finds the receipt after the server
   await latePage.goto(addedLink);
   await waitForHeading(latePage, "You have already voted");
   expect(await latePage.locator(".receipt").textContent()).toBe(facts);
+  const nextElectionPage = await openTab();
+  await prependWorkerSource(nextElectionPage, NEXT_ELECTION_SOURCE);
+  await nextElectionPage.route("**/final/**", (route) => sleep(500).then(() => route.continue()));
+  await nextElectionPage.goto(addedLink);
+  await waitForHeading(nextElectionPage, "You have already voted");
   await latePage.goto(lateLink);
   await latePage.getByText("No ballot has been saved with this code.").waitFor();
   await latePage.goto(replacedVoter.link);

@@ -10,6 +10,7 @@ import {
   abandonCast,
   checkScreen,
   clickButton,
+  confirmOwner,
   downloadFile,
   joinLobby,
   openDevice,
@@ -122,6 +123,9 @@ describe("voter page", () => {
       "began_at_s",
       "cast_at_s",
       "attempt",
+      "began_in_time",
+      "cast_id",
+      "receipt_at_s",
     ];
     expect(Object.keys(getItem(await readStoredStates(page), 0) as object)).toEqual(fieldNames);
     await election.castPythonBallots();
@@ -285,6 +289,46 @@ describe("voter page", () => {
     await checkScreen(page, "storage");
   });
 
+  test("stalled storage is reported, and no join is sent", async () => {
+    const [page, frames] = [await openDevice(browser), [] as string[]];
+    page.on("websocket", (socket) =>
+      socket.on("framesent", ({ payload }) => frames.push(String(payload))),
+    );
+    await reviewChoice(page, election.allocateVoter().link, 0);
+    await getItem(page.workers(), 0).evaluate(
+      "void (IDBOpenDBRequest.prototype.addEventListener = () => {})",
+    );
+    await clickButton(page, "Cast my ballot");
+    await waitForHeading(page, "This browser cannot store data");
+    expect(frames.join()).not.toContain("hello");
+  });
+
+  test("a reloaded receipt and a receipt file are compared with the ledger", async () => {
+    const page = await openDevice(browser);
+    await joinLobby(page, election.allocateVoter().link);
+    await election.castPythonBallots();
+    const receiptPath = await downloadFile(page, "Save receipt");
+    const checkTab = await page.context().newPage();
+    await checkTab.goto(election.siteUrl);
+    await clickButton(checkTab, "Check a receipt file");
+    for (const [error, status, heading, verdict] of [
+      ["no_receipt", 404, "This ballot is not in the count", "is not in the count"],
+      ["no_quorum", 503, "Your receipt could not be checked again", "could not check"],
+    ] as const) {
+      await page
+        .context()
+        .route("**/v1/receipts/*", async (route) =>
+          route.fulfill({ response: await route.fetch(), status, json: { error, message: "" } }),
+        );
+      await checkTab.getByLabel("Receipt file").setInputFiles(receiptPath);
+      await page.reload();
+      await confirmOwner(page);
+      expect(await page.locator("h1").textContent()).toBe(heading);
+      await checkTab.getByText(verdict).waitFor();
+      await checkScreen(page, `receipt-${error}`);
+    }
+  });
+
   test("an unsupported browser is reported", async () => {
     const page = await openDevice(browser);
     await page.addInitScript("delete window.Worker");
@@ -354,6 +398,7 @@ describe("voter page", () => {
     await election.callController("replace_frames", { welcome: null });
     const secondPage = await openDevice(browser);
     await reviewChoice(secondPage, voter.link, 0);
+    expect(await secondPage.locator("main").innerText()).not.toContain("not voted");
     await election.callController("replace_frames", {});
     await waitForHeading(secondPage, "You have already voted");
     expect(await election.countBallots(voter.index)).toBe(1);

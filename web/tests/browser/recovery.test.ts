@@ -6,9 +6,11 @@ import {
   checkScreen,
   clickButton,
   confirmOwner,
+  dropConnections,
   joinLobby,
   openDevice,
   reviewChoice,
+  trackConnections,
   waitForGateway,
   waitForHeading,
   waitForPhase,
@@ -64,7 +66,7 @@ test("a second tab opens no connection, and shows the first tab's receipt", asyn
   await checkScreen(secondTab, "other-tab");
   await election.castPythonBallots();
   await expectCountedOnce(page, voter.index);
-  await waitForHeading(secondTab, "Your ballot is saved");
+  await waitForHeading(secondTab, "You have already voted");
   expect(sockets).toEqual([]);
 });
 
@@ -92,6 +94,33 @@ test("a tab whose choice another tab replaced does not call the ballot its own",
   await expectCountedOnce(secondTab, voter.index);
   await page.getByRole("link", { name: "Save receipt" }).waitFor();
   expect(await page.getByRole("heading").textContent()).toBe("You have already voted");
+});
+
+async function startWaitingCast() {
+  const page = await openDevice(browser);
+  const [secondTab, voter] = [await page.context().newPage(), election.allocateVoter()];
+  await trackConnections(secondTab);
+  await reviewChoice(secondTab, voter.link, 2);
+  await joinLobby(page, voter.link);
+  await clickButton(secondTab, "Cast my ballot");
+  await secondTab.getByText("Waiting for the other tab").waitFor();
+  return secondTab;
+}
+
+test("a tab that is reloaded while its choice waits does not call the other tab's its own", async () => {
+  const secondTab = await startWaitingCast();
+  await secondTab.reload();
+  await secondTab.getByText("Waiting for the other tab").waitFor();
+  await election.castPythonBallots();
+  await confirmOwner(secondTab);
+  expect(await secondTab.getByRole("heading").textContent()).toBe("You have already voted");
+});
+
+test("a reconnection does not show the ballot while a choice waits", async () => {
+  const secondTab = await startWaitingCast();
+  await dropConnections(secondTab, 0);
+  await secondTab.waitForTimeout(5000);
+  expect(await secondTab.getByRole("heading").textContent()).toBe("Your ballot is not saved yet");
 });
 
 test("a page that is suspended while its cluster runs votes in the next one", async () => {

@@ -177,14 +177,55 @@ test("finishing clears the choice and the code in other tabs", async () => {
   await checkScreen(reviewTab, "code-superseded");
 });
 
-test("the next member's code clears the tab and the record of one who did not cast", async () => {
+test("the next member's code clears the tab of one who did not cast, but not that they began", async () => {
   const { page, firstVoter, secondVoter } = await openSite();
   await reviewChoice(page, firstVoter.link, 1);
   await reviewChoice(await page.context().newPage(), secondVoter.link, 0);
   await waitForHeading(page, "Enter your voting code");
   await expect
     .poll(() => readStoredStates(page))
-    .toMatchObject([{ voter_index: secondVoter.index }]);
+    .toContainEqual(
+      expect.objectContaining({
+        voter_index: firstVoter.index,
+        began_in_time: true,
+        attempt: null,
+      }),
+    );
+});
+
+test("a cast that ends after the next member's link was opened asks whose code this is", async () => {
+  const { page, firstVoter, secondVoter } = await openSite();
+  await joinLobby(page, firstVoter.link);
+  const secondTab = await page.context().newPage();
+  await reviewChoice(secondTab, secondVoter.link, 0);
+  await election.castPythonBallots();
+  await expectOwnerQuestion(page, firstVoter.code);
+  await confirmOwner(page);
+  await waitForHeading(page, "Your ballot is saved");
+  await waitForHeading(secondTab, "Enter your voting code");
+});
+
+test("a link that is declined during a cast leaves no code behind", async () => {
+  const { page, firstVoter, secondVoter } = await openSite();
+  await joinLobby(page, firstVoter.link);
+  page
+    .context()
+    .removeAllListeners("dialog")
+    .on("dialog", (dialog) => void dialog.dismiss());
+  await page.evaluate(`location.href = "${secondVoter.link}"`);
+  await election.castPythonBallots();
+  expect(page.url()).not.toContain("code");
+  await expectOwnerQuestion(page, firstVoter.code);
+});
+
+test("with a full localStorage, a tab that was hidden asks whose code this is", async () => {
+  const { page, firstVoter } = await openSite();
+  await page.addInitScript(`for (let size = 2 ** 23; size >= 1; size /= 2) {
+    try { localStorage.filler = (localStorage.filler ?? "") + "x".repeat(size); } catch {}
+  }`);
+  await reviewChoice(page, firstVoter.link, 1);
+  await page.evaluate('document.dispatchEvent(new Event("visibilitychange"))');
+  expect(await page.locator("h1").textContent()).toBe("Is this your voting code?");
 });
 
 test("the next member's code leaves a running cast alone", async () => {
@@ -218,7 +259,7 @@ test("an uncounted member's exposure count survives the next member", async () =
   await page.getByText(`Code ending in ${secondVoter.code.slice(-4)}`).waitFor();
   await clickButton(page, "Use a different code");
   await waitForHeading(page, "Enter your voting code");
-  expect(await readStoredStates(page)).toMatchObject([
-    { voter_index: firstVoter.index, exposure_count: 2 },
-  ]);
+  expect(await readStoredStates(page)).toContainEqual(
+    expect.objectContaining({ voter_index: firstVoter.index, exposure_count: 2 }),
+  );
 });

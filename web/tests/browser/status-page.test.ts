@@ -50,7 +50,9 @@ async function openResult(
       is_tie: count === noCount,
     },
   };
-  await page.route("**/v1/result", (route) => route.fulfill({ json }));
+  await page.route("**/v1/result", async (route) =>
+    route.fulfill({ response: await route.fetch(), status: 200, json }),
+  );
   await openStatus(page, { phase: "decrypted" });
 }
 

@@ -139,6 +139,24 @@ export async function prependWorkerSource(page: Page, source: string): Promise<v
   }`);
 }
 
+/** Prepares `page` for `dropConnections`. */
+export async function trackConnections(page: Page): Promise<void> {
+  await prependWorkerSource(
+    page,
+    `self.sockets = [];
+    self.WebSocket = class extends WebSocket {
+      constructor(url) { super(url); sockets.push(this); if (Date.now() < self.onlineAtMs) this.close(); }
+    };`,
+  );
+}
+
+/** Closes the WebSockets of `page`, and those that it opens within `durationMs`. */
+export async function dropConnections(page: Page, durationMs: number): Promise<void> {
+  const source = `self.onlineAtMs = Date.now() + ${durationMs}; sockets.forEach((item) => item.close())`;
+  // A page that is cleared meanwhile terminates its worker.
+  await Promise.allSettled(page.workers().map((worker) => worker.evaluate(source)));
+}
+
 /** Merges `changes` into the manifest, and `translationChanges` into the translation of each page. */
 export async function overrideSiteData(
   page: Page,

@@ -1,4 +1,5 @@
 import { afterEach, expect, test, vi } from "vitest";
+import { bytesToHex } from "../../src/bytes.ts";
 import { fetchAgreedResult } from "../../src/client/agreement.ts";
 import { UnreachableError } from "../../src/client/failover.ts";
 import { manifest } from "../support/vectors.ts";
@@ -8,20 +9,24 @@ const servers = manifest.servers.map((server) => ({ ...server, url: server.name 
 afterEach(() => vi.unstubAllGlobals());
 
 /** The server that is asked first always reports the count 9. The others report `getCount()`. */
-function fetchWithMaliciousServer(getCount: () => number | null) {
+function fetchWithMaliciousServer(getCount: () => number | null, digest = manifest.digest) {
+  const headers = { "Ruvera-Manifest": bytesToHex(digest) };
   let maliciousUrl: string | undefined;
   vi.stubGlobal("fetch", (url: string) => {
     maliciousUrl ??= url;
     const count = url === maliciousUrl ? 9 : getCount();
     if (count === null)
-      return Response.json({ error: "not_available", message: "" }, { status: 409 });
-    return Response.json({
-      manifest_digest: "",
-      counts: [count, 5],
-      member_count: 20,
-      outcome: { decision: "rejected", winning_option: null },
-      deciding_figure: { options: [0], count, vote_count: count + 5, is_tie: false },
-    });
+      return Response.json({ error: "not_available", message: "" }, { status: 409, headers });
+    return Response.json(
+      {
+        manifest_digest: "",
+        counts: [count, 5],
+        member_count: 20,
+        outcome: { decision: "rejected", winning_option: null },
+        deciding_figure: { options: [0], count, vote_count: count + 5, is_tie: false },
+      },
+      { headers },
+    );
   });
   return fetchAgreedResult({ ...manifest, servers, faultLimit: 1 }, new AbortController().signal);
 }
@@ -34,4 +39,10 @@ test("one server can neither change nor invent the result", async () => {
 test("there is no result if no two servers agree", async () => {
   let count = 10;
   await expect(fetchWithMaliciousServer(() => count++)).rejects.toThrow(UnreachableError);
+});
+
+test.for([4, null])("the answer %s of another election's servers is ignored", async (count) => {
+  await expect(fetchWithMaliciousServer(() => count, new Uint8Array(32))).rejects.toThrow(
+    UnreachableError,
+  );
 });

@@ -1,9 +1,10 @@
 import "fake-indexeddb/auto";
+import { openDB } from "idb";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { Connection } from "../../src/client/connection.ts";
 import { Backoff, ServerRotation, UnreachableError } from "../../src/client/failover.ts";
 import { GatewayLink } from "../../src/client/gateway-link.ts";
-import { StateStore, SupersededError } from "../../src/client/state-store.ts";
+import { StateStore, StorageError, SupersededError } from "../../src/client/state-store.ts";
 import { sleep } from "../../src/client/timers.ts";
 import type { Server } from "../../src/election/manifest.ts";
 import { election, manifest } from "../support/vectors.ts";
@@ -178,6 +179,21 @@ test("StateStore refuses a write from a superseded tab", async () => {
   expect((await second.claim())?.data).toEqual(Uint8Array.of(1));
   await expect(first.save(Uint8Array.of(2))).rejects.toThrow(SupersededError);
   expect((await second.claim())?.data).toEqual(Uint8Array.of(1));
+});
+
+test("StateStore returns the intact copy of a damaged state", async () => {
+  const store = new StateStore("damaged");
+  await store.claim();
+  await store.save(Uint8Array.of(1));
+  const database = await openDB("ruvera");
+  const { state } = (await database.get("devices", "damaged")) as { state: object };
+  const damageState = (changes: object) =>
+    database.put("devices", { state: { ...state, ...changes } }, "damaged");
+  await damageState({ data: Uint8Array.of(2) });
+  expect((await store.claim())?.data).toEqual(Uint8Array.of(1));
+  await damageState({ data: Uint8Array.of(2), copy: Uint8Array.of(3) });
+  await expect(store.claim()).rejects.toThrow(StorageError);
+  database.close();
 });
 
 test("ElectionContext never returns a coefficient twice", () => {

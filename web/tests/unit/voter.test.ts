@@ -4,17 +4,20 @@ import { decode, encode } from "@msgpack/msgpack";
 import { base64 } from "@scure/base";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { getItem } from "../../src/arrays.ts";
+import { bytesToHex } from "../../src/bytes.ts";
 import { MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
 import { Lookup } from "../../src/client/lookup.ts";
 import { StorageError } from "../../src/client/state-store.ts";
 import { VoterClient } from "../../src/client/voter.ts";
 import { verifySignature } from "../../src/crypto/signing.ts";
 import { decryptSecrets, minimizeDeviceState } from "../../src/protocol/device-state.ts";
-import { CAST_TIMEOUT_MS, Device } from "../../src/protocol/device.ts";
+import { CAST_TIMEOUT_MS, Device, RECENT_RECEIPT_MS } from "../../src/protocol/device.ts";
 import { credential, election, getDeviceVector, manifest, vectors } from "../support/vectors.ts";
 
 const WELCOME = getDeviceVector("welcome").frame;
+const VOTER_KEY_INDEX = 4;
 const OPENING_ENTRY_INDEX = 8;
+const RECEIPT_INDEX = 10;
 const REFUSAL = getDeviceVector("too few voters after the grace").frame;
 const options = { signal: new AbortController().signal, onProgress: () => undefined };
 const setRealTimeout = setTimeout;
@@ -268,22 +271,78 @@ test("a reload keeps the deadline of the cast", async () => {
   expect(Date.now()).toBeLessThan(300_000);
 });
 
+const COUNTED_WELCOME = getDeviceVector("welcome with a receipt").frame;
+
+function changeCountedWelcome(fieldIndex: number, value: unknown): Uint8Array {
+  const fields = decode(COUNTED_WELCOME) as unknown[];
+  fields[fieldIndex] = value;
+  return encode(fields);
+}
+
 test("looks up the receipt at the deadline, and skips a server with an invalid one", async () => {
-  const files = [vectors.receipts.at(-1)?.file, vectors.receipts[0]?.file];
-  vi.stubGlobal("fetch", () => Promise.resolve(new Response(files.shift())));
+  const [, foreignReceipt] = decode(getDeviceVector("another voter's receipt").frame) as unknown[];
+  const replies = [changeCountedWelcome(RECEIPT_INDEX, foreignReceipt), COUNTED_WELCOME];
+  getReply = () => replies.shift();
   vi.setSystemTime(CAST_TIMEOUT_MS);
   await loadClient(getDeviceVector("roster").state);
-  expect(await waitForResult(client.resume(options))).toMatchObject({ reason: "already_voted" });
-  expect(files).toEqual([]);
+  expect(await waitForResult(client.resume(options))).toMatchObject({ reason: "saved" });
+  expect(replies).toEqual([]);
 });
 
 test("does not believe one server's receipt at the deadline", async () => {
-  const noReceipt = () => Response.json({ error: "no_receipt", message: "" }, { status: 404 });
-  const responses = [new Response(vectors.receipts[0]?.file), noReceipt(), noReceipt()];
-  vi.stubGlobal("fetch", () => Promise.resolve(responses.shift()));
+  getReply = (_tag, socketIndex) => (socketIndex === 0 ? COUNTED_WELCOME : WELCOME);
   vi.setSystemTime(CAST_TIMEOUT_MS);
   await loadClient(getDeviceVector("roster").state, null, 1);
   expect(await waitForResult(client.resume(options))).toEqual({ reason: "no_receipt" });
+});
+
+test("does not take the receipt of a code that replaced its own at the deadline", async () => {
+  getReply = () => changeCountedWelcome(VOTER_KEY_INDEX, new Uint8Array(32));
+  const headers = { "Ruvera-Manifest": bytesToHex(manifest.digest) };
+  vi.stubGlobal("fetch", () => new Response(vectors.receipts[0]?.file, { headers }));
+  vi.setSystemTime(CAST_TIMEOUT_MS);
+  await loadClient(getDeviceVector("roster").state);
+  expect(await waitForResult(client.resume(options))).toEqual({ reason: "no_receipt" });
+});
+
+test.for([-3_600_000, 600_000])(
+  "a clock step of %i ms does not change the stated wait",
+  async (stepMs) => {
+    await loadClient();
+    getReply = (tag) => {
+      vi.setSystemTime(stepMs);
+      return tag === "open" ? WELCOME : REFUSAL;
+    };
+    await client.cast(1, options);
+    expect(sockets[0]?.sent[1]?.at(-3)).toBe(0);
+  },
+);
+
+test("the wait for another tab counts toward the deadline", async () => {
+  isReachable = () => false;
+  await loadClient();
+  const result = client.cast(1, options, { castId: "", timeMs: performance.now() - 280_000 });
+  expect(await waitForResult(result, 100)).toEqual({ reason: "no_receipt" });
+  expect(Date.now()).toBeLessThan(20_000);
+});
+
+test("an old stored receipt is fetched again, and counts as an exposure", async () => {
+  const { frame, state } = getDeviceVector("receipt");
+  getReply = () => frame;
+  await loadClient(state);
+  expect((await client.resume(options)).reason).toBe("saved");
+  vi.setSystemTime(30_000);
+  await loadClient(savedState);
+  expect(decode(savedState)).toMatchObject({ receipt: null, exposure_count: 1 });
+});
+
+test("leaves a gateway that withholds the opening", async () => {
+  await loadClient();
+  vi.setSystemTime(1000 * manifest.opensAtS - 1);
+  await client.device.handleFrame(getDeviceVector("one welcome before the opening").frame);
+  vi.setSystemTime(1000 * manifest.opensAtS);
+  const heartbeat = getDeviceVector("heartbeat").frame;
+  expect(await client.device.handleFrame(heartbeat)).toEqual({ retryAfterMs: 0 });
 });
 
 test("shows the receipt of an earlier cast only once an honest server has sent it", async () => {
@@ -297,8 +356,8 @@ test("shows the receipt of an earlier cast only once an honest server has sent i
 });
 
 test.for([
-  { delayMs: CAST_TIMEOUT_MS - 1, expected: { result: { reason: "saved" } } },
-  { delayMs: CAST_TIMEOUT_MS, expected: { retryAfterMs: 0 } },
+  { delayMs: RECENT_RECEIPT_MS - 1, expected: { result: { reason: "saved" } } },
+  { delayMs: RECENT_RECEIPT_MS, expected: { retryAfterMs: 0 } },
 ])("one gateway's receipt $delayMs ms after the deal", async ({ delayMs, expected }) => {
   const { frame, state } = getDeviceVector("roster of the counted cluster");
   await loadClient(state, base64.decode(vectors.electionKey), 1);
@@ -352,7 +411,8 @@ test("a version 1 seat loses its pair secrets and keeps its progress", async () 
 });
 
 test("a minimized state keeps an unresolved seat, but no cast and no undealt join", async () => {
-  expect(minimizeDeviceState(getDeviceVector("roster").state)).toBeNull();
+  await loadClient(minimizeDeviceState(getDeviceVector("roster").state));
+  expect(decode(savedState)).toMatchObject({ attempt: null, cast_at_s: null, cast_digests: [] });
   await loadClient(minimizeDeviceState(getDeviceVector("proposal").state));
   expect([client.device.stage, client.device.isCasting]).toEqual(["dealt", false]);
 });

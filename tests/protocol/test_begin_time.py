@@ -1,0 +1,56 @@
+"""Who began in time, whatever the device's clock reads."""
+
+import pytest
+
+from ruvera.protocol import frames
+from ruvera.serialization import encode
+from tests.support.clusters import LocalVoter, create_open_ledger, create_welcome
+
+
+@pytest.fixture
+def voter():
+    return LocalVoter(create_open_ledger(), 0)
+
+
+def open_ballot(voter, wall_time_s, welcome=None):
+    """Restart the device at `wall_time_s`, and return its refusal after `welcome`."""
+    voter.wall_time_s, device = wall_time_s, voter.load_device()
+    voter.apply_step(device.open())
+    for gateway_name in ("first", "second") if welcome else ():
+        device.gateway_name = gateway_name
+        voter.apply_step(device.handle_frame(encode(welcome)))
+    return voter.result and voter.result.reason
+
+
+def open_in_grace(voter, clock_offset_s=0, **changes):
+    ledger = voter.ledger
+    ledger.start_grace()
+    changes |= {"period": frames.Period.GRACE, "time_until_close_ms": -20_000}
+    welcome = create_welcome(ledger, grace_entry=ledger.prove_entry(len(ledger.log) - 1), **changes)
+    return open_ballot(voter, ledger.manifest.closes_at_s + 20 + clock_offset_s, welcome)
+
+
+def test_voter_whose_fast_clock_was_corrected_began_in_time(voter):
+    open_ballot(voter, voter.ledger.manifest.closes_at_s + 200, create_welcome(voter.ledger))
+    assert open_in_grace(voter) is None
+
+
+@pytest.mark.parametrize("clock_offset_s", [-120, 0, 120])
+def test_voter_who_reached_no_server_began_in_time(voter, clock_offset_s):
+    open_ballot(voter, voter.ledger.manifest.closes_at_s - 1 + clock_offset_s)
+    assert open_in_grace(voter, clock_offset_s) is None
+
+
+@pytest.mark.parametrize(("has_welcome", "offset_s"), [(False, -10), (True, -10), (True, 10)])
+def test_visit_before_the_opening_is_no_beginning(voter, has_welcome, offset_s):
+    welcome = create_welcome(voter.ledger, period=frames.Period.BEFORE_OPENING)
+    open_ballot(voter, voter.ledger.manifest.opens_at_s + offset_s, has_welcome and welcome)
+    assert open_in_grace(voter) == "too_late"
+
+
+def test_slow_clock_does_not_admit_a_newcomer(voter):
+    assert open_in_grace(voter, -120) == "too_late"
+
+
+def test_revoked_code_is_reported_as_such_in_the_grace(voter):
+    assert open_in_grace(voter, voter_key=None) == "wrong_code"
