@@ -12,7 +12,12 @@ from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.node.lobby.tickets import is_ticket_current
 from ruvera.node.submission import RetryingSubmitter, sign_entry
-from ruvera.node.timing import DEVICE_TIMEOUT_S, FAILURE_DETECTION_S, ROSTER_TIMEOUT_S
+from ruvera.node.timing import (
+    DEVICE_TIMEOUT_S,
+    FAILURE_DETECTION_S,
+    QUIET_PERIOD_S,
+    ROSTER_TIMEOUT_S,
+)
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, Deal, DissolveRequest
 from ruvera.protocol.roster import build_roster
@@ -58,7 +63,8 @@ class CollectingDeals(RoundStage):
         )
         self._tickets = {ticket.voter_index: ticket for ticket in message.tickets}
         self._pending_tickets = dict(self._tickets)
-        self._is_last = message.is_last
+        self._is_last, self._may_retry = message.is_last, message.may_retry
+        self._late_deal_timeout_s = min(message.deal_timeout_ms / 1000, QUIET_PERIOD_S)
         placement = cluster_round.placement
         self._is_retry_quick = placement.traffic.is_heavy() and not placement.is_surging()
         self._quorum = compute_confirmation_quorum(context.manifest, deals.cluster.size)
@@ -100,13 +106,16 @@ class CollectingDeals(RoundStage):
             self._submitter.submit_if_due(self.opening)
             return
         age_s = self.get_age_s()
-        is_final = not self._pending_tickets or age_s >= DEVICE_TIMEOUT_S
+        max_age_s = max(DEVICE_TIMEOUT_S, self._late_deal_timeout_s)
+        is_final = not self._pending_tickets or age_s >= max_age_s
         can_propose = len(self._deals.deals) >= self._quorum and self._dissolve_request is None
         # Members of a failed gateway have come back on other gateways by then.
         is_overdue = age_s >= FAILURE_DETECTION_S
         if not is_final and (not (can_propose or is_overdue) or self._is_deal_expected(age_s)):
             return
-        if can_propose and (positions := self._select_set(reservation.reserved_voters)):
+        if self._should_retry():
+            self.round.enter_stage(Dissolving(self.round))
+        elif can_propose and (positions := self._select_set(reservation.reserved_voters)):
             # No dealer needs much longer for its confirmation than for its deal.
             timeout_s = max(FAILURE_DETECTION_S, 2 * self._last_deal_age_s)
             stage = Confirming(self.round, self._deals, positions, self._holders, timeout_s)
@@ -116,6 +125,24 @@ class CollectingDeals(RoundStage):
             self.round.enter_stage(Dissolving(self.round))
         elif is_overdue and self.has_companions() and not self._dissolve_request:
             self._request_dissolve()
+
+    def _should_retry(self) -> bool:
+        """Return whether to dissolve a last cluster that would strand a barred member.
+
+        The dissolve displaces the other members' bars, which leaves the lobby more coordinators.
+        """
+        context = self.round.context
+        barred_voters = context.state.failed_reservations.list_barred_voters(
+            context.runtime.server_index, self._tickets
+        )
+        return (
+            self._may_retry
+            and len(self._deals.deals) >= self._quorum
+            and any(
+                context.state.is_free(voter) and self._deals.positions[voter] in self._deals.deals
+                for voter in barred_voters
+            )
+        )
 
     def _request_dissolve(self) -> None:
         """Give up on the set, but keep offering the roster, since only dealers can dissolve."""
@@ -141,7 +168,7 @@ class CollectingDeals(RoundStage):
         # No further cluster may form, so a member has time to fail over to another gateway.
         return (
             age_s < max(timeout_s, ROSTER_TIMEOUT_S)
-            or context.state.grace_started_index is not None
+            or age_s < self._late_deal_timeout_s
             or not all(context.liveness.is_responsive(ticket.gateway) for ticket in tickets)
         )
 

@@ -20,7 +20,7 @@ from ruvera.node.coordinator.standby import RecoveredRoster
 from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S, EvidenceFetcher, Search
 from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.replication import EvidenceReplication
-from ruvera.node.timing import PEER_TIMEOUT_S
+from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector
 from ruvera.protocol.frames import ClusterReply, Deal, Poll, Progress
 from ruvera.protocol.roster import build_roster, map_positions
@@ -121,6 +121,9 @@ class Polling(RoundStage):
     def _resume_dealing(self, roster: RecoveredRoster) -> None:
         """Send the roster again. A device answers it with its stored deal."""
         own_index, start = self.round.context.runtime.server_index, roster.start
+        # The first coordinator has used an unknown part of the time that the members have left.
+        timeout_ms = min(start.deal_timeout_ms, int(1000 * DEVICE_TIMEOUT_S))
+        start = replace(start, deal_timeout_ms=timeout_ms, may_retry=False)
         if not start.is_last:
             tickets = tuple(
                 replace(item, response_time_ms=min(item.response_time_ms, MAX_RESPONSE_TIME_MS))

@@ -75,6 +75,8 @@ class StartCluster(Record, frozen=True, tag="start_cluster"):
     `is_last` means that no further roster is expected, so an excluded member would be stranded.
     `needs_claim` means that too many joins may have left or have another seat. If `may_cancel`, the
     coordinator then claims the tickets, as it does when the lobby's Unix time `sent_at_s` is old.
+    A last roster waits `deal_timeout_ms` for a late member. If `may_retry`, the time left suffices
+    to dissolve it for a member whom the coordinator cannot reserve.
     """
 
     nonce: Bytes32
@@ -83,6 +85,8 @@ class StartCluster(Record, frozen=True, tag="start_cluster"):
     sent_at_s: float = 0.0
     may_cancel: bool = True
     needs_claim: bool = False
+    deal_timeout_ms: Index = 0
+    may_retry: bool = False
 
 
 class ClaimTickets(Record, frozen=True, tag="claim_tickets"):

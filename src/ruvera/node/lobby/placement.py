@@ -118,11 +118,14 @@ class Placement:
         is_large = self.traffic.get_regional_cluster_rate() >= LARGE_ROSTER_CLUSTER_RATE
         return LARGE_ROSTER_SIZE if is_large else ROSTER_SIZE
 
-    def select_coordinator(self, gateways: list[int], barred: Collection[int] = ()) -> int:
+    def select_coordinator(
+        self, gateways: list[int], barred: Collection[int] = (), is_final: bool = False
+    ) -> int:
         """Return the coordinator for members on `gateways`: a random one where most of them are.
 
         It avoids `barred`, which cannot reserve all of them, only if over 2f candidates remain.
-        Malicious members could otherwise bar every honest one.
+        Malicious members could otherwise bar every honest one. A roster that `is_final` has no
+        successor for a barred member, so one candidate suffices.
         """
         own_index = self._context.runtime.server_index
         if (
@@ -137,7 +140,7 @@ class Placement:
         if any(item in barred for item in workers):
             others = [item for item in chain(*self._workers.values()) if item not in unreachable]
             groups = ([item for item in group if item not in barred] for group in (workers, others))
-            size_limit = 2 * self._context.manifest.fault_limit
+            size_limit = 0 if is_final else 2 * self._context.manifest.fault_limit
             workers = next((group for group in groups if len(group) > size_limit), others)
         return self._context.runtime.rng.choice(workers or [own_index])
 

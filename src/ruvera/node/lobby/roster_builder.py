@@ -7,10 +7,17 @@ from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.roster_sender import RosterSender
+from ruvera.node.lobby.roster_sender import LastRosterLimits, RosterSender
 from ruvera.node.lobby.seating import SeatingPolicy, WaitingVoter, batch_slow_voters, select_rosters
 from ruvera.node.lobby.tickets import TicketPool
-from ruvera.node.timing import DEVICE_TIMEOUT_S, QUIET_PERIOD_S, ROOT_TURN_S
+from ruvera.node.timing import (
+    CLOSING_PERIOD_S,
+    DEVICE_TIMEOUT_S,
+    LAST_SEAT_WAIT_S,
+    MAX_HOLD_AGE_S,
+    QUIET_PERIOD_S,
+    ROOT_TURN_S,
+)
 
 # A report may be false, so the reserve is seated in the grace with the voters who have a single
 # report. The limit bounds the dissolves that real dealers of invalid shares can cause.
@@ -59,18 +66,29 @@ class RosterBuilder:
             candidates = batch_slow_voters(candidates, now_s, self._placement.is_surging())
         self._start_clusters(candidates, SeatingPolicy(size, reserve_count))
 
-    def seat_everyone(self, now_s: float, excluded: Collection[WaitingVoter] = ()) -> None:
+    def seat_everyone(
+        self, now_s: float, oldest_age_s: float, excluded: Collection[WaitingVoter] = ()
+    ) -> None:
         """Form rosters that leave no candidate over, except those in `excluded`."""
         is_grace = self._clock.period is Period.GRACE
         can_retry = not is_grace or self._clock.get_remaining_grace_s() >= ROOT_TURN_S
         can_retry &= self._clusters.reported_abort_count < MAX_GRACE_DISSOLVE_COUNT
+        remaining_s = max(self._clock.get_time_until_close_s(), 0.0)
+        remaining_s += self._clock.get_remaining_grace_s()
+        limits = LastRosterLimits(
+            # The oldest cast keeps the time for the rest of the round.
+            min(self.get_late_member_timeout_s(), max(LAST_SEAT_WAIT_S - oldest_age_s, 0.0)),
+            may_retry=remaining_s >= CLOSING_PERIOD_S
+            and oldest_age_s < MAX_HOLD_AGE_S - ROOT_TURN_S,
+        )
         candidates = self._list_candidates(now_s, max_report_count=int(can_retry))
         policy = SeatingPolicy(
             MIN_SET_SIZE,
             seats_everyone=True,
             max_reported_count=MAX_CLUSTER_SIZE if is_grace else 1,
         )
-        self._start_clusters([voter for voter in candidates if voter not in excluded], policy)
+        candidates = [voter for voter in candidates if voter not in excluded]
+        self._start_clusters(candidates, policy, limits)
 
     def _list_candidates(self, now_s: float, max_report_count: int) -> list[WaitingVoter]:
         """Return the voters whose backoff has passed, or in the grace those with few reports."""
@@ -79,8 +97,13 @@ class RosterBuilder:
             return [voter for voter in voters if voter.report_count <= max_report_count]
         return [voter for voter in voters if now_s - voter.arrived_s >= voter.backoff_s]
 
-    def _start_clusters(self, candidates: list[WaitingVoter], policy: SeatingPolicy) -> None:
+    def _start_clusters(
+        self,
+        candidates: list[WaitingVoter],
+        policy: SeatingPolicy,
+        limits: LastRosterLimits | None = None,
+    ) -> None:
         for roster in select_rosters(self._manifest, candidates, policy):
             for voter in roster:
                 self._pool.remove_seated_voter(voter.ticket.voter_index)
-            self._sender.send_roster(roster, is_last=policy.seats_everyone)
+            self._sender.send_roster(roster, limits)

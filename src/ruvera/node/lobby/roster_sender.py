@@ -1,6 +1,7 @@
 """Sends a lobby's rosters to their coordinators, and decides whether their tickets need a claim."""
 
 from collections import Counter
+from typing import NamedTuple
 
 from ruvera.election.limits import compute_confirmation_quorum
 from ruvera.node.context import NodeContext
@@ -17,6 +18,13 @@ from ruvera.node.timing import LOBBY_TIMEOUT_S, PEER_TIMEOUT_S, TICKET_LIFETIME_
 MAX_REFUSED_CLAIM_COUNT = 2
 
 
+class LastRosterLimits(NamedTuple):
+    """How long a last roster waits for a late deal, and whether another roster could follow it."""
+
+    deal_timeout_s: float = 0.0
+    may_retry: bool = False
+
+
 class RosterSender:
     """Selects each roster's coordinator, and records the roster in `clusters`."""
 
@@ -30,21 +38,27 @@ class RosterSender:
         self._clusters = clusters
         self._refused_claim_counts: Counter[bytes] = Counter()  # by join ID
 
-    def send_roster(self, roster: list[WaitingVoter], is_last: bool) -> None:
-        """Ask a coordinator to start a cluster of `roster`."""
+    def send_roster(self, roster: list[WaitingVoter], limits: LastRosterLimits | None) -> None:
+        """Ask a coordinator to start a cluster of `roster`. Only a last roster has `limits`."""
+        is_last, (deal_timeout_s, may_retry) = limits is not None, limits or LastRosterLimits()
         tickets = tuple(voter.ticket for voter in roster)
         barred = self._context.state.failed_reservations.find_barred_coordinators(
             ticket.voter_index for ticket in tickets
         )
         barred.update(self._clusters.list_failing_coordinators())
         gateways = [ticket.gateway for ticket in tickets]
-        coordinator = self._placement.select_coordinator(gateways, barred)
+        coordinator = self._placement.select_coordinator(
+            gateways, barred, is_last and not may_retry
+        )
         nonce = self._runtime.rng.randbytes(32)
         self._clusters.record_roster(roster, coordinator, nonce)
         refused_count = max(self._refused_claim_counts[ticket.join_id] for ticket in tickets)
         may_cancel = refused_count < MAX_REFUSED_CLAIM_COUNT
         sent_at_s, needs_claim = self._runtime.get_wall_time_s(), self._needs_claim(roster)
-        message = StartCluster(nonce, tickets, is_last, sent_at_s, may_cancel, needs_claim)
+        timeout_ms = int(1000 * deal_timeout_s)
+        message = StartCluster(
+            nonce, tickets, is_last, sent_at_s, may_cancel, needs_claim, timeout_ms, may_retry
+        )
         self._runtime.send(coordinator, message)
 
     def record_refused_claim(self, join_id: bytes) -> None:

@@ -78,7 +78,8 @@ class RuleDriver:
             return LobbyWaitReason.SILENT_DEVICES
         if self.rule.is_hold_allowed(now_s, self.lapses.hold_s) and self.lapses.extend_hold():
             return LobbyWaitReason.SILENT_DEVICES
-        self.rosters.seat_everyone(now_s)
+        voters.sort(key=lambda voter: voter.cast_s)
+        self.rosters.seat_everyone(now_s, self._compute_oldest_age_s(voters, now_s))
         return None
 
     def seat_overdue_voters(self, now_s: float) -> None:
@@ -95,7 +96,8 @@ class RuleDriver:
             return
         if overdue_count := self.rule.count_overdue_voters(len(voters), age_s):
             needs_companions = any(voter.exposure_count for voter in voters)
-            self.rosters.seat_everyone(now_s, () if needs_companions else voters[overdue_count:])
+            excluded = () if needs_companions else voters[overdue_count:]
+            self.rosters.seat_everyone(now_s, age_s, excluded)
 
     def _list_reliable_voters(self) -> list[WaitingVoter]:
         return [voter for voter in self.pool.voters.values() if voter.is_reliable]
