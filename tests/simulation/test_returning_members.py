@@ -3,10 +3,11 @@
 import pytest
 
 from ruvera.election.entries import ClusterAborted
-from ruvera.protocol.frames import Certificate, Proposal, Roster
+from ruvera.protocol.frames import Certificate, Deal, Proposal, Roster
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import list_entries, list_roster_sizes
+from tests.simulation.observers import list_entries, list_roster_sizes, record_frames
+from tests.simulation.outages import end_outage, start_outage
 
 
 @pytest.fixture
@@ -50,3 +51,19 @@ def test_cluster_whose_members_never_return_is_aborted(
     election.wait_until(lambda: list_roster_sizes(election), 30, "cluster")
     election.wait_until(lambda: list_entries(election, ClusterAborted), expected_s + 3, "abort")
     assert len(election.list_exposed_voters()) == 20
+
+
+@pytest.mark.parametrize("outage_s", [1, 130])
+@pytest.mark.parametrize("last_frame_type", [Roster, Deal], ids=["unopened", "opened"])
+def test_roster_that_reached_half_of_its_members_outlasts_the_crash_of_all_servers(
+    election, network, last_frame_type, outage_s
+):
+    devices = election.add_devices(20, rtt_ms=400)
+    network.disconnect_devices(devices[:10], 0.5, Roster)
+    last_frames = record_frames(election, last_frame_type)
+    election.world.run_until(lambda: last_frames, 30, poll_interval_s=0.001)
+    start_outage(election, "power_loss")
+    election.world.run_for(outage_s)
+    end_outage(election)
+    wait_for_receipts(election, devices)
+    assert election.list_exposed_voters() == []

@@ -11,6 +11,7 @@ from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.coordinator import Coordinator
 from ruvera.node.coordinator.roster_cache import RosterCache
+from ruvera.node.coordinator.roster_store import RosterStore
 from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.repair import EvidenceRepair
@@ -46,7 +47,6 @@ class TallyNode:
         context = NodeContext(
             runtime, storage, manifest, roll, identity, replica, machine, liveness, connectivity
         )
-        rosters = RosterCache(context)
         self.context = context
         self.lifecycle = Lifecycle(context, closing_store)
         self.clock = self.lifecycle.clock
@@ -55,6 +55,7 @@ class TallyNode:
         self.evidence_store = EvidenceStore(context)
         self.submitter = SubtotalSubmitter(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
+        rosters = RosterCache(context, RosterStore(context, placement.traffic))
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
         self.lobby = Lobby(context, placement, self.clock, lambda: self.gateway.is_overloaded)
         self.coordinator = Coordinator(

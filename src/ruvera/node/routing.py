@@ -21,6 +21,8 @@ from ruvera.serialization import Decoder, Index, Record, Signature, encode
 RoutedMessage = (
     lobby_messages.SubmitTickets
     | lobby_messages.WithdrawTicket
+    | lobby_messages.HandOverLapses
+    | lobby_messages.CompanionsWaiting
     | lobby_messages.StartCluster
     | lobby_messages.ClaimTickets
     | lobby_messages.ClaimReply

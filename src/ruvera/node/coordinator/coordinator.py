@@ -26,6 +26,7 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, decode_device_frame
+from ruvera.protocol.roster import build_roster
 from ruvera.runtime import ConditionalTimer
 from ruvera.serialization import encode
 
@@ -90,8 +91,11 @@ class Coordinator:
         deals = DealCollector(context.manifest, message.nonce, joins)
         start_round = partial(self._start_round, sender, message, deals)
         # Members who deal in a region that is cut off must dissolve before they can join again.
-        self._claims.claim_tickets(
-            sender, message, partial(context.connectivity.call_when_connected, start_round)
+        on_granted = partial(context.connectivity.call_when_connected, start_round)
+        self._rosters.call_when_stored(
+            deals.cluster.cluster_id,
+            lambda: encode(build_roster(context.electorate, message.nonce, deals.headers)),
+            partial(self._claims.claim_tickets, sender, message, on_granted),
         )
 
     def _start_round(self, lobby: int, message: StartCluster, deals: DealCollector) -> None:

@@ -4,12 +4,14 @@ A device can sign Dissolve only after it has seen the roster. Without these copi
 could neither finish nor dissolve, and all of its members would be exposed.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 
 from ruvera.election.limits import compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, RosterRequest
+from ruvera.node.coordinator.roster_store import RosterStore
 from ruvera.node.lobby.rule import SPARE_COUNT
 from ruvera.node.timing import TICKET_REFRESH_INTERVAL_S
 from ruvera.protocol.digests import compute_join_id
@@ -24,8 +26,9 @@ REQUEST_INTERVAL_S = TICKET_REFRESH_INTERVAL_S
 class RosterCache:
     """Keeps the rosters that this server's gateway forwarded, and resends them for a successor."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, store: RosterStore) -> None:
         self._context = context
+        self._store = store
         self._frames: dict[bytes, bytes] = {}
         self._verified_join_ids: dict[bytes, dict[int, bytes]] = {}
         self._request_times_s: dict[bytes, float] = {}
@@ -33,9 +36,26 @@ class RosterCache:
         context.runtime.subscribe(RosterCopy, self._handle_copy)
 
     def add_roster(self, cluster_id: bytes, frame: bytes) -> None:
-        """Keep the unverified `frame`, and evict the oldest one beyond MAX_ROSTER_COUNT."""
-        if len(frame) <= MAX_ROSTER_BYTES:
-            self._frames.setdefault(cluster_id, frame)
+        """Keep the unverified `frame`."""
+        if len(frame) <= MAX_ROSTER_BYTES and cluster_id not in self._frames:
+            self._insert_frame(cluster_id, frame)
+            if self._store.is_writable():
+                self._store.write_roster(cluster_id, frame)
+
+    def call_when_stored(
+        self, cluster_id: bytes, build_frame: Callable[[], bytes], callback: Callable[[], None]
+    ) -> None:
+        """Store a roster that this server is about to send, if possible, and run `callback`."""
+        if self._store.is_writable():
+            frame = build_frame()
+            self._insert_frame(cluster_id, frame)
+            self._store.write_roster(cluster_id, frame, callback)
+        else:
+            callback()
+
+    def _insert_frame(self, cluster_id: bytes, frame: bytes) -> None:
+        """Evict the oldest frame beyond MAX_ROSTER_COUNT."""
+        self._frames[cluster_id] = frame
         if len(self._frames) > MAX_ROSTER_COUNT:
             oldest_id = next(iter(self._frames))
             del self._frames[oldest_id]
@@ -93,8 +113,9 @@ class RosterCache:
             context.runtime.broadcast(context.replica.live_servers, RosterRequest(cluster_id))
 
     def _handle_request(self, sender: int, message: RosterRequest) -> None:
-        if frame := self._frames.get(message.cluster_id):
-            self._context.runtime.send(sender, RosterCopy(message.cluster_id, frame))
+        cluster_id = message.cluster_id
+        if frame := self._frames.get(cluster_id) or self._store.read_roster(cluster_id):
+            self._context.runtime.send(sender, RosterCopy(cluster_id, frame))
 
     def _handle_copy(self, _sender: int, message: RosterCopy) -> None:
         if message.cluster_id in self._request_times_s:

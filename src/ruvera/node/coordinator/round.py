@@ -154,9 +154,11 @@ class Round:
 
     def send_roster(self, gateway: int, join_id: bytes) -> None:
         """Send the roster to a member that has missed it, and so cannot sign Dissolve."""
-        if self.roster is not None:
-            self.rosters.add_roster(self.cluster_id, self.roster)
-        self.rosters.send_roster(self.cluster_id, join_id, gateway)
+        if self.roster is not None and self._has_roster:
+            request = ForwardRequest(self.cluster_id, (join_id,), self.roster, is_roster=True)
+            self.context.runtime.send(gateway, request)
+        else:
+            self.rosters.send_roster(self.cluster_id, join_id, gateway)
 
     def restrict_members(self, tickets: Iterable[Ticket]) -> None:
         """Keep only the routes to the joins of `tickets`, each after its ticket's own gateway."""

@@ -1,0 +1,54 @@
+"""Recent rosters on disk, for the members who miss theirs when every server that has it crashes."""
+
+from collections.abc import Callable
+
+from ruvera.node.context import NodeContext
+from ruvera.node.lobby.traffic import RateMeter, TrafficMeter
+from ruvera.node.timing import PROBE_DELAY_S
+from ruvera.runtime import Put, Table
+
+# Twice the clusters a second at which traffic becomes heavy. Any peer can send rosters.
+MAX_WRITE_RATE = 8.0
+# A slow disk must not make the roster stale.
+WRITE_TIMEOUT_S = PROBE_DELAY_S / 2
+
+
+class RosterStore:
+    """Has one row for each first byte of a cluster ID, so that a later roster replaces an old one.
+
+    It stores nothing in heavy traffic, in which exposed members find their companions.
+    """
+
+    def __init__(self, context: NodeContext, traffic: TrafficMeter) -> None:
+        self._context = context
+        self._traffic = traffic
+        self._writes = RateMeter(context.runtime)
+
+    def is_writable(self) -> bool:
+        """Return whether the caller may call `write_roster` now."""
+        return not self._traffic.is_heavy() and self._writes.get_rate() < MAX_WRITE_RATE
+
+    def write_roster(
+        self, cluster_id: bytes, frame: bytes, on_done: Callable[[], None] | None = None
+    ) -> None:
+        """Store `frame`, and call `on_done` when it is durable or after WRITE_TIMEOUT_S."""
+
+        def finish_write() -> None:
+            nonlocal on_done
+            callback, on_done = on_done, None
+            if callback is not None:
+                callback()
+
+        self._writes.record_event()
+        operation = Put(Table.CACHE, _build_key(cluster_id), cluster_id + frame)
+        self._context.storage.write([operation], finish_write)
+        self._context.runtime.call_later(WRITE_TIMEOUT_S, finish_write)
+
+    def read_roster(self, cluster_id: bytes) -> bytes | None:
+        """Return the unverified frame of `cluster_id`, or None."""
+        value = self._context.storage.get(Table.CACHE, _build_key(cluster_id)) or b""
+        return value.removeprefix(cluster_id) if value.startswith(cluster_id) else None
+
+
+def _build_key(cluster_id: bytes) -> bytes:
+    return b"roster/" + cluster_id[:1]
