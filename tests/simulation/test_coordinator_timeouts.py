@@ -173,8 +173,10 @@ def test_roster_that_arrives_during_a_leader_election_is_not_lost(election, stag
         message = replace(message, sent_at_s=lobby.get_wall_time_s())
     coordinator.program.coordinator._handle_start(lobby.index, message)
     coordinator.program.context.connectivity._record_contact()
-    election.world.run_for(0.2 if is_late else 0.001)  # A late roster's claims take a round trip.
+    # A roster takes an fsync, and a late one's claims a round trip.
+    election.world.run_for(0.2 if is_late else 0.01)
     assert "CollectingDeals" in stage_times_s
+    assert is_late or not replica.is_live
 
 
 def test_successor_gets_the_answers_of_moved_members_with_their_attaches(election, stage_times_s):

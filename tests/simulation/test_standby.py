@@ -130,7 +130,10 @@ def test_successor_proposes_no_second_set_if_a_member_has_confirmed(election):
         return len(requests) > 1
 
     record_messages(election, ForwardRequest, is_later_proposal)
-    election.add_devices(20, rtt_ms=70)
+    # The oldest cast gets the first proposal, and its answer is the first to reach the successor.
+    election.add_devices(1, rtt_ms=10)
+    election.world.run_for(1)
+    election.add_devices(19, rtt_ms=300)
     _, coordinator = wait_for_cluster(election)
     election.wait_until(lambda: proposals, 5, "proposal")
     election.world.run_for(0.2)

@@ -70,9 +70,10 @@ def always_claim(monkeypatch):
 
 @pytest.mark.usefixtures("always_claim")
 @pytest.mark.parametrize("server_count", [8])
-def test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again(election):
+def test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again(election, monkeypatch):
     spared_servers = {get_root(election), election.find_leader()}
     failed_server, other_server = sorted(set(range(8)) - spared_servers)[:2]
+    monkeypatch.setattr(Placement, "select_coordinator", lambda *_: other_server)
     for server in (failed_server, other_server):
         with restrict_gateways(election, [server]):
             election.add_devices(10, region=server % 4, rtt_ms=20, reading_s=5)

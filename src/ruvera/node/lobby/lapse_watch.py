@@ -9,7 +9,7 @@ from ruvera.node.live_clock import MAX_STEP_S
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.messages import HandOverLapses
 from ruvera.node.lobby.tickets import MAX_TICKET_COUNT, TicketPool
-from ruvera.node.timing import CAST_DEADLINE_S, DEVICE_TIMEOUT_S, QUIET_PERIOD_S
+from ruvera.node.timing import ARRIVAL_SPREAD_S, CAST_DEADLINE_S, DEVICE_TIMEOUT_S, QUIET_PERIOD_S
 
 # A cast outlasts its last ticket by DEVICE_TIMEOUT_S, and only then can its voter vote again.
 LAPSE_TIMEOUT_S = DEVICE_TIMEOUT_S + QUIET_PERIOD_S
@@ -63,7 +63,12 @@ class LapseWatch:
     def check_timers(self, now_s: float) -> None:
         """Advance the timeouts. Call it on every tick with a live ledger."""
         step_s, self._updated_s = min(now_s - self._updated_s, MAX_STEP_S), now_s
-        absent = [lapse for voter, lapse in self._lapses.items() if self._is_absent(voter)]
+        absent = []
+        for voter_index, lapse in self._lapses.items():
+            if self._is_absent(voter_index):
+                absent.append(lapse)
+            elif lapse.remaining_s > ARRIVAL_SPREAD_S:
+                lapse.remaining_s -= step_s  # The voter's cluster is waiting for it too.
         present_count = sum(not voter.ticket.is_silent for voter in self._pool.voters.values())
         # Voters who lost their network together return together, however late that is.
         if not present_count < MIN_SET_SIZE <= len(self._pool.voters) + len(absent):

@@ -189,6 +189,7 @@ class Placement:
             rng.sample(workers, min(len(workers), count + len(excluded)))
             for workers in map(self._workers.__getitem__, regions)
         ]
+        samples = [[server for server in sample if server not in excluded] for sample in samples]
         first_count = SURGE_HOLDERS_PER_REGION if self.is_surging() else 1
         candidates = [server for sample in samples for server in sample[:first_count]]
         candidates += [server for row in zip_longest(*samples) for server in row]
