@@ -66,13 +66,30 @@ def set_unacknowledged_timeout(tcp_socket: socket.socket, timeout_ms: int) -> No
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
 
 
+class _DialedSocket(socket.socket):
+    """A socket that removes its reader from the event loop before it closes.
+
+    aiofastnet 1.2.0 adds a reader even if writing the ClientHello has failed, and never removes
+    it. libuv then aborts the process once a later socket with that descriptor closes.
+    """
+
+    def __init__(self, family: int) -> None:
+        super().__init__(family, proto=socket.IPPROTO_TCP)
+        self._loop = asyncio.get_running_loop()
+
+    def close(self) -> None:
+        if self.fileno() >= 0:
+            self._loop.remove_reader(self.fileno())
+        super().close()
+
+
 async def connect_socket(host: str, port: int) -> socket.socket:
     """Return a TCP connection to one address of `host`, or raise OSError."""
     loop = asyncio.get_running_loop()
     # A random choice lets repeated attempts try every address of a name.
     addresses = await resolve_host(host, port)
     family, _, _, _, address = random.choice(addresses)
-    tcp_socket = socket.socket(family, proto=socket.IPPROTO_TCP)
+    tcp_socket = _DialedSocket(family)
     try:
         tcp_socket.setblocking(False)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):

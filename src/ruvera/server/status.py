@@ -181,7 +181,7 @@ class StatusBuilder:
         missing_counts = [
             announcement.missing_evidence_count
             for index, announcement in self._announcements.items()
-            if servers[index].is_live
+            if servers[index].is_live and index != self._context.runtime.server_index
         ]
         # Several holders miss the same subtotal, so their counts cannot be added.
         if count := max([len(self._node.evidence_repair.missing_clusters), *missing_counts]):
