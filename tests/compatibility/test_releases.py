@@ -21,6 +21,7 @@ from ruvera.election.credentials import parse_code
 from ruvera.election.manifest import MANIFEST_VERSION, load_manifest
 from ruvera.election.receipt import verify_receipt
 from ruvera.election.roll import Roll, verify_roll
+from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.protocol.device import Device
 from ruvera.protocol.outcome import Outcome
 from tests.compatibility.servers import start_servers
@@ -138,7 +139,10 @@ async def test_devices_at_every_stage_resume_and_the_upgraded_election_closes(
         patch.setenv("TEST_CLOCK_OFFSET_S", str(offset_s))
         patch.setenv("PYTHONPATH", str(Path(__file__).with_name("clock_offset")), os.pathsep)
         with start_servers(tmp_path):
-            wait_until(lambda: all(has_result(tmp_path, server) for server in manifest.servers))
+            wait_until(
+                lambda: all(has_result(tmp_path, server) for server in manifest.servers),
+                timeout_s=30 + EXTENSION_WINDOW_S,
+            )
             run_ruvera(tmp_path, "export --election election --output record")
     run_ruvera(tmp_path, "verify record")
     counts = Counter(voter["choice"] for voter in voters)

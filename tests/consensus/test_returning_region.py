@@ -1,5 +1,7 @@
 """The leader's load when a paused region resumes."""
 
+import pytest
+
 from ruvera.consensus.messages import AcknowledgementBatch, Append, RelayRequest
 from tests.consensus.test_passive_servers import run_steady_load
 from tests.support.replicas import start_cluster
@@ -38,3 +40,15 @@ def test_resumed_server_acknowledges_few_of_its_queued_heartbeats():
     items = [item for _, _, batch in batches for item in batch.items if item.server in servers]
     assert sum(first_s < item.sent_at_s < last_s for item in items) <= 2 * len(servers)
     assert all(cluster.get_replica(server).is_live for server in servers)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="K7: a restarted server cannot prove its disk current"
+)
+def test_bare_quorum_resumes_after_one_restart():
+    cluster = start_cluster(6)
+    restarted, *lost = cluster.list_followers()[:3]
+    cluster.crash_servers(lost)
+    cluster.commit_payloads()
+    cluster.restart_servers([restarted])
+    cluster.wait_until_live(timeout_s=120)

@@ -133,3 +133,18 @@ async def test_every_periodic_timer_of_a_server_is_on_the_shared_tick(deployment
     await deployment.open_election()
     assert tick_counts
     assert all(tick_count.is_integer() for tick_count in tick_counts), tick_counts
+
+
+def test_monotonic_time_includes_a_suspension(monkeypatch):
+    clock_gettime = time.clock_gettime
+
+    def read_clock_after_suspension(clock_id):
+        return clock_gettime(clock_id) + (1000 if clock_id == time.CLOCK_BOOTTIME else 0)
+
+    async def measure_suspension_s():
+        runtime = LoopRuntime(SimpleNamespace(server_index=0))
+        start_s = runtime.get_monotonic_s()
+        monkeypatch.setattr(time, "clock_gettime", read_clock_after_suspension)
+        return runtime.get_monotonic_s() - start_s
+
+    assert uvloop.run(measure_suspension_s()) >= 1000

@@ -17,6 +17,7 @@ from ruvera.admin.member import decode_member
 from ruvera.admin.member_list import MemberList
 from ruvera.election import files
 from ruvera.election.credentials import SECRET_SIZE, Credential
+from ruvera.election.files import create_directory
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.election.roll import KEYS_PER_TASK, ROLL_FILE, Roll, compute_process_count
 from ruvera.errors import InputError
@@ -73,8 +74,8 @@ def issue_codes(
     rng: Random,
 ) -> tuple[Roll, list[Path]]:
     """Write the roll and the codes, or neither. Return the roll and the paths of the codes."""
-    election_directory.mkdir(parents=True, exist_ok=True)
-    codes_path.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(election_directory)
+    create_directory(codes_path.parent)
     public_keys = [b""] * len(members)
     with closing(_generate_lines(members, page_url, rng, public_keys)) as lines:
         paths = write_csv_parts(codes_path, build_columns(members.other_columns), lines)

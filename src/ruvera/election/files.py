@@ -114,7 +114,7 @@ def stage_directory(output_directory: Path) -> Iterator[Path]:
         raise InputError(f"output directory {output_directory} is not empty; nothing was written")
     for path in paths:
         shutil.rmtree(path)
-    output_directory.mkdir(parents=True, exist_ok=True)
+    create_directory(output_directory)
     # Staging inside the output works for a mount point and for a read-only parent.
     staging_directory = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=output_directory))
     try:
@@ -128,6 +128,14 @@ def stage_directory(output_directory: Path) -> Iterator[Path]:
         path.rename(output_directory / path.name)
     staging_directory.rmdir()
     sync_directory(output_directory)
+
+
+def create_directory(directory: Path, mode: int = 0o777) -> None:
+    """Durably create `directory` and its missing parents, unless it exists."""
+    new_directories = [path for path in (directory, *directory.parents) if not path.exists()]
+    directory.mkdir(mode, parents=True, exist_ok=True)
+    for path in new_directories:
+        sync_directory(path.parent)
 
 
 def sync_directory(directory: Path) -> None:

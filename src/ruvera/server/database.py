@@ -10,6 +10,7 @@ from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
 
+from ruvera.election.files import create_directory
 from ruvera.errors import InputError, RuveraError
 from ruvera.runtime import DeleteRange, Put, Table
 
@@ -35,7 +36,7 @@ class Database:
 
     def __init__(self, data_directory: Path, manifest_digest: bytes) -> None:
         self._directory = data_directory
-        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(data_directory, mode=0o700)
         with ExitStack() as resources, self._translate_errors():
             self._acquire_lock(resources)
             self._writer = self._connect(resources)

@@ -1,0 +1,13 @@
+# K90: suspended machines did not pause the grace
+
+A model tester emulated a suspension of three of five servers across the close. Twelve timely voters got `closed`.
+
+**Cause.** Downtime was measured with `CLOCK_MONOTONIC`, which stops in a suspension.
+
+**Fix.** Servers use `CLOCK_BOOTTIME`. A paused virtual machine may stop that too, and then only sees the majority's time jump forward.
+It reports the skipped period if `f + 1` servers have reported downtime in it. No real machine was suspended in any test.
+
+**Open.** If at most `f` servers keep running while the others' boot clocks stop, every honest server may see exactly what it sees when all wall clocks are corrected forward.
+Reporting every such jump would certify outages that did not happen, and admit late ballots.
+
+**Tests.** `test_monotonic_time_includes_a_suspension`, and `test_outage_of_machines_whose_clocks_stop_pauses_the_grace`, whose last case is the expected failure. **Cost.** None.
