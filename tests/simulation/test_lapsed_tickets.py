@@ -6,6 +6,7 @@ from ruvera.node.lobby.lapse_watch import LAPSE_TIMEOUT_S, MAX_LAPSE_HOLD_S
 from ruvera.node.timing import QUIET_PERIOD_S
 from ruvera.protocol.frames import Roster
 from tests.simulation.device_network import DeviceNetwork
+from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import list_roster_sizes
 from tests.simulation.outages import end_outage, start_outage
@@ -100,17 +101,20 @@ def test_restart_or_earlier_outage_does_not_explain_an_overstated_wait(election,
     wait_for_receipts(election, election.devices)
 
 
-def test_repeated_short_outages_neither_hold_nor_split_the_reserve(election):
-    election.schedule_close(15)
-    devices = election.add_devices(24, spread_s=10, rtt_ms=70)
-    followers = [host for host in election.world.hosts if host.index != election.find_leader()]
-    election.crash_server(followers[0].index)
-    for _ in range(10):
-        followers[1].pause()
-        election.world.run_for(4)
-        followers[1].resume()
-        election.world.run_for(7)
-    assert [device.has_receipt for device in devices] == [True] * 24
+@pytest.mark.parametrize("seed", [0, 1, 6])
+def test_repeated_short_outages_neither_hold_nor_split_the_reserve(seed):
+    with SimulatedElection(seed, 5) as election:
+        election.wait_until_open()
+        election.schedule_close(15)
+        devices = election.add_devices(24, spread_s=10, rtt_ms=70)
+        followers = [host for host in election.world.hosts if host.index != election.find_leader()]
+        election.crash_server(followers[0].index)
+        for _ in range(22):  # Line 5 would apply in the 24th.
+            followers[1].pause()
+            election.world.run_for(4)
+            followers[1].resume()
+            election.world.run_for(7)
+        assert [device.has_receipt for device in devices] == [True] * 24
 
 
 @pytest.mark.parametrize("is_heavy", [False, True])

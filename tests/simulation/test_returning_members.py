@@ -41,11 +41,12 @@ def test_stalled_cluster_waits_for_its_members_while_no_companion_waits(
 
 
 @pytest.mark.parametrize(
-    ("voter_count", "close_delay_s", "expected_s"), [(32, 1, 30), (20, 1, 150), (20, 3600, 150)]
+    ("voter_count", "close_delay_s", "expected_s"), [(32, 1, 30), (20, 1, 170), (20, 3600, 170)]
 )
 def test_cluster_whose_members_never_return_is_aborted(
     election, network, voter_count, close_delay_s, expected_s
 ):
+    """A change of leader can postpone the consent to an abort by 20 s."""
     election.schedule_close(close_delay_s)
     network.disconnect_devices(election.add_devices(voter_count, rtt_ms=70), 1000, Roster)
     election.wait_until(lambda: list_roster_sizes(election), 30, "cluster")

@@ -60,7 +60,7 @@ class LapseWatch:
         if timeout_s and len(self._lapses) < MAX_TICKET_COUNT:
             self._lapses[voter_index] = _Lapse(timeout_s, now_s + CAST_DEADLINE_S)
 
-    def check_timers(self, now_s: float) -> None:
+    def check_timers(self, now_s: float, is_root: bool) -> None:
         """Advance the timeouts. Call it on every tick with a live ledger."""
         step_s, self._updated_s = min(now_s - self._updated_s, MAX_STEP_S), now_s
         absent = []
@@ -71,7 +71,8 @@ class LapseWatch:
                 lapse.remaining_s -= step_s  # The voter's cluster is waiting for it too.
         present_count = sum(not voter.ticket.is_silent for voter in self._pool.voters.values())
         # Voters who lost their network together return together, however late that is.
-        if not present_count < MIN_SET_SIZE <= len(self._pool.voters) + len(absent):
+        is_paused = present_count < MIN_SET_SIZE <= len(self._pool.voters) + len(absent)
+        if not (is_root and is_paused):
             for lapse in absent:
                 lapse.remaining_s -= step_s
         get_receipt_index = self._context.state.get_receipt_index
@@ -95,13 +96,15 @@ class LapseWatch:
         self._is_holding = self.hold_s < MAX_LAPSE_HOLD_S and self.has_absent_voters()
         return self._is_holding
 
-    def send_handover(self, root: int) -> None:
-        """Move the lapses and `hold_s` to the new `root`."""
+    def send_handover(self, now_s: float, root: int) -> None:
+        """Tell the new `root` whom to expect. While the ledger is unstable, the role may return."""
+        for voter_index in self._pool.voters:
+            self.record_lapse(now_s, voter_index)
         remaining_ms = tuple(int(1000 * lapse.remaining_s) for lapse in self._lapses.values())
         if self._lapses or self.hold_s:
             message = HandOverLapses(tuple(self._lapses), remaining_ms, int(1000 * self.hold_s))
             self._context.runtime.send(root, message)
-        self._lapses, self._waiting_voters, self.hold_s = {}, set(), 0.0
+        self._waiting_voters, self.hold_s = set(), 0.0
 
     def apply_handover(self, now_s: float, message: HandOverLapses) -> None:
         """Continue the previous root's waits."""

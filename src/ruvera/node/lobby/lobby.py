@@ -165,13 +165,13 @@ class Lobby:
         if not self._faults.check_ledger(now_s):
             self._wait_reason = LobbyWaitReason.LEDGER_DOWN
             return
-        self._lapses.check_timers(now_s)
+        self._lapses.check_timers(now_s, self._was_root)
         if self._pool.voters:
             self._seat_voters(now_s)
         if self._was_root:
             self._record_departures(now_s)
             if not self._is_root():
-                self._lapses.send_handover(self._placement.get_root_lobby())
+                self._lapses.send_handover(now_s, self._placement.get_root_lobby())
         self._was_root = self._is_root()
         if not self._was_root:
             self._last_non_root_s = now_s
