@@ -6,18 +6,16 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.catch_up import MIN_PROVED_VERDICTS
 from ruvera.consensus.errors import ForkError
-from ruvera.consensus.lock_transfer import (
-    INITIAL_POLL_COUNT,
-    MAX_REQUEST_COUNT,
-    MAX_TRANSFERS_PER_PEER,
-    POLL_INTERVAL_S,
-)
+from ruvera.consensus.lock_offers import MAX_STALLED_POLLS
+from ruvera.consensus.lock_transfer import INITIAL_POLL_COUNT, POLL_INTERVAL_S
 from ruvera.consensus.messages import (
     Append,
     FetchReply,
     FetchRequest,
+    Lock,
     LockOffer,
     LogRecord,
     PreVoteRequest,
@@ -41,7 +39,9 @@ from tests.support.replicas import start_cluster
 
 HOLDER, RESTORED, EMPTY, LOST = 0, [1, 2], [3, 4, 5], [6, 7]
 STALE = [*RESTORED, *EMPTY]
-MAX_TRANSFER_DELAY_S = MAX_TRANSFERS_PER_PEER * MAX_REQUEST_COUNT * POLL_INTERVAL_S
+MAX_TRANSFER_DELAY_S = 20
+STALL_TIMEOUT_S = MAX_STALLED_POLLS * POLL_INTERVAL_S
+TRUNCATION_COUNT = 4
 
 
 def lose_disks(payload_count=5):
@@ -114,7 +114,7 @@ def test_leader_that_replaces_fetched_entries_uses_up_no_transfer_of_their_sourc
         """Have the effect of a round that conflicts with the uncommitted slices."""
         log = cluster.get_context(voter).log
         is_slice = receiver == voter and isinstance(message, FetchReply)
-        is_due = len(truncated_sizes) < MAX_TRANSFERS_PER_PEER and log.size > log.committed_size
+        is_due = len(truncated_sizes) < TRUNCATION_COUNT and log.size > log.committed_size
         if is_slice and is_due:
             truncated_sizes.append(log.size)
             log.truncate(log.committed_size)
@@ -123,7 +123,7 @@ def test_leader_that_replaces_fetched_entries_uses_up_no_transfer_of_their_sourc
     cluster.recover_servers([voter])
     cluster.world.message_filters.append(truncate_log)
     cluster.world.run_for(MAX_TRANSFER_DELAY_S)
-    assert len(truncated_sizes) == MAX_TRANSFERS_PER_PEER
+    assert len(truncated_sizes) == TRUNCATION_COUNT
     assert cluster.get_context(voter).base.rank == cluster.get_context(HOLDER).base.rank
 
 
@@ -160,8 +160,11 @@ def test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_ti
         return sender != HOLDER or bool(is_transfer)
 
     def forge_offer(sender, offer):
-        certificate = replace(offer.certificate, signatures=b"")
-        return replace(offer, certificate=certificate) if sender == HOLDER else offer
+        if sender != HOLDER:
+            return offer
+        lock = replace(offer.lock, certificate=replace(offer.lock.certificate, signatures=b""))
+        commit = replace(offer.commit, checkpoint=replace(offer.commit.checkpoint, signatures=b""))
+        return LockOffer(lock, commit)
 
     cluster.world.message_filters.append(filter_message)
     if lie == "offer":
@@ -171,7 +174,13 @@ def test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_ti
             FetchReply, lambda i, reply: lie(log, reply) if i == HOLDER else reply
         )
     cluster.recover_servers(STALE)
-    cluster.world.run_until(lambda: list_recoveries(cluster), MAX_TRANSFER_DELAY_S + 10)
+    timeout_s = MAX_TRANSFER_DELAY_S + 10
+    if lie != "offer":  # Its certificate is valid, so only the operators can give the entries up.
+        cluster.world.run_for(2 * STALL_TIMEOUT_S)
+        assert not list_recoveries(cluster)
+        cluster.recover_servers(STALE, may_discard_commits=True)
+        timeout_s = STALL_TIMEOUT_S + 10
+    cluster.world.run_until(lambda: list_recoveries(cluster), timeout_s)
     assert not any(payload.startswith((b"payload", b"x")) for payload, _ in cluster.committed)
 
 
@@ -190,16 +199,16 @@ def test_fetched_lock_ends_a_campaign_and_never_replaces_a_commit(replaces_commi
     digest = compute_checkpoint_digest(cluster.manifest.digest, statement)
     signatures = {server: key.sign(digest) for server, key in enumerate(cluster.signing_keys)}
     requests = cluster.record_messages(FetchRequest)
-    offer = LockOffer(sign_statement(context, statement, signatures), has_prepared_entries=True)
+    offer = LockOffer(Lock(term, index + 1, root, sign_statement(context, statement, signatures)))
     cluster.deliver_message(source, HOLDER, offer)
     cluster.world.run_until(lambda: requests, 2 * POLL_INTERVAL_S)
-    assert replica.term == term
     replica._view_change.start_pre_vote(is_overdue=True)
     reply = FetchReply(requests[0][2], (record,), tree.prove_slice(index, index + 1, index + 1))
     cluster.deliver_message(source, HOLDER, reply)
     assert replica.read_entries(0, 100) == commits
     if not replaces_commit:
         assert context.base.rank == (term, index + 1) and replica._view_change._campaign is None
+        assert replica.term == term
 
 
 def test_server_whose_leader_withheld_the_commit_of_the_recovery_gets_it_from_a_peer():
@@ -291,7 +300,7 @@ def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(has_l
     cluster.recover_servers([HOLDER])
     cluster.world.run_for(1)
     log = cluster.get_context(attacker).log
-    offer = LockOffer(log.checkpoint, True)
+    offer = LockOffer(log.lock, prove_commit(log, attacker))
     cluster.recover_servers(survivors[1:])
     for _ in range(1000):
         cluster.world.run_for(POLL_INTERVAL_S / 100)

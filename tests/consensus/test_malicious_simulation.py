@@ -39,6 +39,7 @@ class DuplicateInjector(FaultInjector):
 def recover_if_required(cluster):
     """Run `ruvera recover` if a cold start could depend on the votes of malicious servers."""
     servers = cluster.list_honest_servers()
+    cluster.world.run_until(lambda: not any(s.replica.is_replaying for s in servers), 1, 0.001)
     data_count = sum(server.replica._context.safety.has_data for server in servers)
     if cluster.attacks and data_count < 3 * len(cluster.indexes) / 4:
         cluster.recover_servers(

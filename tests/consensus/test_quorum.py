@@ -37,13 +37,14 @@ EMPTY = replace(RESTARTED, has_data=False)
     ],
 )
 def test_smallest_quorum_needs_every_condition(kind, voter_count, voter_fields, candidate_fields):
-    manifest, others = get_election(8).manifest, [MEMBER] * (voter_count - 1)
-    assert can_win(manifest, kind, MEMBER, [*others, MEMBER])
+    voter = replace(MEMBER, has_recovery_consent=kind is QuorumKind.RECOVERY)
+    manifest, others = get_election(8).manifest, [voter] * (voter_count - 1)
+    assert can_win(manifest, kind, voter, [*others, voter])
     changes = [{"has_leader": True}, {"lock_size": 10}, {"lock_term": 2, "lock_size": 1}]
     for change in changes + [{name: False} for name in voter_fields]:
-        assert not can_win(manifest, kind, MEMBER, [*others, replace(MEMBER, **change)])
+        assert not can_win(manifest, kind, voter, [*others, replace(voter, **change)])
     for name in candidate_fields:
-        assert not can_win(manifest, kind, replace(MEMBER, **{name: False}), [*others, MEMBER])
+        assert not can_win(manifest, kind, replace(voter, **{name: False}), [*others, voter])
 
 
 def test_recovery_needs_data_but_is_led_by_the_highest_lock_even_on_a_replaced_disk():

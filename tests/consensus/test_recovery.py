@@ -213,6 +213,8 @@ def test_recovery_does_not_resume_a_log_that_restored_backups_dropped(is_first_a
     cluster.dropped_branch_servers = {attacker}
     for index, backup in enumerate(backups):
         cluster.hosts[index].restore_disk(backup)
+        store = cluster.closing_stores[index]  # A recorded commit would prevent the cold start.
+        store.record = ClosingRecord(voted_term=store.record.voted_term)
     resume_ledger(honest_servers)
     cluster.commit_payloads(3)
     cluster.world.run_for(5)

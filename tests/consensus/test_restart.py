@@ -2,7 +2,7 @@
 
 import pytest
 
-from ruvera.consensus.messages import AcknowledgementBatch, PreVoteRequest, RejoinRequest
+from ruvera.consensus.messages import AcknowledgementBatch, LockOffer, PreVoteRequest, RejoinRequest
 from ruvera.consensus.quorum import COLD_START_DELAY_S
 from tests.support.replicas import ReplicaCluster, start_cluster
 
@@ -139,7 +139,9 @@ def test_cold_start_by_three_quarters_waits_for_a_server_with_a_higher_lock():
         cluster.hosts[index].restore_disk(snapshot)
     cluster.world.run_for(1)
     cluster.world.message_filters.append(
-        lambda sender, _, message: sender not in holders or not isinstance(message, PreVoteRequest)
+        lambda sender, _, message: (
+            sender not in holders or not isinstance(message, PreVoteRequest | LockOffer)
+        )
     )
     cluster.start_servers(cluster.indexes)
     cluster.world.run_for(30)

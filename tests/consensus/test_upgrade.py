@@ -3,10 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.messages import Append, LogRecord
+from ruvera.consensus.messages import Append, FetchReply, LogRecord
 from ruvera.consensus.store import LedgerStore, Metadata
 from ruvera.election.checkpoint import QuorumKind
+from ruvera.election.closing_record import ClosingRecord
 from ruvera.election.entries import TermStarted, encode_entry
+from ruvera.ledger.machine import ElectionMachine
 from tests.consensus.test_false_messages import build_round, build_view
 from tests.support.replicas import ReplicaCluster, start_cluster
 
@@ -78,3 +80,41 @@ def test_new_election_refuses_a_base_without_a_certificate(monkeypatch):
         append = build_round(cluster.get_context(liar), term=view.term, view=view)
         cluster.deliver_message(liar, victim, append)
         assert cluster.get_replica(victim).term == expected_term
+
+
+def test_recovery_fetches_an_old_log_from_a_server_without_consent():
+    cluster = create_old_cluster(holders=[0])
+    cluster.world.message_filters.append(lambda _, __, item: not isinstance(item, FetchReply))
+    cluster.start_servers([0])
+    cluster.recover_servers([1, 2, 3, 4, 5])
+    cluster.world.run_for(5)
+    cluster.crash_servers([0])
+    cluster.restart_servers([1, 2, 3, 4, 5])
+    cluster.world.message_filters.pop()
+    cluster.world.run_for(150)
+    assert not cluster.committed
+    cluster.start_servers([0])
+    cluster.wait_until_converged(timeout_s=30)
+    assert b"receipted" in cluster.committed_indexes
+
+
+def test_first_commit_of_the_upgrade_stores_its_term_with_the_keys():
+    cluster = create_old_cluster(range(8))
+    cluster.start_servers(cluster.indexes)
+    cluster.world.run_until(lambda: cluster.committed, 10, 0.001)
+    assert {store.record for store in cluster.closing_stores} == {ClosingRecord()}
+    cluster.wait_until_converged()
+    cluster.world.run_for(0.5)
+    terms = {store.record.voted_term for store in cluster.closing_stores}
+    assert terms == {cluster.get_replica(0).term}
+
+
+def test_recovery_of_an_old_log_waits_for_the_officer():
+    cluster = create_old_cluster(range(8))
+    cluster.recover_servers([0, 1, 2, 3, 4])
+    cluster.wait_until_converged(timeout_s=30)
+    machine = ElectionMachine(cluster.manifest)
+    for payload, _ in cluster.committed:
+        machine.append(payload)
+    machine.commit(machine.size)
+    assert machine.committed.recoveries and machine.committed.unconfirmed_recovery

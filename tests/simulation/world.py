@@ -241,6 +241,8 @@ class Host(Generic[ProgramT]):
         self.clock_offset_s = 0.0  # error of the wall clock; may change at any time
         self.clock_rate = 1.0  # rate of the monotonic clock; change it only while stopped
         self.extra_fsync_s = 0.0
+        self.uplink_bytes_per_s: float | None = None  # shared by all links, in one queue
+        self.uplink_free_s = 0.0
         self.runtime: SimulatedRuntime | None = None
         self.storage: SimulatedStorage | None = None
         self.program: ProgramT | None = None
@@ -407,6 +409,10 @@ class World(Generic[ProgramT]):
         is_local = self.hosts[sender].region == self.hosts[receiver].region
         delay_s = conditions.local_delay_s if is_local else conditions.remote_delay_s
         arrival_s = self.now_s + delay_s * (1 + draw() * conditions.jitter_fraction)
+        if (host := self.hosts[sender]).uplink_bytes_per_s:
+            start_s = max(host.uplink_free_s, self.now_s)
+            host.uplink_free_s = start_s + len(data) / host.uplink_bytes_per_s
+            arrival_s += host.uplink_free_s - self.now_s
         if draw() < conditions.reorder_probability:
             arrival_s += draw() * conditions.max_reorder_delay_s
         else:

@@ -187,11 +187,11 @@ class ReplicaCluster:
         self.crash_servers(indexes)
         self.start_servers(indexes)
 
-    def recover_servers(self, indexes: list[int]) -> None:
+    def recover_servers(self, indexes: list[int], may_discard_commits: bool = False) -> None:
         """Stop the servers, record their operators' consent to a recovery, and start them."""
         self.crash_servers(indexes)
         for index in indexes:
-            record_recovery_consent(self.hosts[index].disk, self.manifest)
+            record_recovery_consent(self.hosts[index].disk, self.manifest, may_discard_commits)
         self.start_servers(indexes)
 
     def wait_until_honest_servers_agree(self, timeout_s: float) -> None:

@@ -24,12 +24,19 @@ from ruvera.server.storage import BlockingStorage
     is_flag=True,
     help="The officer's key is lost: accept no more ballots, and count after the closing time.",
 )
+@click.option(
+    "--discard-unavailable-commits",
+    "may_discard_commits",
+    is_flag=True,
+    help="Give up committed entries that no server supplies within a minute, and their ballots.",
+)
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 def recover_ledger(
     election_directory: Path,
     key_directory: Path,
     data_directory: Path,
     is_officer_waived: bool,
+    may_discard_commits: bool,
     is_confirmed: bool,
 ) -> None:
     """Verify a stopped server's log, and consent to resume without the quorum of a cold start.
@@ -50,6 +57,12 @@ def recover_ledger(
             "signed, so it counts as one of the malicious servers that this election tolerates "
             f"({manifest.fault_limit})."
         )
+        if may_discard_commits:
+            click.echo(
+                f"If {manifest.quorum} operators pass --discard-unavailable-commits, the recovery "
+                "also loses entries that are known to be committed, once their transfer has made "
+                "no progress for a minute. Their receipted ballots are not counted."
+            )
         if is_officer_waived:
             click.echo(
                 f"Voting will not resume. If {manifest.quorum} operators pass --without-officer, "
@@ -64,7 +77,7 @@ def recover_ledger(
         if not is_confirmed:
             click.confirm("Consent to a recovery?", abort=True)
         record_waiver_consent(storage, is_officer_waived)
-        record_recovery_consent(storage, manifest)
+        record_recovery_consent(storage, manifest, may_discard_commits)
     click.echo(
         f"Consent recorded. Start this server; the ledger resumes once {manifest.quorum} of "
         f"{manifest.server_count} servers run with consent."

@@ -1,9 +1,11 @@
 """`ruvera init` and `ruvera server`."""
 
+import time
 from pathlib import Path
 
 import click
 
+from ruvera.election.closing_record import ClosingRecord, FileClosingStore
 from ruvera.election.files import write_new_file
 from ruvera.election.manifest import MANIFEST_VERSION
 from ruvera.errors import InputError
@@ -55,20 +57,29 @@ def initialize_server(election_directory: Path, key_directory: Path, data_direct
             f"{MANIFEST_VERSION}; the officer must create it again with this release. To continue "
             "an election that has started, run `ruvera server`"
         )
-    # An initialized directory claims that the server never voted. The marker outlives a lost disk.
-    marker_path = key_directory / f"initialized-{manifest.digest.hex()[:16]}"
-    if marker_path.exists():
+    # An initialized directory claims that the server never voted. The keys outlive a lost disk.
+    record = FileClosingStore(key_directory, manifest.digest).read_record()
+    if record != ClosingRecord():
         raise InputError(
-            f"this server was already initialized for this election ({marker_path} exists); "
-            "run `ruvera server`, which also recovers from an empty data directory"
+            "this server was already initialized, and has taken part in this election; run "
+            "`ruvera server`, which also recovers from an empty data directory"
         )
-    write_new_file(marker_path, b"")
+    marker_path = key_directory / f"initialized-{manifest.digest.hex()[:16]}"
+    is_repeated = marker_path.exists()
+    # The keys may be a backup from before the first start, so other servers may hold ballots.
+    is_late = is_repeated or time.time() >= manifest.opens_at_s
+    if not is_repeated:
+        write_new_file(marker_path, b"")
     try:
-        initialize_data_directory(data_directory, manifest)
+        initialize_data_directory(data_directory, manifest, is_late)
     except BaseException:
-        marker_path.unlink()
+        if not is_repeated:
+            marker_path.unlink()
         raise
     click.echo(f"Initialized {data_directory}")
+    if is_late:
+        cause = "This server was initialized before" if is_repeated else "Voting has opened"
+        click.echo(f"{cause}, so this directory counts only in a first start of all servers.")
 
 
 @click.command("server")

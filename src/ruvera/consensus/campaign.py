@@ -76,7 +76,7 @@ class Campaign:
             if reply.rejoin_signature:
                 rejoins.append(Rejoined(server, vote.nonce, latest_nonce, reply.rejoin_signature))
         is_recovery = kind is QuorumKind.RECOVERY
-        nonce = b"" if context.safety.is_upgrading else compute_recovery_nonce(votes)
+        nonce = compute_recovery_nonce(votes)
         recovered = [Recovered(term, base.size + 1, tuple(consents), nonce)] if is_recovery else []
         entries: list[Entry] = [TermStarted(term, context.server_index), *recovered, *rejoins]
         payloads = tuple(map(encode_entry, entries))

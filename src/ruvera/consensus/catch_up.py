@@ -9,14 +9,23 @@ from collections import deque
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.follower import Follower
 from ruvera.consensus.log import NO_VERDICT
-from ruvera.consensus.messages import FetchReply, FetchRequest, LogRecord, VerdictProof
+from ruvera.consensus.messages import (
+    MAX_FETCH_BYTES,
+    FetchReply,
+    FetchRequest,
+    LogRecord,
+    VerdictProof,
+)
 from ruvera.consensus.payloads import verify_payload_sizes
 from ruvera.consensus.tree import LogTree
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf, verify_checkpoint
 from ruvera.errors import VerificationError
 
 MAX_FETCH_ENTRIES = 1024
-MAX_FETCH_BYTES = 1024 * 1024
+MIN_FETCH_BYTES = 2 * 1024
+INITIAL_FETCH_BYTES = 16 * 1024
+# Other messages wait behind a slice, and a broken connection loses all of it.
+TARGET_SLICE_DURATION_S = 1.0
 FETCH_TIMEOUT_S = 0.4
 # The reply to a request that has timed out is still used, unless this many others followed it.
 MAX_RECENT_REQUESTS = 8
@@ -31,6 +40,24 @@ LARGE_GAP_ENTRIES = 512
 SMALL_GAP_ENTRIES = 64
 # Judging fewer entries costs less than verifying a checkpoint of 200 servers.
 MIN_PROVED_VERDICTS = 32
+
+
+class SliceSize:
+    """The number of bytes to request, adapted to what the link delivers."""
+
+    def __init__(self, byte_count: int = INITIAL_FETCH_BYTES) -> None:
+        self.byte_count = byte_count
+
+    def record_reply(self, duration_s: float) -> None:
+        """Record that a slice arrived `duration_s` after its request."""
+        if duration_s < TARGET_SLICE_DURATION_S:
+            self.byte_count = min(2 * self.byte_count, MAX_FETCH_BYTES)
+        elif duration_s > 2 * TARGET_SLICE_DURATION_S and self.byte_count > INITIAL_FETCH_BYTES:
+            self.byte_count //= 2  # Smaller slices would mostly carry certificates.
+
+    def record_failure(self) -> None:
+        """Record that a slice did not arrive."""
+        self.byte_count = max(self.byte_count // 2, MIN_FETCH_BYTES)
 
 
 class CatchUp:
@@ -86,7 +113,7 @@ class CatchUp:
             all_records, tree = log.read_records(first_index, max_end_index), log.tree
         else:  # A malicious leader could otherwise hide a lock from a recovery.
             all_records, tree = log.read_locked_slice(first_index, max_end_index)
-        records = tuple(_limit_bytes(all_records))
+        records = tuple(_limit_bytes(all_records, request.max_bytes))
         end_index = first_index + len(records)
         proof = tree.prove_slice(first_index, end_index, request.end_index)
         verdict_proof, verified = None, log.checkpoint
@@ -135,7 +162,7 @@ class CatchUp:
         request, checkpoint = reply.request, reply.checkpoint
         if request.first_index < request.end_index:
             end_index = request.first_index + len(reply.records)
-            return end_index == request.end_index or is_full_slice(reply.records)
+            return end_index == request.end_index or is_full_slice(reply)
         return (
             checkpoint is not None
             and checkpoint.size > request.committed_size
@@ -145,7 +172,7 @@ class CatchUp:
     def _should_continue(self, reply: FetchReply) -> bool:
         """Return whether a large gap remains after a full slice."""
         gap_size = self._follower.leader_size - reply.request.first_index - len(reply.records)
-        return is_full_slice(reply.records) and gap_size >= LARGE_GAP_ENTRIES
+        return is_full_slice(reply) and gap_size >= LARGE_GAP_ENTRIES
 
     def _start_transfer(self) -> None:
         first_index, log_size = self._context.matched_size, self._context.log.size
@@ -224,16 +251,17 @@ def list_trusted_records(reply: FetchReply) -> list[LogRecord]:
     return [LogRecord(record.term, record.payload, NO_VERDICT) for record in reply.records]
 
 
-def is_full_slice(records: tuple[LogRecord, ...]) -> bool:
-    """Return whether `records` reach the limit of one reply."""
+def is_full_slice(reply: FetchReply) -> bool:
+    """Return whether the records of `reply` reach the limit of its request."""
+    records = reply.records
     byte_count = sum(len(record.payload) + len(record.verdict) for record in records)
-    return len(records) >= MAX_FETCH_ENTRIES or byte_count >= MAX_FETCH_BYTES
+    return len(records) >= MAX_FETCH_ENTRIES or byte_count >= reply.request.max_bytes
 
 
-def _limit_bytes(records: list[LogRecord]) -> list[LogRecord]:
+def _limit_bytes(records: list[LogRecord], max_bytes: int) -> list[LogRecord]:
     byte_count = 0
     for record_count, record in enumerate(records, 1):
         byte_count += len(record.payload) + len(record.verdict)
-        if byte_count >= MAX_FETCH_BYTES:
+        if byte_count >= max_bytes:
             return records[:record_count]
     return records

@@ -22,8 +22,9 @@ from ruvera.consensus.messages import (
 )
 from ruvera.consensus.rejoin import compute_rejoin_digest
 from ruvera.consensus.safety import Prefix, Safety
-from ruvera.consensus.store import LedgerStore, Metadata
+from ruvera.consensus.store import LedgerStore, Metadata, MissingEntries
 from ruvera.consensus.suspicion import Suspicions
+from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, compute_checkpoint_digest
 from ruvera.election.closing_record import ClosingStore
@@ -59,6 +60,8 @@ class ReplicaContext:
         self.clock = ActiveClock(runtime)
         self.store = LedgerStore(storage)
         self._metadata = metadata = self.store.read_metadata(manifest)
+        self.provenance = self.store.read_provenance()
+        self.missing_entries = self.store.read_missing_entries()
         self.log = Log(manifest, self.store, machine)
         self.disk_monitor = DiskMonitor(
             self.store, self.clock, self._write_probe, self._announce_pending_write
@@ -73,8 +76,10 @@ class ReplicaContext:
             lock=self.log.lock,
             has_data=metadata.has_data,
             has_recovery_consent=metadata.has_recovery_consent,
+            may_discard_commits=self.store.read_discard_consent(),
+            is_initialized_late=self.provenance.is_initialized_late,
         )
-        self._closing_store = closing_store
+        self.closing_store = closing_store
         self._update_required_prefix()
         self.term = self.safety.term
         # False until the stored log is loaded.
@@ -118,16 +123,27 @@ class ReplicaContext:
             self.adopt_certificate(self.log.checkpoint)
         if self.safety.is_upgrading:
             self.machine.verify_upgrade()
+        self._detect_rollback()
         self.matched_size, self.is_running = self.log.committed_size, True
+
+    def set_missing_entries(self, missing: MissingEntries) -> None:
+        """Store which proved entries this server lacks, so that no restart ends its wait."""
+        self.safety.lacks_proved_commit = missing != MissingEntries()
+        if missing != self.missing_entries:
+            self.missing_entries = missing
+            self.store.write_missing_entries(missing)
+            self.store.flush_writes()
 
     def enter_term(self, term: int) -> None:
         """Advance to `term` if it is later than the current one."""
         self.safety.enter_term(term)
         self._store_changes()
 
-    def cast_vote(self, term: int, kind: QuorumKind) -> Vote | None:
+    def cast_vote(
+        self, term: int, kind: QuorumKind, is_candidate_intact: bool = False
+    ) -> Vote | None:
         """Enter `term` and sign a vote, which must be sent only after `persist_vote`."""
-        vote = self.safety.cast_vote(term, kind, self.log.get_end())
+        vote = self.safety.cast_vote(term, kind, self.log.get_end(), is_candidate_intact)
         if vote is None:
             return None
         self._store_changes()
@@ -153,7 +169,7 @@ class ReplicaContext:
         if self.safety.is_upgrading:
             record_result(True)
         else:
-            self._closing_store.update_record_later(
+            self.closing_store.update_record_later(
                 lambda record: record.cast_vote(term), record_result
             )
         self.store.call_when_durable(lambda: record_result(True))
@@ -172,7 +188,10 @@ class ReplicaContext:
         self.safety.adopt_certificate(certificate, self.log)
         self._store_changes()
         if self.safety.is_member and not was_member:
-            self.store.write_metadata(self._metadata)  # So that the callback is never immediate.
+            self.provenance = replace(
+                self.provenance, has_old_data=False, is_initialized_late=False
+            )
+            self.store.write_provenance(self.provenance)
             self.store.call_when_durable(self._become_ready)
 
     def apply_commits(self) -> None:
@@ -214,9 +233,36 @@ class ReplicaContext:
             statement = self.safety.sign_round(prefix, append.certificate, self.log)
         self.call_when_durable(lambda: self._send_acknowledgement(receiver, append, statement))
 
+    def _detect_rollback(self) -> None:
+        """Compare the replayed log with the commit in the key directory, and store the result."""
+        record, old, had_data = (
+            self.closing_store.read_record(),
+            self.provenance,
+            self.safety.has_data,
+        )
+        commit = Prefix(record.committed_size, record.committed_root)
+        missing_root = None if self.log.has_prefix(*commit) else commit.root
+        if commit.root == old.missing_root:
+            commit = Prefix(0, EMPTY_ROOT)
+        owner = self.server_index if old.server is None else old.server
+        self.safety.detect_rollback(commit, owner, self.log)
+        self.provenance = replace(old, server=self.server_index, missing_root=missing_root)
+        if had_data and not self.safety.has_data:
+            logger.warning(
+                "the data directory is a backup or a copy: it has %d entries of server %d, and "
+                "this server had committed %d; it does not count in a cold start",
+                self.log.size,
+                owner,
+                record.committed_size,
+            )
+            self.provenance = replace(self.provenance, has_old_data=True)
+        if self.provenance != old:
+            self.store.write_provenance(self.provenance)
+            self._store_changes()
+
     def _update_required_prefix(self) -> None:
         """Another process with the same key directory may have signed a close since the start."""
-        if (checkpoint := self._closing_store.read_record().certificate) is not None:
+        if (checkpoint := self.closing_store.read_record().certificate) is not None:
             self.safety.required_prefix = Prefix(checkpoint.size, checkpoint.root)
 
     def _become_ready(self) -> None:

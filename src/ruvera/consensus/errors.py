@@ -2,6 +2,11 @@
 
 from ruvera.errors import RuveraError
 
+FORK_REMEDY = (
+    "keep this data directory, which may hold the only copy of receipted ballots, and tell the "
+    "election officer. To rejoin, start the server with another, empty data directory"
+)
+
 
 class LedgerError(RuveraError):
     """This process cannot continue with its ledger, and must stop."""
@@ -24,8 +29,7 @@ class ForkError(LedgerError):
         super().__init__(
             f"the ledger has forked: a commit of term {term} contradicts this server's "
             f"{committed_size} committed entries, through `ruvera recover` or more faults than "
-            "the election tolerates. Receipted ballots may be lost. Tell the election officer, "
-            "keep this data directory as evidence, and start the server with an empty one"
+            f"the election tolerates; {FORK_REMEDY}"
         )
 
 

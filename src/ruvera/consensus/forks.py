@@ -3,18 +3,19 @@
 Only `ruvera recover`, or more faults than the ledger tolerates, can cause that.
 """
 
+from ruvera.consensus.branches import CommitVerifier, is_superseded, prove_commit
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.errors import ForkError
-from ruvera.consensus.messages import CommitProof, CommitProofRequest
-from ruvera.election.checkpoint import verify_checkpoint
+from ruvera.consensus.messages import CommitProof, CommitProofRequest, ProvedCommit
 
 
 def handle_proof_request(context: ReplicaContext, sender: int, request: CommitProofRequest) -> None:
     """Prove the last entry that both this server and `sender` have committed."""
     log, index = context.log, min(request.committed_size, context.log.committed_size) - 1
-    if log.checkpoint is not None and index >= 0:
+    if index >= 0 and (commit := prove_commit(log, context.server_index)):
         proof = log.tree.prove_slice(index, index + 1, log.committed_size)
-        reply = CommitProof(log.checkpoint, index, log.tree.get_leaf(index), proof)
+        leaf_hash = log.tree.get_leaf(index)
+        reply = CommitProof(commit.checkpoint, index, leaf_hash, proof, commit.recoveries or ())
         context.runtime.send(sender, reply)
 
 
@@ -28,30 +29,29 @@ class ForkDetector:
 
     def __init__(self, context: ReplicaContext) -> None:
         self._context = context
-        # By server: the term of the contradicting commit that it has proved.
-        self._proved_terms: dict[int, int] = {}
-
-    @property
-    def _own_term(self) -> int:
-        checkpoint = self._context.log.checkpoint
-        return checkpoint.term if checkpoint else 0
+        self._verifier = CommitVerifier(context.manifest)
+        # By server: the contradicting commit that it has proved.
+        self._proved_commits: dict[int, ProvedCommit] = {}
 
     def list_provers(self) -> list[int]:
         """Return the servers that have proved a contradicting commit later than this server's."""
-        return [server for server, term in self._proved_terms.items() if term > self._own_term]
+        own = prove_commit(self._context.log, self._context.server_index)
+        return [server for server, item in self._proved_commits.items() if is_superseded(own, item)]
 
     def handle_commit_proof(self, sender: int, message: CommitProof) -> None:
-        """Raise ForkError once enough servers prove that a later term committed other entries."""
+        """Raise ForkError once enough servers prove that a later commit has other entries."""
         context, log = self._context, self._context.log
         other, index = message.checkpoint, message.index
-        if other.term <= self._own_term or index >= log.committed_size:
+        commit = ProvedCommit(sender, other, message.recoveries)
+        own_commit = prove_commit(log, context.server_index)
+        if not is_superseded(own_commit, commit) or index >= log.committed_size:
             return
         leaves = [message.leaf_hash]
         shared_size = log.tree.verify_slice(index, leaves, other.size, message.proof, other.root)
         if shared_size == index and log.tree.get_leaf(index) == message.leaf_hash:
             return
-        verify_checkpoint(context.manifest, other)
-        self._proved_terms[sender] = other.term
+        self._verifier.verify_commit(commit)
+        self._proved_commits[sender] = commit
         provers = self.list_provers()
         manifest, has_consent = context.manifest, context.safety.has_recovery_consent
         if len(provers) >= (manifest.fault_limit + 1 if has_consent else manifest.quorum):

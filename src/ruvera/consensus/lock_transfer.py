@@ -1,211 +1,307 @@
-"""Copies the most advanced reachable log to a server before it votes in a recovery.
+"""Copies the most advanced reachable log to a server before it votes in a cold start or recovery.
 
-A candidate chooses the votes that it shows. In a recovery, a quorum of them can come from old or
-empty disks, so a malicious candidate could drop commits that a reachable server still holds. A vote
-that ranks as high as every reachable lock forces those commits into the base.
+A candidate chooses the votes that it shows, and a quorum of them can come from old or empty disks.
+A vote that ranks as high as every offered lock forces the offered commits into the base.
 
-Key directories keep each last vote's term, so a dropped branch has the lower lock. A commit is
-never replaced, so a server must neither get that branch from a leader first, nor vote with it.
+A commit is never replaced, so a server must neither fetch a dropped branch, nor vote with one.
 """
 
 import logging
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
+from math import inf
 
-from ruvera.consensus.catch_up import is_full_slice, list_trusted_records, verify_slice
+from msgspec.structs import replace
+
+from ruvera.consensus.catch_up import SliceSize, is_full_slice, list_trusted_records, verify_slice
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.forks import ForkDetector
+from ruvera.consensus.errors import SupersededError
+from ruvera.consensus.lock_offers import build_lock_request
 from ruvera.consensus.messages import (
     CommitProofRequest,
+    FetchProbe,
     FetchReply,
     FetchRequest,
-    Lock,
     LockOffer,
-    LockRequest,
+    OfferSent,
 )
-from ruvera.election.checkpoint import is_valid_checkpoint, verify_checkpoint
+from ruvera.consensus.offer_table import Branch, OfferTable, Target
+from ruvera.consensus.safety import Prefix
+from ruvera.crypto.merkle import EMPTY_ROOT
+from ruvera.election.checkpoint import Checkpoint, verify_checkpoint
 from ruvera.errors import VerificationError
-from ruvera.runtime import ConditionalTimer
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 1.0
 # A fetched commit is final, so an early offer must wait for the replies to this many polls.
 INITIAL_POLL_COUNT = 2
-# A request is repeated at each poll, up to this many times.
-MAX_REQUEST_COUNT = 5
-# Bounds the delay by a malicious peer, which may withhold entries or offer one lock after another.
-MAX_TRANSFERS_PER_PEER = 4
+# Members elect a leader within this time, and need no transfer for that.
+MEMBER_POLL_DELAY_S = 3.0
 
 
-class _Transfer(NamedTuple):
-    """The outstanding request for the entries under `target`, whose certificate is verified.
+@dataclass(slots=True)
+class _Request:
+    """An outstanding request. `prefix_root` is that of this server's entries before its slice."""
 
-    `prefix_root` is that of this server's entries before the requested ones.
-    """
-
-    source: int
-    target: Lock
-    request: FetchRequest
+    target: Target
+    message: FetchRequest
     prefix_root: bytes
+    sent_at_s: float
+
+
+@dataclass(slots=True)
+class _Progress:
+    """The end of the last verified slice of one branch, and the highest such end so far."""
+
+    prefix: Prefix
+    max_size: int = 0
 
 
 class LockTransfer:
-    """Both sides of the transfer. `on_log_changed` is called before each merge."""
+    """The fetching side. `on_log_changed` is called before each change of the log or the lock.
 
-    def __init__(
-        self, context: ReplicaContext, forks: ForkDetector, on_log_changed: Callable[[], None]
-    ) -> None:
+    Each source has at most one outstanding request. A link delivers in order, so a request is
+    repeated only if the source has echoed a later probe, and never while its reply is in transit.
+    """
+
+    def __init__(self, context: ReplicaContext, on_log_changed: Callable[[], None]) -> None:
+        self.offers = OfferTable(context)
         self._context = context
-        self._forks = forks
-        self._has_latest_branch = False
         self._on_log_changed = on_log_changed
-        self._offers: dict[int, LockOffer] = {}
-        self._transfer_counts: Counter[int] = Counter()
-        self._transfer: _Transfer | None = None
-        self._request_count = self._poll_count = 0
+        self._has_latest_branch = False
+        self._requests: dict[int, _Request] = {}
+        self._reply_durations_s: dict[int, float] = {}
+        self._slice_sizes: defaultdict[int, SliceSize] = defaultdict(SliceSize)
+        self._progress: defaultdict[Branch, _Progress] = defaultdict(
+            lambda: _Progress(Prefix(0, EMPTY_ROOT))
+        )
+        self._poll_count = self._polled_committed_size = 0
+        self._next_poll_s = 0.0
 
     @property
     def is_pending(self) -> bool:
-        """Whether this server consents to a recovery, and has yet to fetch what a peer offers."""
-        has_consent = self._context.safety.has_recovery_consent
-        return has_consent and bool(
-            self._transfer or self._list_targets() or self._forks.list_provers()
-        )
+        """Whether this server has yet to fetch what a peer offers."""
+        return self.offers.target is not None or self.offers.is_waiting_for_replay
 
     def may_follow_leader(self) -> bool:
-        """Return False until a consenting server has first fetched the latest offered term."""
-        context = self._context
+        """Return False until a consenting server has first fetched the latest offered branch."""
+        context, target = self._context, self.offers.target
         if self._has_latest_branch or not context.safety.has_recovery_consent:
             return True
-        terms = [target.term for target in self._list_targets().values()]
-        terms.append(self._transfer.target.term if self._transfer else 0)
         own_term = context.log.checkpoint.term if context.log.checkpoint else 0
-        self._has_latest_branch = self._poll_count > INITIAL_POLL_COUNT and max(terms) <= own_term
+        is_on_branch = target is None or target.lock.term == own_term
+        self._has_latest_branch = self._poll_count > INITIAL_POLL_COUNT and is_on_branch
         return self._has_latest_branch
 
+    def describe_blocker(self) -> str | None:
+        """Name the holder and the number of the entries that this server waits for, if any."""
+        context, target = self._context, self.offers.target
+        if target is None:
+            return None
+        name = context.manifest.servers[target.holder].name
+        description = (
+            f"fetching the ledger: {name} has shown {target.lock.size} entries, and this server "
+            f"has {context.log.committed_size}. If this makes no progress, start {name} or repair "
+            "the network"
+        )
+        if not target.is_proved:
+            return description
+        return (
+            f"{description}. They may include receipted ballots, which only "
+            f"{context.manifest.quorum} operators can give up, with "
+            "`ruvera recover --discard-unavailable-commits`"
+        )
+
     def start(self) -> None:
-        """Poll the peers for as long as this server consents to a recovery."""
-        runtime, safety = self._context.runtime, self._context.safety
-        if safety.has_recovery_consent:
-            ConditionalTimer(
-                runtime, POLL_INTERVAL_S, self._poll_peers, lambda: safety.has_recovery_consent
-            ).start()
+        """Resume the wait for the entries that an earlier process lacked."""
+        self._next_poll_s = self._context.clock.get_time_s() + POLL_INTERVAL_S
+        self.offers.select_target()
 
-    def _poll_peers(self) -> None:
-        """Ask for higher locks, and start or repeat a transfer unless there is a leader."""
-        context = self._context
-        context.runtime.broadcast(context.peers, self._build_lock_request())
-        self._poll_count += 1
-        if (
-            context.has_leader
-            or context.log.is_backlogged
-            or self._poll_count <= INITIAL_POLL_COUNT
-        ):
+    def handle_tick(self) -> None:
+        """Poll the peers while this server has no leader, or consents to a recovery."""
+        context, now_s = self._context, self._context.clock.get_time_s()
+        has_committed = context.log.committed_size > self._polled_committed_size
+        self._polled_committed_size = context.log.committed_size
+        if context.is_ready and context.has_leader and has_committed:
+            self._poll_count = 0
+            self._requests.clear()
+            self._progress.clear()
+            self.offers.clear_offers()
+        if now_s < self._next_poll_s:
             return
-        if self._transfer is not None and self._request_count >= MAX_REQUEST_COUNT:
-            logger.warning("server %d did not send the entries of its lock", self._transfer.source)
-            self._transfer = None
-        if self._transfer is None:
-            self._start_transfer()
-        else:
-            self._request_count += 1
-            context.runtime.send(self._transfer.source, self._transfer.request)
-
-    def handle_lock_request(self, sender: int, request: LockRequest) -> None:
-        """Offer this server's lock, or else its checkpoint, if `sender` lacks it."""
-        context, log = self._context, self._context.log
-        for certificate in filter(None, [log.lock.certificate, log.checkpoint]):
-            has_prepared = log.is_stored(certificate.next_size, certificate.next_root)
-            offer = LockOffer(certificate, has_prepared)
-            target = _select_target(offer, request)
-            if target is not None and log.is_stored(target.size, target.root):
-                context.runtime.send(sender, offer)
-                return
+        self._next_poll_s += POLL_INTERVAL_S
+        self.offers.select_target()
+        is_electing = context.is_ready and now_s - context.last_append_s < MEMBER_POLL_DELAY_S
+        if context.safety.has_recovery_consent or not (context.has_leader or is_electing):
+            self._poll_peers()
 
     def handle_lock_offer(self, sender: int, offer: LockOffer) -> None:
-        """Keep the latest offer of `sender`. It is verified only if it is selected."""
-        if self._transfer_counts[sender] < MAX_TRANSFERS_PER_PEER:
-            self._offers[sender] = offer
+        """Verify and record `offer`, and fetch it if it is the best."""
+        if self._poll_count:
+            self.offers.add_offer(sender, offer)
+            self._continue_transfer()
+
+    def handle_offer_sent(self, sender: int, message: OfferSent) -> None:
+        """Ask again for an offer that has not arrived."""
+        if self._poll_count and message.digest != (digest := self.offers.get_offer_digest(sender)):
+            request = build_lock_request(self._context)
+            request = replace(request, offer_digest=digest, lost_offer=message)
+            self._context.runtime.send(sender, request)
+
+    def handle_probe(self, sender: int, probe: FetchProbe) -> None:
+        """Echo `probe`, or conclude from its echo that a request or its reply was lost."""
+        request = self._requests.get(sender)
+        if not probe.is_echo:
+            self._context.runtime.send(sender, replace(probe, is_echo=True))
+        elif request is not None and request.sent_at_s == probe.requested_at_s:
+            del self._requests[sender]
+            self._slice_sizes[sender].record_failure()
+            self._continue_transfer()
 
     def handle_fetch_reply(self, sender: int, reply: FetchReply) -> None:
-        """Merge a slice of the current transfer, and request the next."""
-        context, log, transfer = self._context, self._context.log, self._transfer
-        if transfer is None or (sender, reply.request) != (transfer.source, transfer.request):
+        """Merge a slice, and request the next. An unusable reply counts as lost."""
+        context, request = self._context, self._requests.get(sender)
+        if request is None or reply.request != request.message or not self._may_change_log():
             return
-        if context.has_leader or log.is_backlogged or not context.safety.has_recovery_consent:
-            # A malicious leader can cause this, so it must not count against the source.
-            self._request_count = 0
-            return
-        self._transfer, target, first_index = None, transfer.target, reply.request.first_index
-        if not log.has_prefix(first_index, transfer.prefix_root):  # A leader has replaced it.
-            self._request_slice(sender, target, min(log.committed_size, target.size - 1))
-            return
+        target, first_index = request.target, reply.request.first_index
         end_index = first_index + len(reply.records)
-        if end_index != target.size and not is_full_slice(reply.records):
-            raise VerificationError(f"its slice ends at {end_index}, expected {target.size}")
+        if end_index != target.lock.size and not is_full_slice(reply):
+            raise VerificationError(f"its slice ends at {end_index}, expected {target.lock.size}")
         if reply.checkpoint is not None:
             verify_checkpoint(context.manifest, reply.checkpoint)
         if reply.verdict_proof is not None:
             verify_checkpoint(context.manifest, reply.verdict_proof.checkpoint)
-        records = list_trusted_records(reply)
-        if not records or not verify_slice(log.tree, reply):
-            raise VerificationError(f"its lock contradicts the first {first_index} entries")
-        self._on_log_changed()
-        known_count = log.count_known_records(first_index, records)
-        if known_count < len(records):
-            if first_index + known_count < log.committed_size:
-                raise VerificationError(f"its lock contradicts commit {first_index + known_count}")
-            log.truncate(first_index + known_count)
-            context.matched_size = min(context.matched_size, log.size)
-            log.append_records(records[known_count:])
-        for certificate in filter(None, [reply.checkpoint, target.certificate]):
-            context.adopt_certificate(certificate)
-        context.apply_commits()
-        if end_index < target.size:
-            self._request_slice(sender, target, end_index)
+        is_connected = verify_slice(context.log.tree, reply)
+        del self._requests[sender]
+        self._reply_durations_s[sender] = context.clock.get_time_s() - request.sent_at_s
+        self._slice_sizes[sender].record_reply(self._reply_durations_s[sender])
+        # A leader or another source may have replaced the entries before the slice.
+        is_current = context.log.has_prefix(first_index, request.prefix_root)
+        if is_current and self._is_needed(target, end_index):
+            self._merge_slice(target, reply, is_connected)
+            self._continue_transfer(sender)
 
-    def _build_lock_request(self) -> LockRequest:
-        return LockRequest(*self._context.base.rank, self._context.log.committed_size)
-
-    def _list_targets(self) -> dict[int, Lock]:
-        request = self._build_lock_request()
-        targets = {server: _select_target(offer, request) for server, offer in self._offers.items()}
-        return {server: target for server, target in targets.items() if target is not None}
-
-    def _start_transfer(self) -> None:
-        """Fetch the best offer, from a random one of the servers that have made it."""
-        context, targets = self._context, self._list_targets()
-        sources = context.runtime.rng.sample(sorted(targets), len(targets))
-        sources.sort(key=lambda item: targets[item].rank)
-        for source in reversed(sources):
-            target, offer = targets[source], self._offers.pop(source)
-            self._transfer_counts[source] += 1
-            if is_valid_checkpoint(context.manifest, offer.certificate):
-                logger.info("fetching %d entries from server %d", target.size, source)
-                context.enter_term(target.term)
-                context.runtime.send(source, CommitProofRequest(context.log.committed_size))
-                self._request_slice(
-                    source, target, min(context.log.committed_size, target.size - 1)
-                )
-                return
-
-    def _request_slice(self, source: int, target: Lock, first_index: int) -> None:
+    def _may_change_log(self) -> bool:
         context = self._context
-        request = FetchRequest(first_index, target.size, target.root, context.log.committed_size)
-        self._transfer = _Transfer(source, target, request, context.log.get_root(first_index))
-        self._request_count = 1
-        context.runtime.send(source, request)
+        return self._poll_count > INITIAL_POLL_COUNT and not (
+            context.has_leader or context.log.is_backlogged or self.offers.is_waiting_for_replay
+        )
 
+    def _poll_peers(self) -> None:
+        context, offers = self._context, self.offers
+        request = build_lock_request(context)
+        digests = {peer: offers.get_offer_digest(peer) for peer in context.peers}
+        context.runtime.broadcast([peer for peer in digests if not digests[peer]], request)
+        for peer in filter(digests.get, digests):
+            context.runtime.send(peer, replace(request, offer_digest=digests[peer]))
+        self._poll_count += 1
+        if context.has_leader or context.log.is_backlogged:
+            return  # A malicious leader can cause this, so it must not count against a source.
+        for source, item in self._requests.items():
+            context.runtime.send(source, FetchProbe(item.sent_at_s))
+        offers.count_poll()
+        self._continue_transfer()
+        if offers.target is not None and offers.is_contradicting(offers.target):
+            proof_request = CommitProofRequest(context.log.committed_size)
+            context.runtime.broadcast(offers.list_sources(offers.target), proof_request)
+        elif offers.target is None and self._may_change_log():
+            for target in offers.list_expired_targets():  # Its holder may have returned.
+                self._request_slice(target)
 
-def _select_target(offer: LockOffer, own: LockRequest) -> Lock | None:
-    """Return the longest prefix of `offer` that would raise the lock or the commit of `own`."""
-    item, own_rank = offer.certificate, (own.lock_term, own.lock_size)
-    if item.kind is None:
-        return None
-    if offer.has_prepared_entries and item.next_size and (item.term, item.next_size) > own_rank:
-        return Lock(item.term, item.next_size, item.next_root, item)
-    if item.size > own.committed_size:
-        return Lock(item.term, item.size, item.root, item)
-    return None
+    def _continue_transfer(self, source: int | None = None) -> None:
+        """Adopt the targets that this log holds, and request the next, preferably from `source`."""
+        context, log, offers = self._context, self._context.log, self.offers
+        previous_target = None
+        while (target := offers.target) and target != previous_target and self._may_change_log():
+            previous_target, lock = target, target.lock
+            if offers.is_contradicting(target):
+                return
+            is_locked = log.lock.term == lock.term and log.lock.size >= lock.size
+            if is_locked and not context.safety.is_upgrading and not offers.list_sources(target):
+                self._restore_locked_entries()
+            if lock.certificate is None or not log.has_prefix(lock.size, lock.root):
+                self._request_slice(target, source)
+                return
+            self._adopt_certificate(lock.certificate)
+            offers.select_target()
+
+    def _restore_locked_entries(self) -> None:
+        context, log = self._context, self._context.log
+        if not log.has_prefix(log.lock.size, log.lock.root):
+            self._on_log_changed()
+            log.restore_locked_entries()
+            context.matched_size = log.committed_size
+
+    def _request_slice(self, target: Target, source: int | None = None) -> None:
+        """Ask `source`, or else one more peer each time that the wait for a reply has doubled."""
+        context, log, now_s = self._context, self._context.log, self._context.clock.get_time_s()
+        sources = [peer for peer in self.offers.list_sources(target) if peer not in self._requests]
+        if source is None or source not in sources:
+            requests = [r for r in self._requests.values() if r.target.branch == target.branch]
+            wait_s = min((now_s - item.sent_at_s for item in requests), default=inf)
+            # A source that is known to be as slow would only send a duplicate.
+            sources = [i for i in sources if wait_s > 2 * self._reply_durations_s.get(i, 0.0)]
+            if not sources or wait_s < POLL_INTERVAL_S * 2 ** (len(requests) - 1):
+                return
+            source = context.runtime.rng.choice(sorted(sources))
+        if target.branch not in self._progress:
+            logger.info("fetching %d entries from server %d", target.lock.size, source)
+        first_index = min(self._find_verified_size(target), target.lock.size - 1)
+        message = FetchRequest(
+            first_index,
+            target.lock.size,
+            target.lock.root,
+            log.committed_size,
+            self._slice_sizes[source].byte_count,
+        )
+        self._requests[source] = _Request(target, message, log.get_root(first_index), now_s)
+        context.runtime.send(source, message)
+
+    def _find_verified_size(self, target: Target) -> int:
+        """Return how many entries of this log are committed, or known to be those of `target`."""
+        log, prefix = self._context.log, self._progress[target.branch].prefix
+        return max(log.committed_size, prefix.size if log.has_prefix(*prefix) else 0)
+
+    def _is_needed(self, target: Target, end_index: int) -> bool:
+        self.offers.select_target()
+        if (current := self.offers.target) is None:
+            is_new = end_index > self._progress[target.branch].max_size
+            return is_new and target in self.offers.list_expired_targets()
+        is_new = end_index > self._find_verified_size(target) or end_index == current.lock.size
+        return is_new and target.branch == current.branch
+
+    def _merge_slice(self, target: Target, reply: FetchReply, is_connected: bool) -> None:
+        context, log, first_index = self._context, self._context.log, reply.request.first_index
+        records, progress = list_trusted_records(reply), self._progress[target.branch]
+        known_count = log.count_known_records(first_index, records)
+        conflict_index, end_index = first_index + known_count, first_index + len(records)
+        if not is_connected and first_index > log.committed_size:
+            progress.prefix = Prefix(0, EMPTY_ROOT)  # Two branches have reused one term.
+        elif not is_connected or conflict_index < min(end_index, log.committed_size):
+            self.offers.record_contradiction(target)
+        else:
+            context.enter_term(target.lock.term)
+            if conflict_index < end_index:
+                self._on_log_changed()
+                log.truncate(conflict_index)
+                context.matched_size = min(context.matched_size, log.size)
+                log.append_records(records[known_count:])
+                if log.incarnations.is_superseded(context.server_index, context.nonce):
+                    raise SupersededError(context.manifest.servers[context.server_index].name)
+            progress.prefix = Prefix(end_index, log.get_root(end_index))
+            if end_index > progress.max_size:
+                progress.max_size = end_index
+                self.offers.record_progress(target)
+            checkpoint = reply.checkpoint
+            if checkpoint is not None and log.committed_size < checkpoint.size <= end_index:
+                self._adopt_certificate(checkpoint)
+        self.offers.select_target()
+
+    def _adopt_certificate(self, certificate: Checkpoint) -> None:
+        self._on_log_changed()
+        self._context.enter_term(certificate.term)
+        self._context.adopt_certificate(certificate)
+        self._context.apply_commits()
+        self._polled_committed_size = self._context.log.committed_size

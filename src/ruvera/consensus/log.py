@@ -12,7 +12,12 @@ from typing import Protocol
 from ruvera.consensus.errors import CorruptLedgerError
 from ruvera.consensus.messages import Lock, LogRecord, View
 from ruvera.consensus.payloads import decode_consensus_entry, has_consensus_tag, read_started_term
-from ruvera.consensus.rejoin import Incarnations, compute_recovery_nonce, is_signed_recovery
+from ruvera.consensus.rejoin import (
+    Incarnations,
+    compute_recovery_nonce,
+    is_recorded_recovery,
+    is_signed_recovery,
+)
 from ruvera.consensus.safety import FIRST_LOCK
 from ruvera.consensus.store import LedgerStore, StoredLock
 from ruvera.consensus.tree import LogTree
@@ -79,6 +84,7 @@ class Log:
         self.checkpoint: Checkpoint | None = None
         self.committed_size = 0
         self.incarnations = Incarnations(manifest)
+        self.recovery_indexes: list[int] = []
         self.tree = LogTree()
         self._manifest = manifest
         self._store = store
@@ -241,6 +247,7 @@ class Log:
         del self._terms[size:]
         self.tree.truncate(size)
         self.incarnations.truncate(size)
+        self.recovery_indexes = [index for index in self.recovery_indexes if index < size]
         self._machine.truncate(size)
         self._store.truncate_records(size)
 
@@ -294,6 +301,8 @@ class Log:
             if has_consensus_tag(record.payload):
                 entry = try_decode_entry(record.payload)
                 self.incarnations.record_entry(index, entry)
+                if is_recorded_recovery(self._manifest, entry, index):
+                    self.recovery_indexes.append(index)
         self.tree.extend([hash_ledger_leaf(record.payload, record.verdict) for record in records])
         self._terms.extend([record.term for record in records])
 
@@ -348,14 +357,8 @@ class Log:
         entry = decode_consensus_entry(self.read_records(index, index + 1)[0].payload)
         if not isinstance(entry, Recovered) or (entry.term, entry.index) != (term, index):
             return False
-        checkpoint = self.checkpoint
-        # Release 0.3.0, which has no nonce, may resume a log that has no two-phase commit.
-        needs_nonce = not manifest.allows_single_phase or (
-            checkpoint is not None and checkpoint.kind is not None and checkpoint.size < index
-        )
-        if (entry.nonce or needs_nonce) and entry.nonce != compute_recovery_nonce(view.votes):
-            return False
-        return is_signed_recovery(manifest, entry, index)
+        has_nonce = entry.nonce == compute_recovery_nonce(view.votes)
+        return has_nonce and is_signed_recovery(manifest, entry, index, manifest.quorum)
 
     def _write_lock(self, stored_lock: StoredLock) -> None:
         self._stored_lock = stored_lock

@@ -9,6 +9,7 @@ from ruvera.serialization import Bytes32, Index, Record, Signature, Term
 
 NONCE_SIZE = 16
 MAC_SIZE = 16
+MAX_FETCH_BYTES = 1024 * 1024
 
 Nonce = Annotated[bytes, Meta(max_length=NONCE_SIZE)]
 
@@ -75,6 +76,11 @@ class VoterStatus(Record, frozen=True):
     has_slow_disk: bool = False
     # An election that needs this server's vote is in progress, and a new one would only restart it.
     is_storing_vote: bool = False
+    # It lacks an offered lock, and until then votes in no cold start or recovery.
+    is_fetching_lock: bool = False
+    # Its data directory was rolled back or is another server's, so `has_data` is false.
+    has_old_data: bool = False
+    is_initialized_late: bool = False
 
     @property
     def rank(self) -> tuple[int, int]:
@@ -260,6 +266,14 @@ class FetchRequest(Record, frozen=True, tag="ledger.fetch"):
     end_index: Index
     end_root: Bytes32
     committed_size: Index
+    max_bytes: Annotated[int, Meta(ge=1, le=MAX_FETCH_BYTES)] = MAX_FETCH_BYTES
+
+
+class FetchProbe(Record, frozen=True, tag="ledger.fetch_probe"):
+    """Follows the FetchRequest of `requested_at_s`, so its echo follows the reply."""
+
+    requested_at_s: float
+    is_echo: bool = False
 
 
 class VerdictProof(Record, frozen=True):
@@ -282,19 +296,58 @@ class FetchReply(Record, frozen=True, tag="ledger.fetch_reply"):
     checkpoint: Checkpoint | None = None
 
 
+class ProvedRecovery(Record, frozen=True):
+    """A Recovered entry, with the proof of its inclusion in a commit."""
+
+    index: Index
+    payload: bytes
+    verdict: bytes
+    proof: bytes
+
+
+class ProvedCommit(Record, frozen=True):
+    """The latest commit of the server `holder`. Until it has replayed, `recoveries` is None."""
+
+    holder: Index
+    checkpoint: Checkpoint
+    recoveries: tuple[ProvedRecovery, ...] | None
+
+    @property
+    def rank(self) -> tuple[int, int]:
+        """The key by which one commit is later than another with the same recoveries."""
+        return self.checkpoint.term, self.checkpoint.size
+
+    @property
+    def history(self) -> frozenset[bytes] | None:
+        """The payloads of `recoveries`."""
+        return None if self.recoveries is None else frozenset(r.payload for r in self.recoveries)
+
+
+class OfferSent(Record, frozen=True, tag="ledger.offer_sent"):
+    """Follows the LockOffer with `digest`, so a receiver that lacks that offer has lost it."""
+
+    digest: Bytes32
+    sent_at_s: float
+
+
 class LockRequest(Record, frozen=True, tag="ledger.lock_request"):
-    """Asks for a LockOffer with a higher lock or a longer commit than the sender's."""
+    """Asks for a LockOffer beyond the sender's log, other than the one with `offer_digest`."""
 
     lock_term: Term
     lock_size: Index
     committed_size: Index
+    recovery_count: Index = 0
+    offer_digest: bytes = b""
+    lost_offer: OfferSent | None = None
 
 
 class LockOffer(Record, frozen=True, tag="ledger.lock_offer"):
-    """The sender serves the entries that `certificate` commits, and maybe those it prepares."""
+    """The sender serves `lock` and `commit` once it has replayed. It lacks `missing_commit`."""
 
-    certificate: Checkpoint
-    has_prepared_entries: bool
+    lock: Lock | None
+    commit: ProvedCommit | None = None
+    missing_commit: ProvedCommit | None = None
+    is_replaying: bool = False
 
 
 class CommitProofRequest(Record, frozen=True, tag="ledger.commit_proof_request"):
@@ -310,3 +363,4 @@ class CommitProof(Record, frozen=True, tag="ledger.commit_proof"):
     index: Index
     leaf_hash: Bytes32
     proof: bytes
+    recoveries: tuple[ProvedRecovery, ...] = ()

@@ -2,6 +2,8 @@
 
 from collections.abc import Collection, Mapping
 
+from msgspec.structs import replace
+
 from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.messages import VoterStatus
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
@@ -9,44 +11,66 @@ from ruvera.election.manifest import Manifest
 
 # How long a server sees no working leader before it joins a cold start that lacks some servers.
 COLD_START_DELAY_S = 10.0
+# A leader steps down if its voters take long to catch up, so they first fetch a larger gap.
+MAX_VOTER_GAP_ENTRIES = 64
+
+
+def is_intact(server: VoterStatus) -> bool:
+    """Return whether `server` has its data, as far as it and its operator know."""
+    return server.has_data and not server.has_recovery_consent
 
 
 def can_win(
     manifest: Manifest, kind: QuorumKind, candidate: VoterStatus, voters: Collection[VoterStatus]
 ) -> bool:
     """Return whether enough of `voters` would give `candidate` a vote of `kind` that counts."""
-    supporters = [
-        voter
-        for voter in voters
-        if not (voter.has_leader or voter.is_collecting_locks or voter.is_storing_vote)
-        and voter.rank <= candidate.rank
-    ]
+    supporters = [voter for voter in voters if _is_supporter(voter, kind, candidate)]
     is_unanimous = len(supporters) == manifest.server_count
     delayed = [voter for voter in supporters if voter.has_cold_start_delay_elapsed]
     match kind:
-        case _ if candidate.is_collecting_locks or candidate.is_storing_vote:
+        case _ if not _is_supporter(replace(candidate, has_leader=False), kind, candidate):
             return False
         case QuorumKind.MEMBERS if candidate.is_member:
             vote_count = sum(voter.is_member for voter in supporters)
-        case QuorumKind.COLD_START if candidate.has_data:
-            vote_count = sum(voter.has_data for voter in (supporters if is_unanimous else delayed))
-        case QuorumKind.FULL_START:
-            return is_unanimous and sum(not item.has_data for item in voters) < manifest.majority
         case QuorumKind.RECOVERY if candidate.has_recovery_consent:
             # A server that began with an empty disk may have fetched the highest lock since.
             consenting = [voter for voter in delayed if voter.has_recovery_consent]
-            vote_count = len(consenting) if any(voter.has_data for voter in consenting) else 0
+            has_data = any(voter.has_data or voter.has_old_data for voter in consenting)
+            vote_count = len(consenting) if has_data else 0
+        case _ if sum(voter.has_recovery_consent for voter in voters) >= manifest.quorum:
+            return False
+        case QuorumKind.COLD_START if _has_cold_start_data(candidate):
+            vote_count = sum(map(_has_cold_start_data, supporters if is_unanimous else delayed))
+        case QuorumKind.FULL_START:
+            return is_unanimous and sum(not item.has_data for item in voters) < manifest.majority
         case _:
             return False
     return vote_count >= count_required_signers(manifest, kind)
 
 
+def _is_supporter(voter: VoterStatus, kind: QuorumKind, candidate: VoterStatus) -> bool:
+    is_busy = voter.has_leader or voter.is_collecting_locks or voter.is_storing_vote
+    if is_busy or voter.rank > candidate.rank:
+        return False
+    if kind is QuorumKind.MEMBERS:
+        return True
+    if voter.is_fetching_lock or candidate.lock_size - voter.lock_size > MAX_VOTER_GAP_ENTRIES:
+        return False
+    return kind is QuorumKind.RECOVERY or not voter.has_recovery_consent or is_intact(candidate)
+
+
+def _has_cold_start_data(voter: VoterStatus) -> bool:
+    return voter.has_data and not voter.is_initialized_late
+
+
 def count_required_servers(manifest: Manifest, voters: Collection[VoterStatus]) -> int:
     """Return how many servers must be reachable for the ledger to resume by itself."""
-    if sum(voter.is_member for voter in voters) >= min(manifest.quorum, len(voters)):
+    member_count = sum(voter.is_member for voter in voters)
+    consent_count = sum(voter.has_recovery_consent for voter in voters)
+    if max(member_count, consent_count) >= min(manifest.quorum, len(voters)):
         return manifest.quorum
     quorum = count_required_signers(manifest, QuorumKind.COLD_START)
-    return min(quorum + sum(not voter.has_data for voter in voters), manifest.server_count)
+    return min(quorum + len(voters) - sum(map(_has_cold_start_data, voters)), manifest.server_count)
 
 
 def describe_slow_quorum(manifest: Manifest, voters: Mapping[int, VoterStatus]) -> str | None:
@@ -82,11 +106,28 @@ def describe_missing_quorum(manifest: Manifest, voters: Collection[VoterStatus])
             f"advanced log among them; {consent_count} of the {len(voters)} reachable servers "
             "have run `ruvera recover`"
         )
+    old_count = sum(voter.has_old_data for voter in voters)
+    if old_count and len(voters) - data_count >= manifest.majority:
+        return (
+            f"cold start refused: only {data_count} of the {len(voters)} reachable servers have "
+            f"their latest data, and {old_count} run on a backup or a copy, which may lack "
+            "receipted ballots. Start them on their own latest data directories; if those are "
+            "lost, see `ruvera recover`"
+        )
     if len(voters) - data_count >= manifest.majority:
         return (
             f"cold start refused: {len(voters) - data_count} of {server_count} servers have an "
-            "empty data directory. For a new election, stop them, delete those directories and "
-            "run `ruvera init` on each; otherwise restore their disks, or see `ruvera recover`"
+            "empty data directory. For a new election, stop them, move those directories aside and "
+            "run `ruvera init` on each. Otherwise start them on their own latest data directories; "
+            "if those are lost, see `ruvera recover`"
+        )
+    late_count = sum(voter.has_data and voter.is_initialized_late for voter in voters)
+    if late_count and data_count - late_count < quorum and len(voters) < server_count:
+        return (
+            f"cold start needs all {server_count} servers, and {len(voters)} are reachable: "
+            f"{late_count} ran `ruvera init` twice or after voting opened, so the others may hold "
+            "ballots. Start the others or repair the network; if they are lost, see "
+            "`ruvera recover`"
         )
     if data_count >= quorum or len(voters) == server_count:
         return (
@@ -94,8 +135,9 @@ def describe_missing_quorum(manifest: Manifest, voters: Collection[VoterStatus])
             f"resumes once all are, or after {COLD_START_DELAY_S:.0f} s. If this lasts for "
             "minutes, a server withholds its vote or its log; see `ruvera recover`"
         )
+    backups = f" and {old_count} with a backup or a copy" if old_count else ""
     return (
         f"cold start needs all {server_count} servers, or {quorum} with data; {len(voters)} are "
-        f"reachable, {data_count} with data. Start the others or repair the network; if they are "
-        "lost, see `ruvera recover`"
+        f"reachable, {data_count} with data{backups}. Start the others or repair the network; if "
+        "they are lost, see `ruvera recover`"
     )

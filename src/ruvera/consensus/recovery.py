@@ -37,8 +37,11 @@ def verify_stored_log(storage: Storage, manifest: Manifest, machine: StateMachin
     return LogSummary(*log.get_end().rank, log.committed_size)
 
 
-def record_recovery_consent(storage: Storage, manifest: Manifest) -> None:
+def record_recovery_consent(
+    storage: Storage, manifest: Manifest, may_discard_commits: bool = False
+) -> None:
     """Let the server of `storage`, which must be stopped, vote in a recovery until it rejoins."""
     store = LedgerStore(storage)
     store.write_metadata(replace(store.read_metadata(manifest), has_recovery_consent=True))
+    store.write_discard_consent(may_discard_commits)
     store.flush_writes()

@@ -10,10 +10,12 @@ from ruvera.consensus.clock import TICK_INTERVAL_S
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.endorsement import Endorser
+from ruvera.consensus.errors import FORK_REMEDY
 from ruvera.consensus.follower import Follower
 from ruvera.consensus.forks import ForkDetector, handle_proof_request
 from ruvera.consensus.leader import Leader
 from ruvera.consensus.liveness import LIVE_TIMEOUT_S
+from ruvera.consensus.lock_offers import OfferSender
 from ruvera.consensus.log import StateMachine
 from ruvera.consensus.messages import (
     AcknowledgementBatch,
@@ -22,11 +24,13 @@ from ruvera.consensus.messages import (
     CommitProofRequest,
     Endorsement,
     EndorsementRequest,
+    FetchProbe,
     FetchReply,
     FetchRequest,
     IgnoredEntry,
     LockOffer,
     LockRequest,
+    OfferSent,
     PreVoteRequest,
     RejoinRequest,
     RelayRequest,
@@ -46,6 +50,7 @@ from ruvera.consensus.quorum import (
 )
 from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest, ReadBarrier
 from ruvera.consensus.relay import RELAY_GROUP_SIZE, Relay
+from ruvera.consensus.rollback import CommitRecorder
 from ruvera.consensus.store import initialize_storage
 from ruvera.consensus.submissions import Submissions
 from ruvera.consensus.view_change import ViewChange
@@ -92,7 +97,8 @@ class Replica:
         self._relay = Relay(context)
         self._catch_up = CatchUp(context, self._follower)
         self._fork_detector = ForkDetector(context)
-        self._view_change = ViewChange(context, self._fork_detector, self._become_leader)
+        self._view_change = ViewChange(context, self._become_leader)
+        self._commit_recorder = CommitRecorder(context)
         self._barrier = ReadBarrier(context)
         endorser = Endorser(context)
         context.term_listeners += [
@@ -119,7 +125,10 @@ class Replica:
         self._subscribe(AcknowledgementBatch, self._handle_acknowledgements)
         self._subscribe(FetchRequest, self._catch_up.handle_fetch_request)
         self._subscribe(FetchReply, self._handle_fetch_reply)
-        self._subscribe(LockRequest, self._view_change.lock_transfer.handle_lock_request)
+        self._subscribe(FetchProbe, self._view_change.lock_transfer.handle_probe)
+        self._subscribe(OfferSent, self._view_change.lock_transfer.handle_offer_sent)
+        # This request alone is answered during the replay.
+        runtime.subscribe(LockRequest, OfferSender(context).handle_lock_request)
         self._subscribe(LockOffer, self._view_change.lock_transfer.handle_lock_offer)
         self._subscribe(BarrierRequest, self._barrier.handle_request)
         self._subscribe(BarrierReply, self._barrier.handle_reply)
@@ -255,9 +264,11 @@ class Replica:
         if provers := self._fork_detector.list_provers():
             return (
                 f"a later commit contradicts this server's ledger, as {len(provers)} servers "
-                "prove; if this lasts after a recovery, keep the data directory as evidence and "
-                "start with an empty one"
+                f"prove. If this lasts: {FORK_REMEDY}"
             )
+        transfer = self._view_change.lock_transfer
+        if not context.has_leader and (description := transfer.describe_blocker()):
+            return description
         voters = self._view_change.last_voters
         if description := describe_slow_quorum(context.manifest, voters):
             return description
@@ -304,6 +315,8 @@ class Replica:
         self._context.disk_monitor.handle_tick()
         self._submissions.handle_tick()
         self._barrier.handle_tick()
+        self._commit_recorder.handle_tick()
+        self._view_change.lock_transfer.handle_tick()
         if self._leader is None:
             self._view_change.handle_tick()
         elif self._leader.has_quorum() and not self._context.log.is_backlogged:

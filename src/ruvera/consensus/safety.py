@@ -95,6 +95,8 @@ class Safety:
         has_data: bool,
         has_recovery_consent: bool,
         required_prefix: Prefix | None = None,
+        may_discard_commits: bool = False,
+        is_initialized_late: bool = False,
     ) -> None:
         self.manifest, self.server, self.nonce = manifest, server, nonce
         self.term = term
@@ -103,6 +105,12 @@ class Safety:
         self.has_data = has_data
         self.has_recovery_consent = has_recovery_consent
         self.required_prefix = required_prefix
+        # Whether the operator's consent extends to commits that no reachable server supplies.
+        self.may_discard_commits = has_recovery_consent and may_discard_commits
+        # Whether the log was declared complete at a time when the election may have had commits.
+        self.is_initialized_late = is_initialized_late
+        # Whether a peer has proved a commit that this server lacks. The caller stores that proof.
+        self.lacks_proved_commit = False
         # The certificate of the longest committed prefix.
         self.checkpoint: Checkpoint | None = None
         self.is_member = False
@@ -115,13 +123,26 @@ class Safety:
         if term > self.term:
             self.term, self.view, self.signed_prefix = term, None, None
 
-    def may_vote(self, kind: QuorumKind) -> bool:
-        """Return whether this process is entitled to a vote of `kind`."""
+    def detect_rollback(self, recorded_commit: Prefix, owner: int, log: LogView) -> None:
+        """Stop counting as data if `log` lacks `recorded_commit`, or is that of another server."""
+        if owner != self.server or not log.has_prefix(*recorded_commit):
+            self.has_data = False
+
+    def may_vote(self, kind: QuorumKind, is_candidate_intact: bool = False) -> bool:
+        """Return whether this process is entitled to a vote of `kind`.
+
+        An intact candidate has data and no consent to a recovery. An operator consents because
+        data was lost, so without such a candidate the start must be recorded as a recovery.
+        """
+        may_start = not self.lacks_proved_commit and (
+            not self.has_recovery_consent or is_candidate_intact
+        )
+        may_recover = not self.lacks_proved_commit or self.may_discard_commits
         return {
             QuorumKind.MEMBERS: self.is_member,
-            QuorumKind.COLD_START: self.has_data,
-            QuorumKind.FULL_START: True,
-            QuorumKind.RECOVERY: self.has_recovery_consent,
+            QuorumKind.COLD_START: self.has_data and not self.is_initialized_late and may_start,
+            QuorumKind.FULL_START: may_start,
+            QuorumKind.RECOVERY: self.has_recovery_consent and may_recover,
         }[kind]
 
     def get_base(self, log_end: Lock) -> Lock:
@@ -137,9 +158,11 @@ class Safety:
         checkpoint = self.checkpoint
         return self.manifest.allows_single_phase and (checkpoint is None or checkpoint.kind is None)
 
-    def cast_vote(self, term: int, kind: QuorumKind, log_end: Lock) -> Vote | None:
+    def cast_vote(
+        self, term: int, kind: QuorumKind, log_end: Lock, is_candidate_intact: bool = False
+    ) -> Vote | None:
         """Enter `term` and return the vote to sign, or None if this process may not vote."""
-        if term <= self.term or not self.may_vote(kind):
+        if term <= self.term or not self.may_vote(kind, is_candidate_intact):
             return None
         self.enter_term(term)
         return Vote(self.server, self.nonce, *self.get_base(log_end).rank, self.has_data)
@@ -172,6 +195,7 @@ class Safety:
         if log.get_nonce(self.server, committed.size) == self.nonce:
             self.is_member = self.has_data = True
             self.has_recovery_consent = False
+            self.is_initialized_late = self.may_discard_commits = False
 
     def sign_round(
         self, prefix: Prefix, prepared: Checkpoint | None, log: LogView

@@ -6,12 +6,12 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from ruvera.consensus.errors import CorruptLedgerError, LedgerError
-from ruvera.consensus.messages import Lock, LogRecord
+from ruvera.consensus.messages import Lock, LogRecord, ProvedCommit
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, VerificationError
 from ruvera.runtime import DeleteRange, Put, Storage, Table
-from ruvera.serialization import Bytes32, Decoder, Record, Term, encode
+from ruvera.serialization import Bytes32, Decoder, Index, Record, Term, encode
 
 T = TypeVar("T")
 
@@ -21,12 +21,16 @@ _CHECKPOINT_PREFIX = b"ledger/checkpoint/"
 _LATEST_CHECKPOINT_KEY = b"ledger/latest-checkpoint"
 _LOCK_KEY = b"ledger/lock"
 _SNAPSHOT_KEY = b"ledger/snapshot"
+# Earlier releases ignore these three rows.
+_PROVENANCE_KEY = b"ledger/provenance"
+_MISSING_ENTRIES_KEY = b"ledger/missing-entries"
+_DISCARD_CONSENT_KEY = b"ledger/discard-consent"
 _INDEX_SIZE = 8
 _CHECKSUM_SIZE = 4
 
 
 class Metadata(Record, frozen=True):
-    """`has_data` is false from the loss of a disk until the server has rejoined.
+    """`has_data` is false from the loss or rollback of a disk until the server has rejoined.
 
     `has_recovery_consent` is true from `ruvera recover` until the server has rejoined.
     """
@@ -44,6 +48,30 @@ class StoredLock(Record, frozen=True):
     replaced_records: tuple[LogRecord, ...] = ()
 
 
+class Provenance(Record, frozen=True):
+    """Whose data directory this is. Both flags hold until the server has rejoined.
+
+    `missing_root` is that of the key directory's commit when this directory was found to lack it.
+    A recovery may since have dropped that commit, so it does not count as a second rollback.
+    `is_initialized_late` says that the election may have had commits before `ruvera init`.
+    """
+
+    server: Index | None = None
+    missing_root: Bytes32 | None = None
+    has_old_data: bool = False
+    is_initialized_late: bool = False
+
+
+class MissingEntries(Record, frozen=True):
+    """The latest offered commit that the log lacks, and in an upgrade the highest offered log."""
+
+    commit: ProvedCommit | None = None
+    log_end: Lock | None = None
+    log_holder: Index = 0
+
+
+_PROVENANCE_DECODER = Decoder[Provenance](Provenance, "provenance")
+_MISSING_ENTRIES_DECODER = Decoder[MissingEntries](MissingEntries, "missing entries")
 _LOCK_DECODER = Decoder[StoredLock](StoredLock, "lock")
 _METADATA_DECODER = Decoder[Metadata](Metadata, "ledger metadata")
 _RECORD_DECODER = Decoder[LogRecord](LogRecord, "log record")
@@ -51,13 +79,21 @@ _CHECKPOINT_DECODER = Decoder[Checkpoint](Checkpoint, "checkpoint")
 
 
 def initialize_storage(
-    storage: Storage, manifest: Manifest, on_durable: Callable[[], None] | None = None
+    storage: Storage,
+    manifest: Manifest,
+    on_durable: Callable[[], None] | None = None,
+    *,
+    is_late: bool = False,
 ) -> None:
-    """Declare that the empty log is complete, as it is only before an election's first start."""
+    """Declare that the empty log is complete, as it is only before an election's first start.
+
+    With `is_late`, that start may have happened, so it needs all servers.
+    """
     if storage.get(Table.METADATA, _METADATA_KEY) is not None or storage.scan(Table.LOG, b"", 1):
         raise InputError("the data directory is already initialized; it was left unchanged")
     metadata = Metadata(manifest.digest, term=0, has_data=True)
-    storage.write([_encode_row(Table.METADATA, _METADATA_KEY, metadata)], on_durable)
+    rows = {_METADATA_KEY: metadata, _PROVENANCE_KEY: Provenance(is_initialized_late=is_late)}
+    storage.write([_encode_row(Table.METADATA, *row) for row in rows.items()], on_durable)
 
 
 class LedgerStore:
@@ -94,6 +130,13 @@ class LedgerStore:
         self.flush_writes()
         self.call_after_issued_writes(callback)
 
+    def call_after_next_flush(self, callback: Callable[[], None]) -> None:
+        """Run `callback` once every earlier write is durable, but cause no fsync for it."""
+        if self._operations or self._lock is not None:
+            self._unissued_callbacks.append(callback)
+        else:
+            self.call_after_issued_writes(callback)
+
     def call_after_issued_writes(self, callback: Callable[[], None]) -> None:
         """Run `callback` once every write that has been flushed is durable."""
         if self._durable_write_count == self._issued_write_count:
@@ -120,6 +163,32 @@ class LedgerStore:
         """Replace the stored metadata."""
         self._operations.append(_encode_row(Table.METADATA, _METADATA_KEY, metadata))
 
+    def read_provenance(self) -> Provenance:
+        """Return the value of the last `write_provenance`, or the default."""
+        stored = self._read_row(_PROVENANCE_DECODER, _PROVENANCE_KEY, "the provenance")
+        return stored or Provenance()
+
+    def write_provenance(self, provenance: Provenance) -> None:
+        """Replace the stored provenance."""
+        self._operations.append(_encode_row(Table.METADATA, _PROVENANCE_KEY, provenance))
+
+    def read_missing_entries(self) -> MissingEntries:
+        """Return the value of the last `write_missing_entries`, or the default."""
+        stored = self._read_row(_MISSING_ENTRIES_DECODER, _MISSING_ENTRIES_KEY, "an offered commit")
+        return stored or MissingEntries()
+
+    def write_missing_entries(self, missing: MissingEntries) -> None:
+        """Replace the stored description of the entries that the log lacks."""
+        self._operations.append(_encode_row(Table.METADATA, _MISSING_ENTRIES_KEY, missing))
+
+    def read_discard_consent(self) -> bool:
+        """Return whether the last consent to a recovery also gave up unavailable commits."""
+        return self._storage.get(Table.METADATA, _DISCARD_CONSENT_KEY) == bytes([True])
+
+    def write_discard_consent(self, has_consent: bool) -> None:
+        """Replace the value of `read_discard_consent`."""
+        self._operations.append(Put(Table.METADATA, _DISCARD_CONSENT_KEY, bytes([has_consent])))
+
     def read_records(self, first_index: int, limit: int) -> list[LogRecord]:
         """Return up to `limit` consecutive durable records from `first_index` on."""
         records = []
@@ -143,8 +212,7 @@ class LedgerStore:
 
     def read_lock(self) -> StoredLock | None:
         """Return the value of the last `write_lock`, or None."""
-        value = self._storage.get(Table.METADATA, _LOCK_KEY)
-        return None if value is None else _decode_row(_LOCK_DECODER, _LOCK_KEY, value, "the lock")
+        return self._read_row(_LOCK_DECODER, _LOCK_KEY, "the lock")
 
     def write_lock(self, lock: StoredLock) -> None:
         """Replace the stored lock."""
@@ -153,7 +221,7 @@ class LedgerStore:
     def read_checkpoint(self, sequence_number: int) -> Checkpoint | None:
         """Return the stored checkpoint with `sequence_number`, counted from 0, or None."""
         key = _CHECKPOINT_PREFIX + _encode_index(sequence_number)
-        return self._read_checkpoint_row(key, f"checkpoint {sequence_number}")
+        return self._read_row(_CHECKPOINT_DECODER, key, f"checkpoint {sequence_number}")
 
     def write_checkpoint(self, sequence_number: int, checkpoint: Checkpoint) -> None:
         """Store `checkpoint` under `sequence_number`."""
@@ -162,7 +230,7 @@ class LedgerStore:
 
     def read_latest_checkpoint(self) -> Checkpoint | None:
         """Return the checkpoint of the last `write_latest_checkpoint`, or None."""
-        return self._read_checkpoint_row(_LATEST_CHECKPOINT_KEY, "the latest checkpoint")
+        return self._read_row(_CHECKPOINT_DECODER, _LATEST_CHECKPOINT_KEY, "the latest checkpoint")
 
     def write_latest_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Replace the one stored checkpoint that has no sequence number."""
@@ -177,9 +245,9 @@ class LedgerStore:
         """Replace the state machine's `snapshot`, which covers the first `size` entries."""
         self._operations.append(Put(Table.CACHE, _SNAPSHOT_KEY, _encode_index(size) + snapshot))
 
-    def _read_checkpoint_row(self, key: bytes, description: str) -> Checkpoint | None:
+    def _read_row(self, decoder: Decoder[T], key: bytes, description: str) -> T | None:
         value = self._storage.get(Table.METADATA, key)
-        return None if value is None else _decode_row(_CHECKPOINT_DECODER, key, value, description)
+        return None if value is None else _decode_row(decoder, key, value, description)
 
     def _handle_durable_write(self) -> None:
         self._durable_write_count += 1

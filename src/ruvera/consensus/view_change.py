@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from ruvera.consensus.campaign import Campaign, Mandate
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.forks import ForkDetector
 from ruvera.consensus.lock_transfer import LockTransfer
 from ruvera.consensus.messages import (
     PreVoteRequest,
@@ -38,23 +37,21 @@ MAX_DEFERRAL_S = 3.0
 MAX_REELECTION_INTERVAL_S = 256.0
 # Only the voters that a cold start shows may sign it, so it waits for more than its quorum.
 SPARE_VOTE_WAIT_S = 0.3
-# In a cold start one server may be the last with a commit. It gets this long to win by itself,
-# since a malicious server could claim a higher lock for ever.
+# A server that claims a higher lock gets this long to prove it or to win by itself, since a
+# malicious server could make that claim for ever.
 HIGHER_LOCK_WAIT_S = 60.0
 
 
 class ViewChange:
     """Decides when this server campaigns. `on_elected` is called when it wins the current term."""
 
-    def __init__(
-        self, context: ReplicaContext, forks: ForkDetector, on_elected: Callable[[Mandate], None]
-    ) -> None:
+    def __init__(self, context: ReplicaContext, on_elected: Callable[[Mandate], None]) -> None:
         # The latest replies to pre-votes, by server, until a leader has a checkpoint.
         self.last_voters: dict[int, VoterStatus] = {}
         self._context = context
         self._on_elected = on_elected
         self._terms = ReportedTerms(context)
-        self.lock_transfer = LockTransfer(context, forks, self.cancel_campaign)
+        self.lock_transfer = LockTransfer(context, self.cancel_campaign)
         self._policy = VotePolicy(context, self._terms, self.lock_transfer)
         self._campaign: Campaign | None = None
         self._overdue_vote: Campaign | None = None
@@ -224,6 +221,7 @@ class ViewChange:
             )
             for server, reply in pre_vote.replies.items()
             if reply.status.rank > pre_vote.status.rank
+            and not self.lock_transfer.offers.has_other_branch(server, reply.status.rank)
         ]
         return any(now_s - time_s < HIGHER_LOCK_WAIT_S for time_s in first_times_s)
 

@@ -6,7 +6,7 @@ from ruvera.consensus.campaign import compute_consent_digest
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.lock_transfer import LockTransfer
 from ruvera.consensus.messages import Vote, VoteReply, VoteRequest, VoterStatus
-from ruvera.consensus.quorum import COLD_START_DELAY_S
+from ruvera.consensus.quorum import COLD_START_DELAY_S, is_intact
 from ruvera.consensus.terms import ReportedTerms
 from ruvera.election.checkpoint import QuorumKind
 
@@ -46,7 +46,7 @@ class VotePolicy:
         """Return this server's current status."""
         context = self._context
         is_overdue = context.clock.get_time_s() - self.last_progress_s >= COLD_START_DELAY_S
-        safety, base = context.safety, context.base
+        safety, base, is_fetching = context.safety, context.base, self._transfer.is_pending
         return VoterStatus(
             term=context.term,
             lock_term=base.term,
@@ -55,10 +55,13 @@ class VotePolicy:
             is_member=context.is_ready,
             has_data=safety.has_data,
             has_leader=self.has_recent_leader(),
-            has_cold_start_delay_elapsed=is_overdue and not self._transfer.is_pending,
+            has_cold_start_delay_elapsed=is_overdue and not is_fetching,
             has_recovery_consent=safety.has_recovery_consent,
             has_slow_disk=context.disk_monitor.is_slow or context.disk_monitor.is_vote_overdue,
             is_storing_vote=context.disk_monitor.is_storing_vote,
+            is_fetching_lock=is_fetching,
+            has_old_data=context.provenance.has_old_data,
+            is_initialized_late=safety.is_initialized_late,
         )
 
     def has_vote_budget(self, candidate: int) -> bool:
@@ -85,7 +88,7 @@ class VotePolicy:
         context, term = self._context, request.status.term
         if not self._may_vote(sender, request):
             return False
-        if (vote := context.cast_vote(term, request.kind)) is None:
+        if (vote := context.cast_vote(term, request.kind, is_intact(request.status))) is None:
             return False
         reply = self.build_reply(request, vote)
         context.persist_vote(lambda: context.runtime.send(sender, reply))
@@ -106,7 +109,9 @@ class VotePolicy:
     def _may_vote(self, sender: int, request: VoteRequest) -> bool:
         context, own, candidate = self._context, self.build_status(), request.status
         return (
-            context.safety.may_vote(request.kind)
+            context.safety.may_vote(request.kind, is_intact(candidate))
+            and (request.kind is QuorumKind.MEMBERS or not own.is_fetching_lock)
+            and not self._transfer.offers.has_other_branch(sender, candidate.rank)
             and not own.is_collecting_locks
             and candidate.term > own.term
             and candidate.term % context.manifest.server_count == sender

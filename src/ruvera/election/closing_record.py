@@ -11,6 +11,7 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
+from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.files import (
     decode_versioned_json,
@@ -20,9 +21,9 @@ from ruvera.election.files import (
     replace_file,
 )
 from ruvera.errors import InputError
-from ruvera.serialization import Bytes32, Term
+from ruvera.serialization import Bytes32, Index, Term
 
-CLOSING_RECORD_VERSION = 2
+CLOSING_RECORD_VERSION = 3
 _FILE_PREFIX = "election-"
 
 
@@ -31,7 +32,8 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     `root` is the only closing root that the server signs. `certificate` commits a ledger in which
     that root is final, and the server signs no log without it. It never votes in a term up to
-    `voted_term` again, so no recovery reuses a term.
+    `voted_term` again, so no recovery reuses a term. A data directory whose first `committed_size`
+    entries lack `committed_root` has been rolled back.
     """
 
     version: int = CLOSING_RECORD_VERSION
@@ -39,6 +41,17 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     certificate: Checkpoint | None = None
     decrypted_root: Bytes32 | None = None
     voted_term: Term = 0
+    committed_size: Index = 0
+    committed_root: Bytes32 = EMPTY_ROOT
+
+    def record_commit(self, checkpoint: Checkpoint) -> "ClosingRecord":
+        """Store `checkpoint`'s prefix, and its term, in which this server may have cast no vote."""
+        return replace(
+            self,
+            voted_term=max(self.voted_term, checkpoint.term),
+            committed_size=checkpoint.size,
+            committed_root=checkpoint.root,
+        )
 
     def cast_vote(self, term: int) -> "ClosingRecord | None":
         """Vote in `term`, unless any process of this server has voted in it or in a later one."""
@@ -56,7 +69,7 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class _StoredRecord(ClosingRecord, frozen=True):
-    """A file of either version. In version 1, `root` binds only if it has a `locked_term`."""
+    """A file of any version. In version 1, `root` binds only if it has a `locked_term`."""
 
     first_term: int = 0
     last_term: int = -1
@@ -109,6 +122,8 @@ class FileClosingStore:
             certificate=stored.certificate,
             decrypted_root=stored.decrypted_root,
             voted_term=stored.voted_term,
+            committed_size=stored.committed_size,
+            committed_root=stored.committed_root,
         )
 
     def update_record(self, update: RecordUpdate) -> bool:

@@ -103,7 +103,9 @@ class BlockingStorage(Database):
             on_durable()
 
 
-def initialize_data_directory(data_directory: Path, manifest: Manifest) -> None:
+def initialize_data_directory(
+    data_directory: Path, manifest: Manifest, is_late: bool = False
+) -> None:
     """Prepare `data_directory` for the first start of the election in `manifest`."""
     with closing(BlockingStorage(data_directory, manifest.digest)) as storage:
-        initialize_storage(storage, manifest)
+        initialize_storage(storage, manifest, is_late=is_late)

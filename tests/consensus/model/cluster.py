@@ -80,6 +80,7 @@ class Cluster:
         self.committed_log = EMPTY_LOG
         # The log with the close, the servers that stored it, and the last term before Q had.
         self.closed_log, self.closed_servers, self.closed_term = None, frozenset(), None
+        self.recorded_logs = {}  # By server: the commit in its key directory.
         self._views = {}
 
     def clone(self):
@@ -112,12 +113,13 @@ class Cluster:
                     count += 1
         return count
 
-    def apply_vote(self, process, term, kind):
+    def apply_vote(self, process, term, kind, candidate="intact"):
         term, kind = int(term), QuorumKind[kind]
         is_first_start = term == 1 and process.safety.nonce.decode() == FIRST_NONCE
         if kind not in VOTE_KINDS[self.scenario.fault_model] and not is_first_start:
             return False
-        if (vote := process.safety.cast_vote(term, kind, process.log.get_end())) is None:
+        vote = process.safety.cast_vote(term, kind, process.log.get_end(), candidate == "intact")
+        if vote is None:
             return False
         self._sync_disk(process)
         self.votes[term, kind] = (*self.votes.get((term, kind), ()), vote)
@@ -150,6 +152,20 @@ class Cluster:
         process.adopt_certificate(self.certificates[certificate_name])
         return True
 
+    def apply_offer(self, process, certificate_name):
+        """Show a commit's certificate without its entries."""
+        if certificate_name not in self.certificates:
+            return False
+        process.record_offer(get_text(self.certificates[certificate_name].root))
+        self._sync_disk(process)
+        return True
+
+    def apply_record(self, process):
+        """Store the latest commit in the key directory."""
+        self._sync_disk(process)
+        self.recorded_logs = self.recorded_logs | {process.server: process.committed_log}
+        return True
+
     def apply_catch_up(self, process, certificate_name, text):
         return self.apply_append(process, text) and self.apply_adopt(process, certificate_name)
 
@@ -175,9 +191,10 @@ class Cluster:
         return True
 
     def apply_restart(self, process, nonce, disk_name, mode=NONE):
-        """Start another process. `mode` may be "duplicate", or "consent" for `ruvera recover`.
+        """Start another process. `mode` may be "duplicate", "consent" or "discard".
 
-        `disk_name` is "synced", "current", "empty", or the term of a backup.
+        `disk_name` is "synced", "current", "empty", "initialized", the term of a backup, or
+        "copy" for the disk of server 0.
         """
         server, fault_model = process.server, self.scenario.fault_model
         name, is_duplicate = f"{server}.{nonce}", mode == "duplicate"
@@ -188,17 +205,24 @@ class Cluster:
             disk is None
             or name in self.used_names
             or len(stale_servers) > self.stale_limit
-            or (mode == "consent" and not self.scenario.allows_consent)
+            or (mode in ("consent", "discard") and not self.scenario.allows_consent)
             or (is_duplicate and fault_model in ("empty", "close"))
             or (disk_name.isdigit() and fault_model == "empty")
         ):
             return False
-        if mode == "consent":
-            disk = disk._replace(has_recovery_consent=True)
+        if mode in ("consent", "discard"):
+            disk = disk._replace(has_recovery_consent=True, may_discard_commits=mode == "discard")
         required_prefix = None
         if server in self.closed_servers:
             required_prefix = self.rules.Prefix(get_size(self.closed_log), self.closed_log)
         successor = Process(self.rules, self.manifest, name, disk, required_prefix)
+        text, owner = (
+            self.recorded_logs.get(server, EMPTY_LOG),
+            0 if disk_name == "copy" else server,
+        )
+        recorded_commit = self.rules.Prefix(get_size(text), get_root(text))
+        successor.safety.detect_rollback(recorded_commit, owner, successor.log)
+        successor.synced_disk = disk._replace(has_data=successor.safety.has_data)
         if not is_duplicate:
             del self.processes[process.name]
         successor.is_exclusive = all(item.server != server for item in self.processes.values())
@@ -271,7 +295,10 @@ class Cluster:
     def _find_disk(self, process, disk_name):
         if disk_name.isdigit():
             return self.backups.get((process.server, int(disk_name)))
+        if disk_name == "copy":
+            return next(item for item in self.processes.values() if item.server == 0).synced_disk
         return {
+            "initialized": self.first_disk._replace(is_initialized_late=True),
             "synced": process.synced_disk,
             "current": process.get_disk(),
             "empty": self.first_disk._replace(has_data=False),

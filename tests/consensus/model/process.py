@@ -4,6 +4,7 @@
 2. The term, the lock, both flags and the log are durable before a vote or a signature leaves.
 3. A restart reloads these, draws a new nonce, and commits what the lock's certificate commits.
 4. A process never truncates what it has committed.
+5. An offered commit is stored, and `lacks_proved_commit` holds until the process has committed it.
 
 The real callers refuse more than this, so the model's leaders are stronger than real ones.
 """
@@ -20,6 +21,9 @@ class Disk(NamedTuple):
     has_data: bool
     has_recovery_consent: bool
     log: Log
+    may_discard_commits: bool = False
+    is_initialized_late: bool = False
+    offered_log: str = EMPTY_LOG
 
 
 def copy_object(item):
@@ -45,7 +49,10 @@ class Process:
             has_data=disk.has_data,
             has_recovery_consent=disk.has_recovery_consent,
             required_prefix=required_prefix,
+            may_discard_commits=disk.may_discard_commits,
+            is_initialized_late=disk.is_initialized_late,
         )
+        self.record_offer(disk.offered_log)
         if disk.lock.certificate is not None and disk.lock.certificate.size:
             self.adopt_certificate(disk.lock.certificate)
 
@@ -58,8 +65,19 @@ class Process:
         """Return the disk with all writes, synced or not."""
         safety = self.safety
         return Disk(
-            safety.term, safety.lock, safety.has_data, safety.has_recovery_consent, self.log
+            safety.term,
+            safety.lock,
+            safety.has_data,
+            safety.has_recovery_consent,
+            self.log,
+            safety.may_discard_commits,
+            safety.is_initialized_late,
+            self.offered_log,
         )
+
+    def record_offer(self, text):
+        self.offered_log = text
+        self.safety.lacks_proved_commit = not self.committed_log.startswith(text)
 
     def merge_log(self, log):
         if self.log.text.startswith(log.text):
@@ -73,3 +91,4 @@ class Process:
         self.safety.adopt_certificate(certificate, self.log)
         if self.safety.checkpoint is not None:
             self.committed_log = self.log.get_prefix(self.safety.checkpoint.size)
+            self.record_offer(self.offered_log)

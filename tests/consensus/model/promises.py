@@ -3,7 +3,7 @@
 from ruvera.consensus.messages import Lock, View, Vote
 from ruvera.election.checkpoint import Checkpoint
 from tests.consensus.model.cluster import parse_step
-from tests.consensus.model.scenario import MEMBERS, RECOVERY, parse_scenario
+from tests.consensus.model.scenario import COLD_START, MEMBERS, RECOVERY, parse_scenario
 from tests.consensus.model.upgrade import create_cluster
 
 FIRST_START = """
@@ -69,6 +69,20 @@ def verify_progress(rules):
     assert "2:RECOVERY:0:/T1/*/T2/R2/0.1<0/1.1<0/" in cluster.certificates
     cluster.apply_step(parse_step("vote 3 MEMBERS @ 2.0"))
     assert not cluster.apply_step(parse_step("round 3:MEMBERS:1:/T1/*/ /T1/*/T3/ - view @ 2.0"))
+    run_schedule(
+        rules,
+        "detected:3:0",
+        FIRST_START
+        + """
+        record @ 0.0 1.0 2.0
+        restart 1 current consent @ 0.0
+        vote 2 COLD_START intact @ 0.1
+        vote 2 COLD_START consenting @ 2.0
+        restart 1 empty discard @ 1.0
+        offer 1:COLD_START:2:/T1/*/ @ 1.1
+        vote 3 RECOVERY @ 1.1
+        """,
+    )
     assert run_schedule(rules, "upgrade:3:0", _UPGRADE).committed_log == "/T1/x/T2/*/"
 
 
@@ -141,17 +155,18 @@ def verify_no_needless_rejoin(rules):
 
 
 def verify_consent_lapses(rules):
-    """An operator's consent is for one recovery."""
+    """An operator's consent is for one recovery, and a late `init` restricts one start."""
     schedule = """
-        restart 1 current consent @ 0.0
+        restart 1 initialized consent @ 0.0
         rejoin 0 @ 0.1
         round 1:COLD_START:0:/ /T1/*/0.1<0/ 1:COLD_START:2:/T1/*/ @ 1.0 2.0
         round 1:COLD_START:0:/ /T1/*/0.1<0/ 1:MEMBERS:2:/T1/*/0.1<0/ @ 1.0 2.0
     """
-    cluster = run_schedule(rules, "consent:3:0", FIRST_START + schedule)
+    cluster = run_schedule(rules, "detected:3:0", FIRST_START + schedule)
     assert cluster.processes["0.1"].safety.may_vote(RECOVERY)
     cluster.apply_step(parse_step("catch_up 1:MEMBERS:3:/T1/*/0.1<0/ /T1/*/0.1<0/ @ 0.1"))
     assert not cluster.processes["0.1"].safety.may_vote(RECOVERY)
+    assert cluster.processes["0.1"].safety.may_vote(COLD_START)
 
 
 def verify_upgrade_ends(rules):
@@ -191,6 +206,9 @@ OTHER_PROMISES = {
     ),
     "may_rejoin: True for previous_nonce != self.nonce": verify_no_needless_rejoin,
     "adopt_certificate: without self.has_recovery_consent = False": verify_consent_lapses,
+    "adopt_certificate: without self.is_initialized_late = self.may_discard_commits = False": (
+        verify_consent_lapses
+    ),
     "is_upgrading: without checkpoint is None or checkpoint.kind is None": verify_upgrade_ends,
     "_is_proved: without kind is not QuorumKind.MEMBERS": verify_upgrade_ends,
     "_list_locks: without certificate.kind is not None": verify_single_phase_is_no_lock,

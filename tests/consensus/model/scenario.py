@@ -22,6 +22,8 @@ VOTE_KINDS = {
     "empty": (MEMBERS, COLD_START, FULL_START),
     # Operators consent, with any number of old and empty disks. Only the close is final.
     "close": tuple(QuorumKind),
+    # Any number of stale servers, in scripted schedules where a record or an offer exposes them.
+    "detected": tuple(QuorumKind),
     # A manifest of version 2, honest leaders, and at most majority + V - n - 1 stale servers.
     "upgrade": (MEMBERS, COLD_START, FULL_START),
 }
@@ -43,7 +45,7 @@ class Scenario(NamedTuple):
 
     @property
     def allows_consent(self):
-        return self.fault_model in ("consent", "close")
+        return self.fault_model in ("consent", "close", "detected")
 
     def build_manifest(self):
         """Return the attributes that the rules read, computed by `Manifest`'s own properties."""

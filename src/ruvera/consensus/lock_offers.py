@@ -1,0 +1,65 @@
+"""What a server offers to a peer that has no leader."""
+
+from ruvera.consensus.branches import prove_commit
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.messages import LockOffer, LockRequest, OfferSent, ProvedCommit
+from ruvera.crypto.hashing import hash_fields
+from ruvera.serialization import encode
+
+
+class OfferSender:
+    """An offer holds certificates, so it is repeated only once its receiver reports it lost."""
+
+    def __init__(self, context: ReplicaContext) -> None:
+        self._context = context
+        self._last_offers: dict[int, OfferSent] = {}
+
+    def handle_lock_request(self, sender: int, request: LockRequest) -> None:
+        """Send an offer if `sender` may lack a part of it, or has an outdated one."""
+        context, own = self._context, build_lock_request(self._context)
+        has_news = (
+            not context.is_running
+            or context.missing_entries.commit is not None
+            or (own.lock_term, own.lock_size) > (request.lock_term, request.lock_size)
+            or own.committed_size > request.committed_size
+            or own.recovery_count > request.recovery_count
+        )
+        if not has_news and not request.offer_digest:
+            return
+        offer = _build_offer(context) if context.is_running else _build_stored_offer(context)
+        digest, last = hash_offer(offer), self._last_offers.get(sender)
+        if digest == request.offer_digest:
+            self._last_offers.pop(sender, None)
+        elif last is not None and last.digest == digest and last != request.lost_offer:
+            context.runtime.send(sender, last)
+        else:
+            self._last_offers[sender] = OfferSent(digest, context.runtime.get_monotonic_s())
+            context.runtime.send(sender, offer)
+
+
+def build_lock_request(context: ReplicaContext) -> LockRequest:
+    """Return the position of this server's log."""
+    log = context.log
+    recovery_count = sum(index < log.committed_size for index in log.recovery_indexes)
+    return LockRequest(*context.base.rank, log.committed_size, recovery_count)
+
+
+def _build_offer(context: ReplicaContext) -> LockOffer:
+    base, commit = context.base, prove_commit(context.log, context.server_index)
+    return LockOffer(base if base.size else None, commit, context.missing_entries.commit)
+
+
+def _build_stored_offer(context: ReplicaContext) -> LockOffer:
+    lock = context.log.lock
+    certificates = [context.store.read_latest_checkpoint(), lock.certificate]
+    commits = [ProvedCommit(context.server_index, c, None) for c in certificates if c and c.size]
+    return LockOffer(
+        lock if lock.size else None,
+        max(commits, key=lambda commit: commit.rank, default=None),
+        context.missing_entries.commit,
+        is_replaying=True,
+    )
+
+
+def hash_offer(offer: LockOffer) -> bytes:
+    return hash_fields("lock-offer", encode(offer))

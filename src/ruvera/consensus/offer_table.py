@@ -1,0 +1,213 @@
+"""Decides which of its peers' offers a server without a leader must fetch next."""
+
+from collections import Counter
+from collections.abc import Iterable
+from enum import Enum, auto
+from typing import NamedTuple
+
+from ruvera.consensus.branches import (
+    CommitVerifier,
+    is_superseded,
+    prove_commit,
+    select_latest_commit,
+)
+from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.lock_offers import hash_offer
+from ruvera.consensus.messages import Lock, LockOffer, ProvedCommit
+from ruvera.consensus.store import MissingEntries
+from ruvera.errors import VerificationError
+
+# After this many polls without a verified slice, a transfer has stalled.
+MAX_STALLED_POLLS = 60
+
+# A term, and the recoveries before it if they are known. All its certificates lie on one log.
+Branch = tuple[int, frozenset[bytes] | None]
+
+
+class Target(NamedTuple):
+    """A prefix that `holder` has offered. Without `commit`, it may be only prepared."""
+
+    holder: int
+    lock: Lock
+    commit: ProvedCommit | None = None
+
+    @property
+    def branch(self) -> Branch:
+        """Equal for two targets of which one extends the other."""
+        return self.lock.term, self.commit.history if self.commit else None
+
+    @property
+    def is_proved(self) -> bool:
+        """Whether it is a commit, or the log of an election that assumes honest servers."""
+        return self.commit is not None or self.lock.certificate is None
+
+
+class _Part(Enum):
+    COMMIT = auto()
+    RELAYED_COMMIT = auto()
+    LOCK = auto()
+
+
+def _create_commit_target(commit: ProvedCommit) -> Target:
+    item = commit.checkpoint
+    return Target(commit.holder, Lock(item.term, item.size, item.root, item), commit)
+
+
+class OfferTable:
+    """The verified offers since the ledger last made progress.
+
+    A proved commit stays, whatever becomes of its holder. Stalls are counted for each peer, so a
+    malicious one gains nothing by offering one certificate after another.
+    """
+
+    def __init__(self, context: ReplicaContext) -> None:
+        # What this server must fetch before it votes in a cold start or a recovery.
+        self.target: Target | None = None
+        self._context = context
+        self._verifier = CommitVerifier(context.manifest)
+        self._offers: dict[int, tuple[LockOffer, bytes]] = {}
+        self._targets: dict[tuple[int, _Part], Target] = {}
+        self._stall_counts: Counter[tuple[int, _Part] | bytes] = Counter()  # Also by root.
+        self._replay_poll_counts: Counter[int] = Counter()
+        self._contradicting_roots: set[bytes] = set()
+        missing = context.missing_entries
+        if missing.commit is not None:
+            self._record_commit(missing.commit.holder, _Part.COMMIT, missing.commit)
+        if missing.log_end is not None:
+            holder = missing.log_holder
+            self._targets[holder, _Part.LOCK] = Target(holder, missing.log_end)
+
+    @property
+    def is_waiting_for_replay(self) -> bool:
+        """Whether a peer is loading a log that its stored certificate may not describe in full."""
+        safety = self._context.safety
+        return (safety.has_recovery_consent or safety.is_upgrading) and any(
+            offer.is_replaying and self._replay_poll_counts[peer] < MAX_STALLED_POLLS
+            for peer, (offer, _) in self._offers.items()
+        )
+
+    def get_offer_digest(self, peer: int) -> bytes:
+        """Return the digest of the latest offer of `peer`, or an empty one."""
+        return self._offers[peer][1] if peer in self._offers else b""
+
+    def add_offer(self, sender: int, offer: LockOffer) -> None:
+        """Record `offer`, or raise VerificationError."""
+        lock, commit, relayed = offer.lock, offer.commit, offer.missing_commit
+        if lock is not None and (item := lock.certificate) is not None:
+            prefixes = [(item.size, item.root), (item.next_size, item.next_root)]
+            is_named = lock.term == item.term and (lock.size, lock.root) in prefixes
+            if not is_named or not lock.size or item.kind is None:
+                raise VerificationError(f"no certificate proves the offered lock {lock.rank}")
+            self._verifier.verify_certificate(item)
+        if commit is not None:
+            if commit.holder != sender or (commit.recoveries is None) != offer.is_replaying:
+                raise VerificationError("the offered commit has a false holder or recoveries")
+            self._verifier.verify_commit(commit)
+            self._record_commit(sender, _Part.COMMIT, commit)
+        # Only its holder can complete a commit without recoveries, which may be a dropped one.
+        if relayed is not None and relayed.recoveries is not None:
+            self._verifier.verify_commit(relayed)
+            self._record_commit(sender, _Part.RELAYED_COMMIT, relayed)
+        self._offers[sender] = offer, hash_offer(offer)
+        if lock is not None and not (offer.is_replaying and self._context.safety.is_upgrading):
+            self._targets[sender, _Part.LOCK] = Target(sender, lock)
+        self.select_target()
+
+    def clear_offers(self) -> None:
+        """Forget all offers, since this server is a member of a ledger that commits."""
+        self._offers.clear()
+        self._targets.clear()
+        self._stall_counts.clear()
+        self._replay_poll_counts.clear()
+        self._contradicting_roots.clear()
+        self.select_target()
+
+    def select_target(self) -> None:
+        """Update `target`, and store the proved entries that this server lacks."""
+        context, targets = self._context, self._list_missing_targets()
+        self.target = _select_best(t for key, t in targets.items() if not self._has_expired(key))
+        best = _select_best(item for item in targets.values() if item.commit)
+        log = _select_best(item for item in targets.values() if item.lock.certificate is None)
+        commit = best.commit if best else None
+        context.set_missing_entries(
+            MissingEntries(commit, log.lock, log.holder) if log else MissingEntries(commit)
+        )
+
+    def list_expired_targets(self) -> list[Target]:
+        """Return the missing prefixes for which this server no longer waits."""
+        return [t for key, t in self._list_missing_targets().items() if self._has_expired(key)]
+
+    def list_sources(self, target: Target) -> list[int]:
+        """Return the peers whose latest offer says that they serve `target`."""
+        return [
+            peer
+            for peer, (offer, _) in self._offers.items()
+            if not offer.is_replaying
+            and target.lock.root
+            in (offer.lock and offer.lock.root, offer.commit and offer.commit.checkpoint.root)
+        ]
+
+    def count_poll(self) -> None:
+        """Count one poll against `target`, and against each peer that replays."""
+        is_fetching = not self.is_waiting_for_replay
+        self._replay_poll_counts.update(i for i, (o, _) in self._offers.items() if o.is_replaying)
+        if self.target is not None and is_fetching:
+            root = self.target.lock.root
+            keys = [key for key, item in self._targets.items() if item.lock.root == root]
+            self._stall_counts.update([root, *keys])
+            self.select_target()
+
+    def record_progress(self, target: Target) -> None:
+        """Restart the timeout of `target`, of which a further slice has arrived."""
+        del self._stall_counts[target.lock.root]
+        for key, item in self._targets.items():
+            if item.lock.root == target.lock.root:
+                del self._stall_counts[key]
+
+    def record_contradiction(self, target: Target) -> None:
+        """Record that `target` contradicts a commit of this server, and so cannot be fetched."""
+        self._contradicting_roots.add(target.lock.root)
+
+    def is_contradicting(self, target: Target) -> bool:
+        """Return whether `target` is known to contradict a commit of this server."""
+        return target.lock.root in self._contradicting_roots
+
+    def has_other_branch(self, peer: int, rank: tuple[int, int]) -> bool:
+        """Return whether the lock of `peer`, with `rank`, is known to contradict a commit here."""
+        target = self._targets.get((peer, _Part.LOCK))
+        return target is not None and target.lock.rank == rank and self.is_contradicting(target)
+
+    def _record_commit(self, sender: int, part: _Part, commit: ProvedCommit) -> None:
+        known = self._targets.get((sender, part))
+        if known is None or known.commit is None or not is_superseded(commit, known.commit):
+            self._targets[sender, part] = _create_commit_target(commit)
+
+    def _list_missing_targets(self) -> dict[tuple[int, _Part], Target]:
+        if not self._targets:
+            return {}
+        context, log = self._context, self._context.log
+        own_commit, own_rank = prove_commit(log, context.server_index), context.base.rank
+
+        def is_missing(target: Target) -> bool:
+            lock = target.lock
+            if target.commit is not None:
+                is_known = lock.size <= log.committed_size and log.has_prefix(lock.size, lock.root)
+                return not is_known and is_superseded(own_commit, target.commit)
+            is_credible = lock.certificate is not None or context.safety.is_upgrading
+            return is_credible and lock.rank > own_rank and not self.is_contradicting(target)
+
+        return {key: target for key, target in self._targets.items() if is_missing(target)}
+
+    def _has_expired(self, key: tuple[int, _Part]) -> bool:
+        target = self._targets[key]
+        poll_count = max(self._stall_counts[key], self._stall_counts[target.lock.root])
+        may_expire = not target.is_proved or self._context.safety.may_discard_commits
+        return may_expire and poll_count >= MAX_STALLED_POLLS
+
+
+def _select_best(targets: Iterable[Target]) -> Target | None:
+    """Return the latest commit among `targets`, or else the highest lock."""
+    items = list(targets)
+    if commits := [item.commit for item in items if item.commit is not None]:
+        return _create_commit_target(select_latest_commit(commits))
+    return max(items, key=lambda item: item.lock.rank, default=None)

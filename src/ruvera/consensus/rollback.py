@@ -1,0 +1,37 @@
+"""Keeps a recent commit in the key directory, which exposes a rolled-back data directory."""
+
+from math import inf
+
+from ruvera.consensus.context import ReplicaContext
+
+# A rollback that loses only the commits of this last interval is not detected.
+RECORD_INTERVAL_S = 1.0
+
+
+class CommitRecorder:
+    """No vote, signature or receipt waits for these writes."""
+
+    def __init__(self, context: ReplicaContext) -> None:
+        self._context = context
+        self._recorded_size = 0
+        self._next_write_s = -inf
+
+    def handle_tick(self) -> None:
+        """Record the latest commit, once the data directory durably holds its entries."""
+        context, checkpoint = self._context, self._context.log.checkpoint
+        now_s = context.clock.get_time_s()
+        # Until this process has rejoined, its commits may be older than the recorded one.
+        if not context.is_ready or checkpoint is None:
+            return
+        if checkpoint.size == self._recorded_size or now_s < self._next_write_s:
+            return
+        self._recorded_size, self._next_write_s = checkpoint.size, inf
+
+        def finish_write(_is_stored: bool) -> None:
+            self._next_write_s = now_s + RECORD_INTERVAL_S
+
+        context.store.call_after_next_flush(
+            lambda: context.closing_store.update_record_later(
+                lambda record: record.record_commit(checkpoint), finish_write
+            )
+        )

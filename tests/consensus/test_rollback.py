@@ -1,0 +1,223 @@
+"""Old data carries no cold start, and a recovery is never hidden or undone."""
+
+import pytest
+
+from ruvera.consensus.errors import ForkError
+from ruvera.consensus.store import initialize_storage
+from ruvera.election.closing_record import ClosingRecord
+from tests.consensus.test_recovery import list_recoveries
+from tests.support.replicas import ReplicaCluster, start_cluster
+
+
+class Backup:
+    """The data and key directories of all servers."""
+
+    def __init__(self, cluster):
+        cluster.world.run_for(5)
+        self.cluster, self.size = cluster, len(cluster.committed)
+        self.disks = [host.disk.create_snapshot() for host in cluster.hosts]
+        self.records = [store.record for store in cluster.closing_stores]
+
+    def restore_servers(self, servers, with_keys=False):
+        for index in servers:
+            self.cluster.hosts[index].restore_disk(self.disks[index])
+            if with_keys:
+                self.cluster.closing_stores[index].record = self.records[index]
+
+
+def stop_cluster_after_backup(server_count=5):
+    cluster = start_cluster(server_count)
+    backup = Backup(cluster)
+    cluster.commit_payloads(3)
+    cluster.world.run_for(5)
+    cluster.crash_servers(cluster.indexes)
+    return cluster, backup
+
+
+def assert_no_start(cluster, blocker):
+    cluster.world.run_for(90)
+    for replica in cluster.list_replicas():
+        assert not replica.is_ready and blocker in replica.describe_blocker()
+
+
+@pytest.mark.parametrize("server_count", [1, 3, 5, 8])
+def test_restored_data_directories_carry_only_a_recovery(server_count):
+    cluster, backup = stop_cluster_after_backup(server_count)
+    backup.restore_servers(cluster.indexes)
+    for _ in range(2):
+        cluster.restart_servers(cluster.indexes)
+        assert_no_start(cluster, f"{server_count} run on a backup or a copy")
+    assert "empty" not in cluster.get_replica(0).describe_blocker()
+    del cluster.committed[backup.size :]
+    cluster.recover_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=20)
+    assert len(list_recoveries(cluster)) == 1
+
+
+def test_copies_of_another_servers_directory_carry_no_cold_start():
+    cluster, backup = stop_cluster_after_backup()
+    backup.disks = [backup.disks[0]] * 5
+    backup.restore_servers(cluster.indexes, with_keys=True)
+    cluster.start_servers(cluster.indexes)
+    assert_no_start(cluster, "4 run on a backup or a copy")
+
+
+def initialize_late(cluster, servers):
+    for index in servers:
+        cluster.hosts[index].wipe_disk()
+        cluster.closing_stores[index].record = ClosingRecord()
+        initialize_storage(cluster.hosts[index].disk, cluster.manifest, is_late=True)
+
+
+def test_late_init_with_restored_keys_waits_for_the_server_with_the_ledger():
+    cluster, _ = stop_cluster_after_backup()
+    initialize_late(cluster, range(4))
+    cluster.start_servers(range(4))
+    assert_no_start(cluster, "cold start needs all 5 servers, and 4 are reachable")
+    cluster.start_servers([4])
+    cluster.wait_until_converged(timeout_s=20)
+
+
+def test_late_first_start_of_all_servers_restricts_no_later_start():
+    cluster = ReplicaCluster(5)
+    initialize_late(cluster, cluster.indexes)
+    cluster.start_servers(cluster.indexes)
+    cluster.wait_until_converged()
+    cluster.crash_servers(cluster.indexes)
+    cluster.start_servers(range(4))
+    cluster.wait_until_converged(timeout_s=20)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K9: no server can detect snapshots of all machines"
+)
+def test_snapshots_of_both_directories_carry_no_cold_start():
+    cluster, backup = stop_cluster_after_backup()
+    backup.restore_servers(cluster.indexes, with_keys=True)
+    del cluster.committed[backup.size :]
+    cluster.start_servers(cluster.indexes)
+    assert_no_start(cluster, "cold start")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_kill_of_all_servers_under_load_is_no_rollback(seed):
+    cluster = start_cluster(12, seed)
+    for _ in range(3):
+        leader = cluster.get_replica(cluster.find_leader())
+        for _ in range(cluster.world.rng.randint(1, 70)):
+            leader.submit(cluster.create_payload())
+            cluster.world.run_for(0.02)
+        cluster.restart_servers(cluster.indexes)
+        cluster.world.run_for(0.01)
+        assert all(cluster.get_context(index).safety.has_data for index in cluster.indexes)
+        cluster.wait_until_converged()
+
+
+def test_committed_recovery_replaces_the_recorded_commit_even_before_the_next_write():
+    cluster, backup = stop_cluster_after_backup()
+    records = [store.record for store in cluster.closing_stores]
+    backup.restore_servers(cluster.indexes)
+    del cluster.committed[backup.size :]
+    cluster.recover_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=20)
+    for store, record in zip(cluster.closing_stores, records, strict=True):
+        store.record = record
+    cluster.restart_servers(cluster.indexes)
+    cluster.wait_until_converged()
+
+
+@pytest.mark.parametrize(("server_count", "running_count"), [(3, 3), (5, 4), (5, 5), (8, 8)])
+def test_start_with_a_quorum_of_consents_is_a_recovery(server_count, running_count):
+    cluster, backup = stop_cluster_after_backup(server_count)
+    quorum = cluster.manifest.quorum
+    backup.restore_servers(cluster.indexes, with_keys=True)
+    del cluster.committed[backup.size :]
+    cluster.recover_servers(cluster.indexes[:quorum])
+    cluster.start_servers(range(running_count))
+    cluster.world.run_for(8)
+    assert cluster.get_replica(1).required_server_count == quorum
+    cluster.wait_until_converged(timeout_s=20)
+    assert len(list_recoveries(cluster)) == 1
+
+
+def test_consenting_backups_and_empty_disks_carry_no_full_start():
+    cluster, backup = stop_cluster_after_backup()
+    backup.restore_servers([0, 1, 2], with_keys=True)
+    for index in (3, 4):
+        cluster.hosts[index].wipe_disk()
+    cluster.recover_servers([0, 1, 2])
+    cluster.start_servers([3, 4])
+    assert_no_start(cluster, "recovery needs")
+
+
+@pytest.mark.parametrize("running_count", [4, 5])
+def test_one_leftover_consent_does_not_prevent_a_cold_start(running_count):
+    cluster = start_cluster(5)
+    leader, followers = cluster.find_leader(), cluster.list_followers()
+    cluster.get_replica(leader).submit(b"locked")
+    lock = cluster.get_context(leader).safety.lock
+    cluster.world.run_until(lambda: cluster.get_context(leader).safety.lock != lock, 1, 0.0001)
+    cluster.crash_servers(followers)
+    cluster.world.run_for(0.5)
+    cluster.recover_servers([leader])
+    cluster.start_servers(followers[: running_count - 1])
+    cluster.wait_until_converged(timeout_s=25)
+    assert b"locked" in cluster.committed_indexes and not list_recoveries(cluster)
+
+
+def recover_with_reused_terms():
+    """Return a stopped cluster in which server 4 has a dropped log with the latest term."""
+    cluster = start_cluster(5)
+    backup, survivors = Backup(cluster), [0, 1, 2, 3]
+    cluster.get_context(cluster.find_leader()).enter_term(40)
+    cluster.world.run_for(10)
+    cluster.commit_payloads(30)
+    cluster.world.run_for(5)
+    dropped_term = cluster.get_replica(4).checkpoint.term
+    cluster.crash_servers(cluster.indexes)
+    backup.restore_servers(survivors, with_keys=True)
+    del cluster.committed[backup.size :]
+    cluster.dropped_branch_servers, cluster.world.expected_exits = {4}, (ForkError,)
+    cluster.hosts[3].wipe_disk()
+    cluster.recover_servers(survivors)
+    cluster.wait_until_converged(timeout_s=20)
+    cluster.commit_payloads(3)
+    cluster.world.run_for(5)
+    assert cluster.get_replica(0).term < dropped_term
+    cluster.crash_servers(survivors)
+    return cluster
+
+
+@pytest.mark.parametrize("delay_s", [0, 4])
+def test_second_recovery_prefers_the_recovered_log_to_a_dropped_one_of_a_later_term(delay_s):
+    cluster = recover_with_reused_terms()
+    for index in (1, 2, 3):
+        cluster.hosts[index].wipe_disk()
+    cluster.recover_servers([0, 1, 2, 3])
+    cluster.world.run_for(delay_s)
+    cluster.recover_servers([4])
+    cluster.wait_until_converged(timeout_s=30)
+    assert len(list_recoveries(cluster)) == 2
+    assert [host.index for host in cluster.hosts if host.exit_errors] == [4]
+    assert "may hold the only copy" in str(cluster.hosts[4].exit_errors[0])
+
+
+def test_dropped_log_of_a_later_term_blocks_no_cold_start():
+    cluster = recover_with_reused_terms()
+    cluster.start_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=30)
+    assert [host.index for host in cluster.hosts if host.exit_errors] == [4]
+
+
+def test_empty_servers_that_fetched_the_dropped_log_first_do_not_recover_with_it():
+    cluster = recover_with_reused_terms()
+    cluster.dropped_branch_servers = {1, 2, 3, 4}
+    for index in (1, 2, 3):
+        cluster.hosts[index].wipe_disk()
+    cluster.recover_servers([1, 2, 3, 4])
+    cluster.world.run_for(7)
+    cluster.start_servers([0])
+    cluster.world.run_for(90)
+    assert cluster.find_leader() is None
+    for index in cluster.indexes:
+        assert ("contradicts" in cluster.get_replica(index).describe_blocker()) == (index != 0)
