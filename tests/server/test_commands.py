@@ -11,6 +11,7 @@ from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from hashlib import sha256
 from importlib.metadata import version
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -22,6 +23,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from msgspec import structs
 
 from ruvera.cli.main import main
+from ruvera.consensus.store import LedgerStore
 from ruvera.election.manifest import MANIFEST_FILE, encode_manifest
 from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import InputError
@@ -123,13 +125,33 @@ async def test_failed_write_stops_the_server_and_a_restart_recovers(deployment, 
     await deployment.wait_for_status("/v1/election-key")
 
 
-async def test_second_init_is_refused_even_after_the_disk_is_lost(deployment):
+async def test_second_init_is_refused_even_after_the_disk_is_lost(deployment, start_process):
     options = deployment.options[0]
     run_init(options)
     assert "already initialized" in run_init(options)
+    process = await start_process()
+    await deployment.wait_for_status("/v1/election-key")
+    process.terminate()
+    await wait_for_exit(process)
     shutil.rmtree(options.data_directory)
     assert "already initialized" in run_init(options)
     assert not options.data_directory.exists()
+
+
+@pytest.mark.parametrize("has_opened", [False, True])
+async def test_repeated_or_late_init_needs_all_servers_at_the_first_start(
+    deployment, monkeypatch, has_opened
+):
+    options, manifest = deployment.options[0], load_configuration(deployment.options[0]).manifest
+    now_s = manifest.opens_at_s + (1 if has_opened else -1)
+    monkeypatch.setattr("ruvera.cli.server.time", SimpleNamespace(time=lambda: now_s))
+    for is_late in (has_opened, True):
+        assert ("first start of all servers" in run_init(options)) == is_late
+        with closing(BlockingStorage(options.data_directory, manifest.digest)) as storage:
+            store = LedgerStore(storage)
+            assert store.read_metadata(manifest).has_data
+            assert store.read_provenance().is_initialized_late == is_late
+        shutil.rmtree(options.data_directory)
 
 
 async def test_keys_inside_the_data_directory_are_refused(deployment, tmp_path):
