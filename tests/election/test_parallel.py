@@ -15,6 +15,7 @@ import signal
 from itertools import repeat
 from ruvera.election.parallel import map_in_processes
 signal.signal(signal.SIGINT, signal.default_int_handler)
+signal.signal(signal.SIGHUP, signal.default_int_handler)
 try:
     for _ in map_in_processes(len, repeat(bytes(1 << 20), 100_000), 2):
         print(flush=True)
@@ -30,7 +31,11 @@ def test_map_is_lazy_and_ordered():
 
 @pytest.mark.parametrize(
     ("send_signal", "signal_number", "expected_exit_code"),
-    [(os.killpg, signal.SIGINT, 0), (os.kill, signal.SIGKILL, -signal.SIGKILL)],
+    [
+        (os.killpg, signal.SIGINT, 0),
+        (os.killpg, signal.SIGHUP, 0),
+        (os.kill, signal.SIGKILL, -signal.SIGKILL),
+    ],
 )
 def test_workers_exit_with_their_parent(send_signal, signal_number, expected_exit_code):
     with subprocess.Popen(
@@ -49,3 +54,4 @@ def test_workers_exit_with_their_parent(send_signal, signal_number, expected_exi
             raise
     assert process.returncode == expected_exit_code
     assert b"KeyboardInterrupt" not in stderr
+    assert expected_exit_code or b"Traceback" not in stderr

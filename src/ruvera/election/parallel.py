@@ -42,10 +42,12 @@ def map_in_processes(
     if process_count <= 1:
         yield from map(function, tasks)
         return
-    # Callers may run threads or an event loop, which makes fork unsafe.
-    executor = ProcessPoolExecutor(
-        process_count, multiprocessing.get_context("spawn"), _start_parent_monitor
-    )
+    # Callers may run threads or an event loop, which makes fork unsafe. Python's resource tracker
+    # starts here and inherits the mask; without it, SIGHUP would end the tracker first.
+    with _block_interrupts():
+        executor = ProcessPoolExecutor(
+            process_count, multiprocessing.get_context("spawn"), _start_parent_monitor
+        )
     pending: deque[Future[ResultT]] = deque()
     try:
         for task in tasks:
@@ -70,7 +72,7 @@ def _wait_for_result(future: Future[ResultT]) -> ResultT:
 
 @contextmanager
 def _block_interrupts() -> Iterator[None]:
-    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGHUP})
     try:
         yield
     finally:
