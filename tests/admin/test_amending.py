@@ -271,3 +271,10 @@ def test_lookup_prints_no_dead_code_after_a_killed_reissue(election):
     assert "has not finished" in election.run_command("roll lookup A1", 1).stderr
     election.run_command("amend revoke A2")
     assert election.is_working(election.get_code("roll lookup A1"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K76: roll lookup reads no ledger")
+def test_lookup_prints_the_working_code_of_a_second_election_on_the_same_roll(election):
+    election.run_command("amend reissue A1")
+    election.start_election("Second question?")
+    assert election.is_working(election.get_code("roll lookup A1"))

@@ -178,3 +178,15 @@ def test_former_member_is_not_added_again_after_voting_with_the_first_code(elect
     election.ledger.count_ballots(range(12))
     election.run_command("amend resume", 1)
     assert not election.is_working(code)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K81: a restored revocation looks like a new one"
+)
+def test_reissue_is_restored_after_another_computer_has_restored_the_revocation(election):
+    election.run_command("amend revoke A1")
+    code = election.get_code("amend reissue A1", SECOND)
+    election.recover_ledger(0)
+    for computer in (FIRST, SECOND):
+        election.restore_history(computer)
+    assert election.is_working(code)
