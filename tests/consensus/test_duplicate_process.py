@@ -3,7 +3,7 @@
 import pytest
 
 from ruvera.consensus.errors import SupersededError
-from ruvera.consensus.messages import RejoinRequest
+from ruvera.consensus.messages import PreVoteRequest, RejoinRequest, Superseded
 from ruvera.election.entries import Rejoined, encode_entry
 from tests.support.replicas import start_cluster
 
@@ -87,3 +87,17 @@ def test_truncated_rejoined_entry_restores_the_previous_incarnation():
     assert incarnations.is_superseded(restarted, nonce)
     incarnations.truncate(index)
     assert incarnations.is_current(restarted, nonce)
+
+
+def test_old_process_without_rounds_exits_only_on_its_successors_signature():
+    cluster = start_cluster(3)
+    leader, replaced = cluster.find_leader(), cluster.list_followers()[0]
+    replace_server(cluster, replaced)
+    notices = cluster.record_messages(Superseded)
+    status = cluster.get_replica(replaced)._view_change._policy.build_status()
+    cluster.deliver_message(replaced, leader, PreVoteRequest(0, status))
+    cluster.world.run_for(1)  # The successor receives the notice too.
+    [(_, _, notice)] = notices
+    cluster.deliver_message(leader, replaced, Superseded(b"x", status.nonce, notice.signature))
+    with pytest.raises(SupersededError):
+        cluster.deliver_message(leader, replaced, notice)

@@ -182,3 +182,30 @@ def test_cold_start_needs_no_leader_that_died_after_offering_a_certificate_of_it
     assert all(cluster.get_context(index).safety.lacks_proved_commit for index in followers)
     cluster.crash_servers([leader])
     cluster.wait_until_converged(timeout_s=20)
+
+
+def test_empty_server_catches_up_on_a_link_that_loses_every_large_message(large_payloads):
+    cluster = start_cluster(5)
+    cluster.commit_payloads(PAYLOAD_COUNT // 4)
+    wiped = cluster.list_followers()[0]
+    cluster.hosts[wiped].wipe_disk()
+    cluster.world.message_filters.append(
+        lambda _, receiver, message: receiver != wiped or len(encode(message)) < 12_000
+    )
+    cluster.start_servers([wiped])
+    cluster.wait_until_converged(timeout_s=60)
+
+
+def test_empty_servers_on_slow_links_report_their_transfer_before_any_election(large_payloads):
+    cluster, wiped = start_cluster(9), [5, 6, 7, 8]
+    cluster.commit_payloads(PAYLOAD_COUNT)
+    cluster.world.run_for(1)
+    for host in cluster.hosts:
+        host.uplink_bytes_per_s = SLOW_BYTES_PER_S
+    for index in wiped:
+        cluster.hosts[index].wipe_disk()
+    cluster.restart_servers(cluster.indexes)
+    cluster.world.run_for(10)
+    assert all("fetching" in cluster.get_replica(index).describe_blocker() for index in wiped)
+    assert len(cluster.voters_by_term) == 1
+    cluster.wait_until_converged(timeout_s=90)

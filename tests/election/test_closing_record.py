@@ -5,8 +5,9 @@ from base64 import b64encode
 
 import pytest
 
+from ruvera.consensus.excerpts import MAX_EXCERPT_BYTES
 from ruvera.election.checkpoint import Checkpoint
-from ruvera.election.closing_record import ClosingRecord, FileClosingStore
+from ruvera.election.closing_record import ClosingRecord, ExcerptKind, FileClosingStore
 from ruvera.errors import InputError
 
 ROOT_A, ROOT_B = b"a" * 32, b"b" * 32
@@ -65,3 +66,17 @@ def test_unusable_key_directory_is_reported_at_the_start(tmp_path):
     (tmp_path / f"election-{'0' * 64}.json").write_text("{")
     with pytest.raises(InputError, match="malformed"):
         FileClosingStore(tmp_path, bytes(32)).register_election()
+
+
+def test_registration_creates_a_file_that_every_release_reads(tmp_path):
+    FileClosingStore(tmp_path, bytes(32)).register_election()
+    [path] = tmp_path.iterdir()
+    assert json.loads(path.read_bytes()) == {"version": 1}
+
+
+def test_largest_excerpt_is_stored_beside_the_record(tmp_path):
+    store, data = FileClosingStore(tmp_path, bytes(32)), bytes(MAX_EXCERPT_BYTES + 2**20)
+    store.register_election()
+    store.write_excerpt(ExcerptKind.CLOSE, data)
+    assert [store.read_excerpt(kind) for kind in ExcerptKind] == [None, data]
+    assert store.read_record() == ClosingRecord()

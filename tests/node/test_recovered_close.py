@@ -3,7 +3,7 @@
 import pytest
 
 from ruvera.consensus.recovery import record_recovery_consent
-from ruvera.election.closing_record import ClosingRecord
+from ruvera.election.closing_record import ClosingRecord, ExcerptKind
 from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.ledger.state import Phase
 from tests.node.ceremony import Ceremony
@@ -60,9 +60,56 @@ def test_older_logs_yield_a_second_total_only_if_no_key_directory_has_the_close(
     ceremony, restored_count, expected_counts
 ):
     hosts = list_signers_first(ceremony)[:QUORUM]
+    for store in ceremony.closing_stores:
+        store.excerpts.clear()
     for host in hosts[:restored_count]:
         ceremony.closing_stores[host.index].record = ClosingRecord()
     recover_servers(ceremony, hosts, stale_count=QUORUM)
     assert ceremony.get_distinct_counts() == {expected_counts}
     has_recovered = any(server.state.recoveries for server in ceremony.world.list_programs())
     assert has_recovered == (expected_counts is not None)
+
+
+@pytest.mark.parametrize("restored_count", [0, QUORUM - 1])
+def test_one_key_directory_restores_the_close_to_older_logs(ceremony, restored_count):
+    hosts = list_signers_first(ceremony)[:QUORUM]
+    for host in hosts[:restored_count]:
+        ceremony.closing_stores[host.index].record = ClosingRecord()
+    recover_servers(ceremony, hosts, stale_count=QUORUM)
+    assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
+
+
+def test_damaged_copies_of_the_close_are_ignored(ceremony):
+    hosts = list_signers_first(ceremony)[:QUORUM]
+    for host in hosts[1:]:
+        excerpts = ceremony.closing_stores[host.index].excerpts
+        data = bytearray(excerpts[ExcerptKind.CLOSE])
+        data[len(data) * (host.index + 1) // 10] ^= 1
+        excerpts[ExcerptKind.CLOSE] = bytes(data)
+    recover_servers(ceremony, hosts, stale_count=QUORUM)
+    assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
+
+
+@pytest.fixture
+def short_excerpts(monkeypatch):
+    monkeypatch.setattr("ruvera.consensus.excerpts.MAX_EXCERPT_ENTRIES", 1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K10: every copy of a signed subtotal is lost"
+)
+def test_logs_that_end_before_the_stored_close_yield_a_result(short_excerpts, ceremony):
+    recover_servers(ceremony, list_signers_first(ceremony)[:QUORUM], stale_count=QUORUM)
+    assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
+
+
+def test_recovery_from_logs_before_the_opening_keeps_the_election_key():
+    ceremony = Ceremony(SERVER_COUNT, close_s=400)
+    ceremony.snapshots = [host.disk.create_snapshot() for host in ceremony.hosts]
+    ceremony.wait_for_phase(Phase.OPEN)
+    ceremony.world.run_for(5)
+    election_key = ceremony.wait_for_leader().state.election_key
+    for host in ceremony.hosts:
+        host.crash()
+    recover_servers(ceremony, ceremony.hosts[:QUORUM], stale_count=QUORUM)
+    assert ceremony.wait_for_leader().state.election_key == election_key

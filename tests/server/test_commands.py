@@ -24,6 +24,8 @@ from msgspec import structs
 
 from ruvera.cli.main import main
 from ruvera.consensus.store import LedgerStore
+from ruvera.election.checkpoint import Checkpoint
+from ruvera.election.closing_record import FileClosingStore
 from ruvera.election.manifest import MANIFEST_FILE, encode_manifest
 from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import InputError
@@ -191,6 +193,21 @@ async def test_recover_stores_only_its_latest_waiver_consent(deployment):
             BlockingStorage(options.data_directory, deployment.manifest.digest)
         ) as storage:
             assert storage.get(Table.METADATA, officer_waiver.STORAGE_KEY) == expected_value
+
+
+async def test_recover_warns_of_a_new_directory_and_of_a_close_that_it_lacks(deployment):
+    options, manifest = deployment.options[0], deployment.manifest
+    store = FileClosingStore(options.key_directory, manifest.digest)
+    store.update_record(
+        lambda record: record.sign_root(bytes(32), Checkpoint(1, 9, bytes(32), b""))
+    )
+    for is_first in (True, False):
+        flags = ["--discard-unavailable-commits"] * is_first
+        result = CliRunner().invoke(main, [*build_arguments("recover", options), "--yes", *flags])
+        assert ("holds no ledger" in result.output) == is_first
+        assert "has the first 9 entries, there will be no result" in result.output
+        with closing(BlockingStorage(options.data_directory, manifest.digest)) as storage:
+            assert LedgerStore(storage).read_discard_consent() == is_first
 
 
 def write_browser_certificate(path, remaining_days):

@@ -10,6 +10,7 @@ from random import Random
 import msgspec
 import pytest
 
+from ruvera.consensus.messages import Superseded
 from ruvera.election.identity import generate_identity, save_identity
 from ruvera.errors import VerificationError
 from ruvera.serialization import Record, encode
@@ -306,3 +307,18 @@ async def test_message_to_an_unknown_index_is_dropped(mesh):
     mesh.start_server(0)
     mesh.runtimes[0].send(3, Request())
     assert mesh.transports[0].dropped_frame_count == 1
+
+
+async def test_superseded_process_is_told_on_its_older_connection(mesh):
+    mesh.start_server(0)
+    streams = []
+    for _ in range(2):
+        streams.append(await mesh.open_stream("1"))
+        streams[-1][1].write(mesh.encode_stream())
+        await wait_until(lambda: len(mesh.received[0]) == len(streams))
+    message = Superseded(b"newer", b"older", bytes(64))
+    mesh.runtimes[0].send(1, message)
+    for reader, _ in streams:
+        await asyncio.wait_for(reader.readuntil(encode(message)), TIMEOUT_S)
+    for _, writer in streams:
+        writer.transport.abort()

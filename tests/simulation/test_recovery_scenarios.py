@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.credentials import generate_credential
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
+from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
 from ruvera.protocol.frames import Refused, Welcome
 from ruvera.protocol.join import sign_header
 from tests.simulation.election import SimulatedElection
@@ -62,3 +63,17 @@ def test_code_whose_grant_may_be_dropped_is_not_refused_before_the_officer_resum
     election.world.run_for(4)
     assert not any(isinstance(item, Refused | Welcome) for item in device.received)
     assert device.is_redirected
+
+
+def test_voters_who_wait_for_a_waived_officer_are_told_that_voting_has_closed():
+    with SimulatedElection(seed=0, server_count=8, grace_s=30) as election:
+        election.wait_until_open()
+        for host in election.world.hosts:
+            record_waiver_consent(host.disk, True)
+        recover_quorum(election)
+        election.world.run_for(2)
+        assert "has waived" in election.world.hosts[0].program.lifecycle.describe_blocker()
+        election.schedule_close(10)
+        devices = election.add_devices(24)
+        election.wait_until(lambda: all(device.result for device in devices), 280, "outcomes")
+        assert {device.result.reason for device in devices} == {"closed"}

@@ -1,9 +1,9 @@
 """The key directory of a simulated server."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from ruvera.election.closing_record import ClosingRecord, RecordUpdate
+from ruvera.election.closing_record import ClosingRecord, ExcerptKind, RecordUpdate
 
 
 @dataclass
@@ -13,6 +13,15 @@ class MemoryClosingStore:
     record: ClosingRecord = ClosingRecord()  # noqa: RUF009
     # Delays the background writes, which are otherwise immediate.
     schedule_write: Callable[[Callable[[], None]], None] | None = None
+    excerpts: dict[ExcerptKind, bytes] = field(default_factory=dict)
+
+    def read_excerpt(self, kind: ExcerptKind) -> bytes | None:
+        """A backup whose record predates an excerpt lacks that excerpt too."""
+        is_kept = self.record.certificate if kind is ExcerptKind.CLOSE else self.record.voted_term
+        return self.excerpts.get(kind) if is_kept else None
+
+    def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:
+        self.excerpts[kind] = data
 
     def read_record(self) -> ClosingRecord:
         return self.record

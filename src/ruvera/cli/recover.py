@@ -6,10 +6,14 @@ from pathlib import Path
 import click
 
 from ruvera.cli.server import data_option, election_option, keys_option
-from ruvera.consensus.recovery import record_recovery_consent, verify_stored_log
+from ruvera.consensus.excerpts import load_excerpt
+from ruvera.consensus.recovery import LogSummary, record_recovery_consent, verify_stored_log
 from ruvera.count_format import format_count
+from ruvera.election.closing_record import ExcerptKind, FileClosingStore
+from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
+from ruvera.server.database import DATABASE_FILE_NAME
 from ruvera.server.process import ServerOptions, load_configuration
 from ruvera.server.storage import BlockingStorage
 
@@ -46,6 +50,12 @@ def recover_ledger(
     """
     options = ServerOptions(election_directory, key_directory, data_directory)
     manifest = load_configuration(options).manifest
+    if not (data_directory / DATABASE_FILE_NAME).exists():
+        click.echo(
+            f"Warning: {data_directory} holds no ledger. If this server has one, check --data: "
+            "the consent applies only to this directory.",
+            err=True,
+        )
     with closing(BlockingStorage(data_directory, manifest.digest)) as storage:
         summary = verify_stored_log(storage, manifest, ElectionMachine(manifest))
         click.echo(
@@ -57,6 +67,7 @@ def recover_ledger(
             "signed, so it counts as one of the malicious servers that this election tolerates "
             f"({manifest.fault_limit})."
         )
+        _report_missing_close(FileClosingStore(key_directory, manifest.digest), manifest, summary)
         if may_discard_commits:
             click.echo(
                 f"If {manifest.quorum} operators pass --discard-unavailable-commits, the recovery "
@@ -82,3 +93,22 @@ def recover_ledger(
         f"Consent recorded. Start this server; the ledger resumes once {manifest.quorum} of "
         f"{manifest.server_count} servers run with consent."
     )
+
+
+def _report_missing_close(store: FileClosingStore, manifest: Manifest, log: LogSummary) -> None:
+    """Compare `log` with what the key directory has recorded."""
+    record = store.read_record()
+    if log.size < record.committed_size:
+        click.echo(f"This server had committed {record.committed_size} entries before.")
+    if record.certificate is None or log.size >= record.certificate.size:
+        return
+    excerpt = load_excerpt(store, manifest, ExcerptKind.CLOSE)
+    required_size = excerpt.first_index if excerpt else record.certificate.size
+    if log.size >= required_size:
+        click.echo("This log lacks the signed close, which the key directory will restore.")
+    else:
+        click.echo(
+            f"Warning: this server has signed the close, and joins no recovery without it. Unless "
+            f"a running server has the first {required_size} entries, there will be no result.",
+            err=True,
+        )

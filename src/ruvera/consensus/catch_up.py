@@ -68,6 +68,7 @@ class CatchUp:
         self._follower = follower
         self._is_check_scheduled = False
         self._source = context.server_index
+        self._slice_size = SliceSize(MAX_FETCH_BYTES)
         self._verified_checkpoint: Checkpoint | None = None
         self.reset_term_state()
 
@@ -142,6 +143,9 @@ class CatchUp:
                 # Requested before the merge, so that the transfer overlaps with it.
                 self._send_request(first_index + len(reply.records))
         if reply.records:
+            self._slice_size.record_reply(
+                0.0
+            )  # Also a late one, so that only losses shrink slices.
             self._follower.merge_records(first_index, is_connected, list_trusted_records(reply))
         if checkpoint is not None:
             self._context.adopt_certificate(checkpoint)
@@ -209,7 +213,9 @@ class CatchUp:
         if gap_end is None:  # The request is only for a checkpoint.
             first_index = min(first_index, log.size)
             gap_end = first_index, log.get_root(first_index)
-        request = FetchRequest(first_index, *gap_end, log.committed_size)
+        request = FetchRequest(
+            first_index, *gap_end, log.committed_size, self._slice_size.byte_count
+        )
         self._request = request
         self._recent_requests.append(request)
         self._context.runtime.send(self._source, request)
@@ -221,6 +227,7 @@ class CatchUp:
         if request is self._request:
             self._request = None
             self._failure_count += 1
+            self._slice_size.record_failure()
             self.schedule_gap_check()
 
 

@@ -8,7 +8,7 @@ A commit is never replaced, so a server must neither fetch a dropped branch, nor
 
 import logging
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from math import inf
 
@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from ruvera.consensus.catch_up import SliceSize, is_full_slice, list_trusted_records, verify_slice
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.errors import SupersededError
+from ruvera.consensus.excerpts import Excerpt, load_excerpt
 from ruvera.consensus.lock_offers import build_lock_request
 from ruvera.consensus.messages import (
     CommitProofRequest,
@@ -24,12 +25,14 @@ from ruvera.consensus.messages import (
     FetchReply,
     FetchRequest,
     LockOffer,
+    LogRecord,
     OfferSent,
 )
 from ruvera.consensus.offer_table import Branch, OfferTable, Target
 from ruvera.consensus.safety import Prefix
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.election.checkpoint import Checkpoint, verify_checkpoint
+from ruvera.election.closing_record import ExcerptKind
 from ruvera.errors import VerificationError
 
 logger = logging.getLogger(__name__)
@@ -71,6 +74,7 @@ class LockTransfer:
         self._context = context
         self._on_log_changed = on_log_changed
         self._has_latest_branch = False
+        self._excerpts: list[Excerpt] = []
         self._requests: dict[int, _Request] = {}
         self._reply_durations_s: dict[int, float] = {}
         self._slice_sizes: defaultdict[int, SliceSize] = defaultdict(SliceSize)
@@ -116,7 +120,11 @@ class LockTransfer:
 
     def start(self) -> None:
         """Resume the wait for the entries that an earlier process lacked."""
-        self._next_poll_s = self._context.clock.get_time_s() + POLL_INTERVAL_S
+        context = self._context
+        self._next_poll_s = context.clock.get_time_s() + POLL_INTERVAL_S
+        for kind in ExcerptKind if context.safety.has_recovery_consent else ():
+            if excerpt := load_excerpt(context.closing_store, context.manifest, kind):
+                self._excerpts.append(excerpt)
         self.offers.select_target()
 
     def handle_tick(self) -> None:
@@ -226,6 +234,29 @@ class LockTransfer:
                 return
             self._adopt_certificate(lock.certificate)
             offers.select_target()
+        if offers.target is None and self._may_change_log():
+            self._restore_excerpts()
+
+    def _restore_excerpts(self) -> None:
+        """Append the opening and the close from the key directory, since no peer offers them."""
+        log = self._context.log
+        for excerpt in self._excerpts if self._context.safety.has_recovery_consent else ():
+            if log.committed_size < excerpt.required_size and excerpt.extends_log(log):
+                logger.info("restoring %d entries with the key directory", excerpt.checkpoint.size)
+                self._replace_records(excerpt.first_index, excerpt.records)
+                self._adopt_certificate(excerpt.checkpoint)
+                self.offers.select_target()
+
+    def _replace_records(self, first_index: int, records: Sequence[LogRecord]) -> None:
+        context, log = self._context, self._context.log
+        known_count = log.count_known_records(first_index, records)
+        if known_count < len(records):
+            self._on_log_changed()
+            log.truncate(first_index + known_count)
+            context.matched_size = min(context.matched_size, log.size)
+            log.append_records(records[known_count:])
+            if log.incarnations.is_superseded(context.server_index, context.nonce):
+                raise SupersededError(context.manifest.servers[context.server_index].name)
 
     def _restore_locked_entries(self) -> None:
         context, log = self._context, self._context.log
@@ -283,13 +314,7 @@ class LockTransfer:
             self.offers.record_contradiction(target)
         else:
             context.enter_term(target.lock.term)
-            if conflict_index < end_index:
-                self._on_log_changed()
-                log.truncate(conflict_index)
-                context.matched_size = min(context.matched_size, log.size)
-                log.append_records(records[known_count:])
-                if log.incarnations.is_superseded(context.server_index, context.nonce):
-                    raise SupersededError(context.manifest.servers[context.server_index].name)
+            self._replace_records(first_index, records)
             progress.prefix = Prefix(end_index, log.get_root(end_index))
             if end_index > progress.max_size:
                 progress.max_size = end_index

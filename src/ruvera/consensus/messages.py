@@ -154,6 +154,14 @@ class RejoinRequest(Record, frozen=True, tag="ledger.rejoin"):
     signature: Signature
 
 
+class Superseded(Record, frozen=True, tag="ledger.superseded"):
+    """The receiver's committed Rejoined entry. It is sent to each of that server's processes."""
+
+    nonce: Nonce
+    previous_nonce: Nonce
+    signature: Signature
+
+
 class Append(Record, frozen=True, tag="ledger.append"):
     """One round of replication, signed by the leader. Without payloads, a heartbeat.
 

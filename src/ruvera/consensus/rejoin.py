@@ -86,6 +86,12 @@ class Incarnations:
         """Return whether the last Rejoined entry of `server` has `nonce`."""
         return self._nonces.get(server, [])[-1:] == [nonce]
 
+    def find_successor_index(self, server: int, nonce: bytes) -> int | None:
+        """Return the index of the Rejoined entry of `server` that replaced `nonce`, if any."""
+        if not self.is_superseded(server, nonce):
+            return None
+        return self._indexes[server][self._nonces[server].index(nonce) + 1]
+
     def is_superseded(self, server: int, nonce: bytes) -> bool:
         """Return whether a Rejoined entry of `server` has replaced `nonce`."""
         return nonce in self._nonces.get(server, [])[:-1]

@@ -9,8 +9,10 @@ from ruvera.consensus.catch_up import CatchUp
 from ruvera.consensus.clock import TICK_INTERVAL_S
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.disk_monitor import SLOW_WRITE_S
+from ruvera.consensus.duplicates import handle_superseded, report_successor
 from ruvera.consensus.endorsement import Endorser
 from ruvera.consensus.errors import FORK_REMEDY
+from ruvera.consensus.excerpts import build_excerpt, load_excerpt
 from ruvera.consensus.follower import Follower
 from ruvera.consensus.forks import ForkDetector, handle_proof_request
 from ruvera.consensus.leader import Leader
@@ -36,6 +38,7 @@ from ruvera.consensus.messages import (
     RelayRequest,
     SignaturePreview,
     Submit,
+    Superseded,
     TermEcho,
     ViewRequest,
     VoteReply,
@@ -56,9 +59,10 @@ from ruvera.consensus.submissions import Submissions
 from ruvera.consensus.view_change import ViewChange
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry
-from ruvera.election.closing_record import ClosingStore
+from ruvera.election.closing_record import ClosingStore, ExcerptKind
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import MessageT, Runtime, Storage, call_periodically
+from ruvera.serialization import encode
 
 __all__ = ["MAX_PAYLOAD_BYTES", "Replica", "initialize_storage"]
 
@@ -108,7 +112,8 @@ class Replica:
             self._catch_up.reset_term_state,
             self._view_change.cancel_campaign,
         ]
-        self._subscribe(PreVoteRequest, self._view_change.handle_pre_vote_request)
+        self._subscribe(PreVoteRequest, self._handle_pre_vote_request)
+        self._subscribe(Superseded, partial(handle_superseded, context))
         self._subscribe(VoteRequest, self._view_change.handle_vote_request)
         self._subscribe(VoteReply, self._view_change.handle_vote_reply)
         self._subscribe(TermEcho, self._view_change.handle_term_echo)
@@ -254,6 +259,16 @@ class Replica:
         """Return the committed entry at `index` with its proof under `checkpoint`."""
         return self._context.log.prove_entry(index)
 
+    def save_excerpt(self, kind: ExcerptKind, required_size: int) -> None:
+        """Keep the last commits in the key directory, for logs of under `required_size` entries."""
+        context, log = self._context, self._context.log
+        stored = load_excerpt(context.closing_store, context.manifest, kind)
+        is_stored = stored and log.has_prefix(stored.checkpoint.size, stored.checkpoint.root)
+        if log.checkpoint is not None and not is_stored:
+            excerpt = build_excerpt(log, log.checkpoint, required_size)
+            if excerpt.first_index < required_size:
+                context.closing_store.write_excerpt_later(kind, encode(excerpt))
+
     def describe_blocker(self) -> str | None:
         """Say why this replica is not live and what the operator must do, or return None."""
         context = self._context
@@ -335,6 +350,10 @@ class Replica:
             logger.info("stepped down as leader in term %d", self.term)
             self._leader.stop()
             self._leader = None
+
+    def _handle_pre_vote_request(self, sender: int, request: PreVoteRequest) -> None:
+        report_successor(self._context, sender, request.status.nonce)
+        self._view_change.handle_pre_vote_request(sender, request)
 
     def _handle_submit(self, sender: int, message: Submit) -> None:
         verify_submission(message.payload)

@@ -5,6 +5,7 @@ A data directory may be lost or restored from a backup, so these promises are st
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from enum import StrEnum
 from pathlib import Path
 from typing import Protocol
 
@@ -25,6 +26,7 @@ from ruvera.serialization import Bytes32, Index, Term
 
 CLOSING_RECORD_VERSION = 3
 _FILE_PREFIX = "election-"
+_MAX_EXCERPT_FILE_BYTES = 8 * 2**20
 
 
 class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -79,8 +81,25 @@ class _StoredRecord(ClosingRecord, frozen=True):
 RecordUpdate = Callable[[ClosingRecord], ClosingRecord | None]
 
 
-class ClosingStore(Protocol):
+class ExcerptKind(StrEnum):
+    """The parts of the ledger that a key directory keeps. The values name their files."""
+
+    OPENING = "opening"
+    CLOSE = "close"
+
+
+class ExcerptSource(Protocol):
+    """The stored ledger excerpts of one server and one election."""
+
+    def read_excerpt(self, kind: ExcerptKind) -> bytes | None:
+        """Return the excerpt of `kind`, or None."""
+
+
+class ClosingStore(ExcerptSource, Protocol):
     """The durable ClosingRecord of one server and one election."""
+
+    def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:
+        """Replace the excerpt of `kind`, without blocking the caller. A failure is only logged."""
 
     def read_record(self) -> ClosingRecord:
         """Return the stored record."""
@@ -104,10 +123,11 @@ class FileClosingStore:
     def register_election(self) -> None:
         """Create or rewrite the file, so that an unwritable directory is noticed before close.
 
-        An existing file keeps its bytes, so the release that wrote it can still read it.
+        Until the first vote or commit, every earlier release can still read the file.
         """
         with self._lock_for_writing():
-            data = encode_json_document(self.read_record())
+            self.read_record()
+            data = b'{"version": 1}\n'
             replace_file(self._path, self._path.read_bytes() if self._path.exists() else data)
 
     def read_record(self) -> ClosingRecord:
@@ -142,6 +162,20 @@ class FileClosingStore:
             if any(results):
                 replace_file(self._path, encode_json_document(record))
         return results
+
+    def read_excerpt(self, kind: ExcerptKind) -> bytes | None:
+        """Implement ExcerptSource."""
+        path = self._path.with_suffix(f".{kind}")
+        return (
+            read_bounded_file(path, "ledger excerpt", _MAX_EXCERPT_FILE_BYTES)
+            if path.exists()
+            else None
+        )
+
+    def write_excerpt(self, kind: ExcerptKind, data: bytes) -> None:
+        """Durably replace the excerpt of `kind`."""
+        with self._lock_for_writing():
+            replace_file(self._path.with_suffix(f".{kind}"), data)
 
     @contextmanager
     def _lock_for_writing(self) -> Iterator[None]:

@@ -1,12 +1,16 @@
 """Writes a key directory's closing record on a worker thread."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ruvera.election.closing_record import FileClosingStore, RecordUpdate
+from ruvera.election.closing_record import ExcerptKind, FileClosingStore, RecordUpdate
+from ruvera.errors import InputError
 from ruvera.server.fatal import call_or_abort
+
+logger = logging.getLogger(__name__)
 
 
 class BackgroundClosingStore(FileClosingStore):
@@ -24,6 +28,18 @@ class BackgroundClosingStore(FileClosingStore):
         self._queue.append((update, on_done))
         if not self._is_writing:
             self._start_write()
+
+    def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:
+        """Implement ClosingStore."""
+
+        def write_excerpt() -> None:
+            try:
+                self.write_excerpt(kind, data)
+            except InputError as error:
+                logger.error("the key directory has no copy of the ledger's %s: %s", kind, error)
+
+        if not self._is_closed:
+            self._executor.submit(call_or_abort, write_excerpt)
 
     def close(self) -> None:
         """Wait for the running write. Later updates are dropped and never reported."""

@@ -10,6 +10,7 @@ from functools import reduce
 from random import Random, SystemRandom
 from typing import Any
 
+from ruvera.consensus.messages import Superseded
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.runtime import MessageT
 from ruvera.serialization import Decoder, Record, encode
@@ -76,6 +77,8 @@ class LoopRuntime:
         for receiver_index in receiver_indexes:
             if receiver_index == self.server_index:
                 self._loop.call_soon(self.dispatch_frame, receiver_index, payload)
+            elif type(message) is Superseded:
+                self._transport.send_on_all_connections(receiver_index, payload)
             else:
                 self._transport.send(receiver_index, payload)
 

@@ -124,6 +124,14 @@ class PeerTransport:
         link.pending_frames += LENGTH_PREFIX.pack(len(payload))
         link.pending_frames += payload
 
+    def send_on_all_connections(self, receiver_index: int, payload: bytes) -> None:
+        """Send `payload` also on the older connection, which may be that of another process."""
+        self.send(receiver_index, payload)
+        for connection in self._links[receiver_index].connections[:-1]:
+            transport = connection.transport
+            if not transport.is_closing() and not transport.get_write_buffer_size():
+                transport.write(LENGTH_PREFIX.pack(len(payload)) + payload)
+
     def deliver(self, sender_index: int, payload: memoryview) -> None:
         """Pass a received frame to the runtime."""
         self._on_frame(sender_index, payload)

@@ -191,7 +191,10 @@ class AdmittedCasts:
         now_s = self._runtime.get_monotonic_s()
         expiry_s = self._compute_expiry_s(attempt, now_s)
         if get_final_index(self._context.state, cast.voter_index):
-            self._refuse_cast(cast, RefusalReason.TOO_FEW_VOTERS)
+            # Without the officer no cluster could open, however many voters waited.
+            is_waived = self._context.state.is_officer_waived
+            reason = RefusalReason.CLOSED if is_waived else RefusalReason.TOO_FEW_VOTERS
+            self._refuse_cast(cast, reason)
         elif now_s >= cast.last_seat_s:
             session.redirect(ROUND_TIMEOUT_S)  # The device's own deadline comes first.
         elif now_s >= expiry_s:

@@ -5,7 +5,7 @@ from math import ceil
 
 from ruvera.count_format import format_count
 from ruvera.election.checkpoint import is_valid_checkpoint
-from ruvera.election.closing_record import ClosingStore
+from ruvera.election.closing_record import ClosingStore, ExcerptKind
 from ruvera.election.entries import (
     ElectionClosed,
     GraceEnded,
@@ -93,6 +93,8 @@ class Closing:
             self._is_root_allowed = self._store.update_record(
                 lambda record: record.sign_root(root, certificate)
             )
+            if self._is_root_allowed:
+                self._context.replica.save_excerpt(ExcerptKind.CLOSE, certificate.size)
         return bool(self._is_root_allowed)
 
     def _handle_commit(self) -> None:

@@ -29,11 +29,11 @@ class OfficerWaiver:
     ) -> None:
         self._context = context
         self._clock = clock
-        self._has_consent = context.storage.get(Table.METADATA, STORAGE_KEY) == bytes([True])
+        self.has_consent = context.storage.get(Table.METADATA, STORAGE_KEY) == bytes([True])
         exchange.add_source(self._list_drafts)
 
     def _list_drafts(self) -> Iterator[StatementDraft]:
         state = self._context.state
         if state.phase is Phase.OPEN and state.is_grace_blocked:
-            is_endorsed = self._has_consent and self._clock.get_time_until_close_s() <= 0
+            is_endorsed = self.has_consent and self._clock.get_time_until_close_s() <= 0
             yield StatementDraft(OfficerWaived(state.recovery_digest), is_endorsed)

@@ -1,6 +1,6 @@
 """The services that take an election from key generation to the result."""
 
-from ruvera.election.closing_record import ClosingStore
+from ruvera.election.closing_record import ClosingStore, ExcerptKind
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.aborts import AbortConsent
 from ruvera.node.lifecycle.clock import ElectionClock
@@ -10,7 +10,8 @@ from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.leader_monitor import LeaderMonitor
 from ruvera.node.lifecycle.officer_waiver import OfficerWaiver
 from ruvera.node.lifecycle.outage_monitor import OutageMonitor
-from ruvera.node.lifecycle.statements import StatementExchange
+from ruvera.node.lifecycle.statements import TICK_INTERVAL_S, StatementExchange
+from ruvera.runtime import ConditionalTimer
 
 
 class Lifecycle:
@@ -27,6 +28,7 @@ class Lifecycle:
         self.outage_monitor = OutageMonitor(context)
         self.abort_consent = AbortConsent(context, self.exchange)
         self.decryption = Decryption(context, self.key_generation, closing_store)
+        self._is_opening_saved = False
 
     def start(self) -> None:
         """Start the timers."""
@@ -35,9 +37,27 @@ class Lifecycle:
         self.key_generation.start()
         self.leader_monitor.start()
         self.outage_monitor.start()
+        ConditionalTimer(
+            self._context.runtime,
+            TICK_INTERVAL_S,
+            self._save_opening,
+            lambda: not self._is_opening_saved,
+        ).start()
+
+    def _save_opening(self) -> None:
+        replica, opened_index = self._context.replica, self._context.state.opened_index
+        if replica.is_ready and opened_index is not None:
+            self._is_opening_saved = True
+            replica.save_excerpt(ExcerptKind.OPENING, opened_index + 1)
 
     def describe_blocker(self) -> str | None:
         """Return what keeps the election from its next phase, or None."""
+        if self._context.state.is_grace_blocked and self.officer_waiver.has_consent:
+            return (
+                "voting is paused after a recovery, and this server's operator has waived the "
+                f"officer. If {self._context.manifest.quorum} operators have, the stored ballots "
+                "are counted after the closing time; until then `ruvera amend resume` still works"
+            )
         if self._context.state.is_grace_blocked:
             return (
                 "a recovery may have dropped amendments, so voting and the grace are paused until "

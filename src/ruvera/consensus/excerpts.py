@@ -1,0 +1,75 @@
+"""Keeps the ledger's opening and its close in the key directory, for a recovery from older logs.
+
+A server signs no log without the close that it has signed, and pages pin the election key. So a
+recovery must restore both, even if every data directory that held them is lost.
+"""
+
+import logging
+from itertools import accumulate
+
+from ruvera.consensus.log import Log
+from ruvera.consensus.messages import LogRecord
+from ruvera.crypto.merkle import verify_multiproof
+from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf, verify_checkpoint
+from ruvera.election.closing_record import ExcerptKind, ExcerptSource
+from ruvera.election.manifest import Manifest
+from ruvera.errors import InputError, VerificationError
+from ruvera.serialization import Decoder, Index, Record
+
+logger = logging.getLogger(__name__)
+
+MAX_EXCERPT_ENTRIES = 4096
+MAX_EXCERPT_BYTES = 4 * 1024 * 1024
+
+
+class Excerpt(Record, frozen=True):
+    """The last `records` under `checkpoint`. A log of `required_size` commits does not need it."""
+
+    required_size: Index
+    checkpoint: Checkpoint
+    records: tuple[LogRecord, ...]
+    proof: bytes
+
+    @property
+    def first_index(self) -> int:
+        """The ledger index of the first record."""
+        return self.checkpoint.size - len(self.records)
+
+    def list_leaf_hashes(self) -> list[bytes]:
+        """Return the Merkle leaf of each record."""
+        return [hash_ledger_leaf(record.payload, record.verdict) for record in self.records]
+
+    def extends_log(self, log: Log) -> bool:
+        """Return whether `log` has every earlier entry, and no contradicting commit."""
+        index, size, root = self.first_index, self.checkpoint.size, self.checkpoint.root
+        return (
+            index <= log.size
+            and index + log.count_known_records(index, self.records) >= log.committed_size
+            and log.tree.verify_slice(index, self.list_leaf_hashes(), size, self.proof, root)
+            == index
+        )
+
+
+def build_excerpt(log: Log, checkpoint: Checkpoint, required_size: int) -> Excerpt:
+    """Return as many of the last entries under `checkpoint` as the limits allow."""
+    size = checkpoint.size
+    records = log.read_records(max(size - MAX_EXCERPT_ENTRIES, 0), size)
+    byte_counts = accumulate(len(item.payload) + len(item.verdict) for item in reversed(records))
+    record_count = sum(byte_count <= MAX_EXCERPT_BYTES for byte_count in byte_counts)
+    proof = log.tree.prove_slice(size - record_count, size, size)
+    return Excerpt(required_size, checkpoint, tuple(records[-record_count:]), proof)
+
+
+def load_excerpt(source: ExcerptSource, manifest: Manifest, kind: ExcerptKind) -> Excerpt | None:
+    """Return the verified excerpt of `kind`, or None if it is missing or damaged."""
+    try:
+        if (data := source.read_excerpt(kind)) is None:
+            return None
+        excerpt = Decoder[Excerpt](Excerpt, "ledger excerpt").decode(data)
+        verify_checkpoint(manifest, excerpt.checkpoint)
+        leaves = dict(enumerate(excerpt.list_leaf_hashes(), excerpt.first_index))
+        verify_multiproof(leaves, excerpt.checkpoint.size, excerpt.proof, excerpt.checkpoint.root)
+    except (InputError, VerificationError) as error:
+        logger.error("ignoring the ledger's %s in the key directory: %s", kind, error)
+        return None
+    return excerpt
