@@ -5,3 +5,4 @@
   When the next dial reused the descriptor and timed out, libuv polled a closed descriptor and called `abort()`.
 - **Fix.** A dialed socket removes its reader before it closes. Removing it afterwards could remove that of another socket.
 - **Test.** `tests/server/test_sockets.py`.
+- **Failed attempt.** A first test asked uvloop for the stale reader, and passed without the fix. The test now redials in a process of its own, which aborts on 0.4.0.
