@@ -152,6 +152,15 @@ def test_client_leaves_a_gateway_that_only_sends_heartbeats(
     assert network.compute_intervals_s() == [pytest.approx(expected_s + 2 * interval_s, abs=0.1)]
 
 
+def test_admission_to_the_lobby_resets_the_backoff(network):
+    heartbeat = frames.Waiting(1250, False, frames.WaitReason.LOBBY)
+    scripts = [[frames.RetryAfter(0)] for _ in range(8)]
+    scripts += [[heartbeat, frames.RetryAfter(0)], [network.counted]]
+    assert network.cast_ballot(lambda _: MockConnection(scripts.pop(0))).receipt
+    *_, previous_interval_s, last_interval_s = network.compute_intervals_s()
+    assert last_interval_s < 1 < previous_interval_s
+
+
 def test_client_follows_only_every_second_referral(network):
     accomplice = network.ledger.manifest.servers[7]
 

@@ -74,6 +74,8 @@ class GatewayLink:
     def expect_frame(self, delay_s: float, reason: WaitReason | None = None) -> None:
         """Start a failover unless the gateway sends a frame within `delay_s`."""
         if self.gateway is not None:
+            if reason is WaitReason.LOBBY:
+                self.backoff.reset()  # The gateway has admitted the cast.
             self._was_queued |= reason is WaitReason.QUEUED
             timeout_s = QUEUED_PROGRESS_TIMEOUT_S if self._was_queued else PROGRESS_TIMEOUT_S
             self._progress_deadline_s = self._progress_s + timeout_s

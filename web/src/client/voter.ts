@@ -258,6 +258,7 @@ export class VoterClient {
       if (device.stage !== stage || isIdle) link.recordProgress(isIdle);
       if (step.frame) link.connection?.send(encodeDeviceFrame(step.frame));
       link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS, step.waitReason === "queued");
+      if (step.waitReason === "lobby") link.backoff.reset(); // The gateway has admitted the cast.
       if (step.waitReason === "queued" && !device.isActive) this.#onQueued?.();
       this.#reportProgress(true, step.waitReason);
     }

@@ -128,6 +128,20 @@ test("casts on the connection that it opened ten minutes earlier, and stores not
   expect(listSentTags()).toEqual([["open", "hello"]]);
 });
 
+test("resets the backoff once a gateway has admitted the cast to the lobby", async () => {
+  const redirect = encode(["retry_after", 0, null]);
+  getReply = (tag, index) => {
+    if (tag === "open") return WELCOME;
+    if (index === 8) sockets[8]?.deliverFrame(encode(["waiting", 1250, false, "lobby", 1250]));
+    return index <= 8 ? redirect : REFUSAL;
+  };
+  await loadClient();
+  await waitForResult(client.cast(1, options), 10);
+  const getStartMs = (index: number) => getItem(sockets, index).startMs;
+  expect(getStartMs(8) - getStartMs(7)).toBeGreaterThan(2000);
+  expect(getStartMs(9) - getStartMs(8)).toBeLessThan(2000);
+});
+
 test("casts with the page's election key, after a Welcome without the key's proof", async () => {
   const fields = decode(WELCOME) as unknown[];
   fields[OPENING_ENTRY_INDEX] = null;
