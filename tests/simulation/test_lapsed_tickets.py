@@ -125,3 +125,12 @@ def test_gateway_selects_a_lobby_after_a_pause_has_emptied_its_rate_meters(
     monkeypatch.setattr("ruvera.node.lobby.traffic.RateMeter.get_rate", lambda _: 0.0)
     monkeypatch.setattr(placement.traffic, "is_heavy", lambda: is_heavy)
     assert placement.select_lobby() == placement.get_root_lobby()
+
+
+def test_voter_who_changes_its_gateway_at_the_lobby_timeout_is_told_the_reason(election):
+    [device] = election.add_devices(1, rtt_ms=300)
+    election.world.run_for(269.9)
+    socket = next(item for item in reversed(election.sockets) if item.hello)
+    socket._session.redirect()
+    election.wait_for_devices([device])
+    assert device.result.reason == "too_few_voters"

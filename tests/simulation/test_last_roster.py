@@ -3,9 +3,11 @@
 import pytest
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
+from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.protocol.frames import Deal
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.observers import list_entries, record_messages
 from tests.simulation.test_lobby_rules import add_steady_traffic
 from tests.support.ledgers import add_signature, create_dissolve_proof
 
@@ -49,3 +51,32 @@ def test_last_roster_counts_the_members_who_bar_coordinators(election, barred_co
     election.schedule_close(5)
     wait_for_receipts(election, election.add_devices(15, rtt_ms=70))
     assert election.list_exposed_voters() == []
+
+
+def record_two_absences(election, voter_indexes):
+    for coordinator in range(2):
+        cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
+        opening = ClusterOpened(cluster_id, coordinator, voter_indexes, ())
+        replica = election.list_honest_nodes()[0].context.replica
+        replica.submit(encode_entry(add_signature(election.configuration, opening, coordinator)))
+        replica.submit(encode_entry(ClusterAborted(cluster_id, proof, voter_indexes, ())))
+        election.world.run_for(1)
+    assert election.get_state().get_absence_count(voter_indexes[0]) == 2
+
+
+@pytest.mark.parametrize(("grace_s", "delay_s"), [(300, 0), (40, 300)])
+def test_last_roster_counts_the_voters_who_missed_two_earlier_ones(election, delay_s):
+    record_two_absences(election, tuple(range(8)))
+    election.world.run_for(delay_s)
+    election.schedule_close(15)
+    wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
+
+
+def test_voters_who_never_deal_dissolve_the_last_roster_only_once_more(election):
+    record_two_absences(election, tuple(range(100, 106)))
+    election.schedule_close(15)
+    record_messages(election, ForwardReply, lambda reply: reply.voter_index >= 100)
+    for voter_index in range(100, 106):
+        election.add_devices(1, rtt_ms=70, voter_index=voter_index)
+    wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
+    assert len(list_entries(election, ClusterAborted)) == 3

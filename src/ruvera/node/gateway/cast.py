@@ -1,7 +1,7 @@
 """One authenticated Hello on a gateway, from its arrival until its attempt ends."""
 
 from ruvera.node.gateway.session import Session
-from ruvera.node.timing import ARRIVAL_SPREAD_S, LAST_SEAT_WAIT_S, LOBBY_TIMEOUT_S
+from ruvera.node.timing import ARRIVAL_SPREAD_S, LAST_SEAT_WAIT_S, LOBBY_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.frames import Hello, PresenceProof
 
 
@@ -26,5 +26,9 @@ class Cast:
 
     def compute_expiry_s(self, has_met_outage: bool, waiting_since_s: float) -> float:
         """Return when the wait for a seat ends. The servers need some time to report an outage."""
-        refusal_s = max(self.started_s + LOBBY_TIMEOUT_S, waiting_since_s + ARRIVAL_SPREAD_S)
+        # No lobby seats a cast in its last PEER_TIMEOUT_S, and a refusal states the reason.
+        wait_s = min(ARRIVAL_SPREAD_S, self.last_seat_s - PEER_TIMEOUT_S - waiting_since_s)
+        refusal_s = max(
+            self.started_s + LOBBY_TIMEOUT_S, waiting_since_s + max(wait_s, PEER_TIMEOUT_S)
+        )
         return self.last_seat_s if has_met_outage else min(refusal_s, self.last_seat_s)

@@ -8,7 +8,13 @@ from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.roster_sender import LastRosterLimits, RosterSender
-from ruvera.node.lobby.seating import SeatingPolicy, WaitingVoter, batch_slow_voters, select_rosters
+from ruvera.node.lobby.seating import (
+    MAX_ABSENCE_COUNT,
+    SeatingPolicy,
+    WaitingVoter,
+    batch_slow_voters,
+    select_rosters,
+)
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.node.timing import (
     CLOSING_PERIOD_S,
@@ -58,6 +64,11 @@ class RosterBuilder:
         )
         return 0.0 if is_cluster_expected else DEVICE_TIMEOUT_S
 
+    def waive_absences(self, now_s: float) -> None:
+        """Admit the voters who missed earlier rosters to what is probably the last one."""
+        if self.get_late_member_timeout_s():
+            self._pool.waive_absences(now_s, MAX_ABSENCE_COUNT if self._has_time_to_retry() else 0)
+
     def seat_oldest(self, now_s: float, size: int, reserve_count: int) -> None:
         """Form rosters of `size` for as long as `reserve_count` unexposed voters stay."""
         candidates = self._list_candidates(now_s, max_report_count=0)
@@ -73,13 +84,10 @@ class RosterBuilder:
         is_grace = self._clock.period is Period.GRACE
         can_retry = not is_grace or self._clock.get_remaining_grace_s() >= ROOT_TURN_S
         can_retry &= self._clusters.reported_abort_count < MAX_GRACE_DISSOLVE_COUNT
-        remaining_s = max(self._clock.get_time_until_close_s(), 0.0)
-        remaining_s += self._clock.get_remaining_grace_s()
         limits = LastRosterLimits(
             # The oldest cast keeps the time for the rest of the round.
             min(self.get_late_member_timeout_s(), max(LAST_SEAT_WAIT_S - oldest_age_s, 0.0)),
-            may_retry=remaining_s >= CLOSING_PERIOD_S
-            and oldest_age_s < MAX_HOLD_AGE_S - ROOT_TURN_S,
+            may_retry=self._has_time_to_retry() and oldest_age_s < MAX_HOLD_AGE_S - ROOT_TURN_S,
         )
         candidates = self._list_candidates(now_s, max_report_count=int(can_retry))
         policy = SeatingPolicy(
@@ -89,6 +97,11 @@ class RosterBuilder:
         )
         candidates = [voter for voter in candidates if voter not in excluded]
         self._start_clusters(candidates, policy, limits)
+
+    def _has_time_to_retry(self) -> bool:
+        """Return whether the grace outlasts a last roster that dissolves, and its successor."""
+        remaining_s = max(self._clock.get_time_until_close_s(), 0.0)
+        return remaining_s + self._clock.get_remaining_grace_s() >= CLOSING_PERIOD_S
 
     def _list_candidates(self, now_s: float, max_report_count: int) -> list[WaitingVoter]:
         """Return the voters whose backoff has passed, or in the grace those with few reports."""

@@ -71,6 +71,9 @@ class RuleDriver:
 
     def seat_after_hold(self, now_s: float) -> LobbyWaitReason | None:
         """Line 4: seat everyone, or return the reason not to."""
+        if now_s >= self.rule.hold_until_s:
+            self.rosters.waive_absences(now_s)
+            self.record_newest_ticket()
         voters, is_cluster_open = self._list_reliable_voters(), self.clusters.is_cluster_open(now_s)
         if reason := self.rule.find_wait_reason(now_s, len(voters), is_cluster_open):
             return reason
@@ -95,6 +98,8 @@ class RuleDriver:
         if is_voter_expected and age_s < self._compute_expiry_age_s(age_s) - ROSTER_TIMEOUT_S:
             return
         if overdue_count := self.rule.count_overdue_voters(len(voters), age_s):
+            if overdue_count == len(voters):
+                self.rosters.waive_absences(now_s)
             needs_companions = any(voter.exposure_count for voter in voters)
             excluded = () if needs_companions else voters[overdue_count:]
             self.rosters.seat_everyone(now_s, age_s, excluded)

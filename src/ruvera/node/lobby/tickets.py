@@ -10,8 +10,9 @@ from ruvera.errors import VerificationError
 from ruvera.ledger.state import MAX_REPORTS_PER_ABORT, ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket, WithdrawTicket
-from ruvera.node.lobby.seating import WaitingVoter
+from ruvera.node.lobby.seating import MAX_ABSENCE_COUNT, WaitingVoter
 from ruvera.node.timing import (
+    CAST_DEADLINE_S,
     LAST_SEAT_WAIT_S,
     LOBBY_TIMEOUT_S,
     MAX_HOLD_AGE_S,
@@ -65,6 +66,8 @@ class TicketPool:
         # These outlive the tickets, so a reload or a dissolve does not restart a wait.
         self._first_arrivals_s: dict[int, float] = {}
         self._last_reports_s: dict[int, float] = {}
+        # The times of the latest aborts that named each voter as absent.
+        self._absence_times_s: dict[int, list[float]] = {}
         # The voters with an earlier report whom this lobby has seated, until their next ticket.
         self._seated_reported_voters: set[int] = set()
         self._ballot_count = 0
@@ -162,6 +165,14 @@ class TicketPool:
                 has_expired |= overdue_s < PEER_TIMEOUT_S
         return has_expired
 
+    def waive_absences(self, now_s: float, max_abort_count: int) -> None:
+        """Clear the absences of each voter whom at most `max_abort_count` recent aborts name."""
+        for voter_index, voter in self.voters.items():
+            if voter.absence_count:
+                times_s = self._absence_times_s.get(voter_index, ())
+                if sum(now_s - time_s < CAST_DEADLINE_S for time_s in times_s) <= max_abort_count:
+                    voter.absence_count = 0
+
     def _list_tickets(self, voter_index: int) -> list[WaitingVoter]:
         """Return the voter's tickets, without those that a new challenge has invalidated."""
         voter, state = self.voters.get(voter_index), self._context.state
@@ -209,10 +220,14 @@ class TicketPool:
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if isinstance(entry, ClusterAborted) and verdict.is_accepted:
-            state = self._context.state
+            state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
+            for voter in set(entry.absent_voters):
+                if voter < state.amendments.index_count and state.get_absence_count(voter):
+                    times_s = self._absence_times_s.get(voter, [])[-MAX_ABSENCE_COUNT:]
+                    self._absence_times_s[voter] = [*times_s, now_s]
             for voter in entry.reported_voters[:MAX_REPORTS_PER_ABORT]:
                 if voter < state.amendments.index_count and state.get_report_count(voter):
-                    self._last_reports_s[voter] = self._context.runtime.get_monotonic_s()
+                    self._last_reports_s[voter] = now_s
                     # An earlier root's record would end the new penalty at once. The current root
                     # keeps a waiting voter's, so that an invented cluster cannot restart a wait.
                     if not self._is_root() or voter in self._seated_reported_voters:
