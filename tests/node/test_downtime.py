@@ -139,3 +139,23 @@ def test_outage_of_machines_whose_clocks_stop_pauses_the_grace(server_count, fro
     ceremony.run_until_time(230)
     assert list_outages(ceremony) == [pytest.approx([50, 201], abs=4)]
     assert ceremony.wait_for_leader().clock.get_remaining_grace_s() == pytest.approx(61, abs=4)
+
+
+@pytest.mark.parametrize("clock_offset_s", [-30, 3600])
+def test_servers_that_boot_with_wrong_clocks_report_the_true_downtime(clock_offset_s):
+    ceremony = Ceremony(5, open_s=20, close_s=60, grace_s=300)
+    ceremony.run_until_time(50)
+    _, _, lost_host, *hosts = ceremony.list_hosts_from_leader()
+    for host in (lost_host, *hosts):
+        host.crash()
+    ceremony.run_until_time(80)
+    for host in hosts:
+        host.clock_offset_s = clock_offset_s
+        host.start()
+    ceremony.run_until_time(140)
+    for host in hosts:
+        host.clock_offset_s = 0
+    ceremony.run_until_time(160)
+    assert list_outages(ceremony) == [pytest.approx([50, 92], abs=4)]
+    reports = ceremony.list_entries(DowntimeReported)
+    assert all(report.ended_at_ms / 1000 < START_WALL_TIME_S + 96 for report in reports)

@@ -13,7 +13,7 @@ from ruvera.ledger.outages import Outage, find_overlaps
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.lifecycle.majority_time import MajorityTime
+from ruvera.node.lifecycle.majority_time import MAX_UNIX_TIME_S, MajorityTime
 from ruvera.node.lifecycle.witnesses import WitnessQuery, find_downtime_start_s
 from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.runtime import Put, Table, call_periodically
@@ -21,6 +21,8 @@ from ruvera.runtime import Put, Table, call_periodically
 TICK_INTERVAL_S = timing.PEER_TIMEOUT_S / 5
 # A change of leader is shorter, and costs no reports.
 MIN_DOWNTIME_S = 2 * timing.PEER_TIMEOUT_S
+# A machine that boots with a wrong clock usually corrects it within this time.
+CLOCK_AGREEMENT_TIMEOUT_S = 120.0
 # The value is a big-endian Unix time in seconds. The suffix is its format version.
 STORAGE_KEY = b"live_time/1"
 
@@ -75,11 +77,16 @@ class DowntimeReporter:
             return None
         downtimes = self._context.state.outage_log.get_downtimes(self._context.runtime.server_index)
         recent_downtime = self.get_recent_downtime()
+        if not self._is_absence_resolved:  # Its clock may be too slow to show the absence.
+            recent_downtime = Outage(self._stored_time_s, MAX_UNIX_TIME_S)
         return [*downtimes, recent_downtime] if recent_downtime else downtimes
 
     def _resolve_absence(self) -> None:
         """Recompute the first downtime, once the other servers have told what they saw."""
         context = self._context
+        wait_s = context.runtime.get_monotonic_s() - self._return_monotonic_s
+        if wait_s < CLOCK_AGREEMENT_TIMEOUT_S and not self._time.is_confirmed():
+            return
         if (witnesses := self._query.poll_witnesses()) is None:
             return
         ended_at_s = self._convert_to_unix_time_s(self._start_monotonic_s)

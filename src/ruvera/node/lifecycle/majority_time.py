@@ -23,7 +23,8 @@ MIN_READING_AGE_S = (LASTING_READING_COUNT - 1) * POLL_INTERVAL_S
 # majority close the election.
 FAST_TURN_S = 20.0
 
-UnixSeconds = Annotated[float, msgspec.Meta(ge=0, le=2**40)]
+MAX_UNIX_TIME_S = 2**40
+UnixSeconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_UNIX_TIME_S)]
 
 
 class TimeRequest(Record, frozen=True, tag="time_request"):
@@ -91,6 +92,11 @@ class MajorityTime:
     def has_reading(self, server: int) -> bool:
         """Return whether this process has read the clock of `server`."""
         return server in self._max_offsets_s
+
+    def is_confirmed(self) -> bool:
+        """Return whether a majority of all clocks has been read, and agrees with the median."""
+        errors_s = [abs(item - self._median_offset_s) for item in self._max_offsets_s.values()]
+        return sum(item <= MAX_ROUND_TRIP_S for item in errors_s) >= self._context.manifest.majority
 
     def is_majority_before(self, time_s: float) -> bool:
         """Return whether a majority of all clocks is known to be before `time_s`."""
