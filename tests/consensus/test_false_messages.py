@@ -356,6 +356,27 @@ def test_claims_of_several_servers_do_not_exhaust_the_votes_for_the_leader():
         assert cluster.find_leader() == leader
 
 
+@pytest.mark.parametrize(
+    "max_election_count",
+    [
+        6,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K31: a claimed term has no proof"
+            ),
+        ),
+    ],
+)
+def test_claims_of_several_servers_share_one_limit(max_election_count):
+    cluster = start_cluster(21)
+    leader, liars = cluster.find_leader(), cluster.list_followers()[:4]
+    for liar in liars * 50:
+        cluster.deliver_message(liar, leader, AcknowledgementBatch(2**31 - 1, ()))
+        cluster.world.run_for(0.3)
+    assert len({checkpoint.term for checkpoint in cluster.checkpoints}) - 1 <= max_election_count
+
+
 def build_superior_pre_vote(cluster, server):
     status = cluster.get_replica(server)._view_change._policy.build_status()
     return messages.PreVoteRequest(1, replace(status, lock_term=2**30))

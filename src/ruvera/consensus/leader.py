@@ -17,6 +17,7 @@ from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.campaign import Mandate
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.endorsement import PREVIEW_SHARE, EndorsementCollector, uses_endorsers
+from ruvera.consensus.links import LinkMonitor
 from ruvera.consensus.liveness import MAX_WRITE_WAIT_S, QUORUM_TIMEOUT_S, FailureDetector
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import (
@@ -81,8 +82,11 @@ class Leader:
         self._context = context
         self._mandate = mandate
         self._voter_nonces = {vote.server: vote.nonce for vote in mandate.view.votes}
-        self._detector = FailureDetector(context, self._voter_nonces)
         self._fan_out = FanOut(context, relay_group_size)
+        self.links = LinkMonitor(
+            context.runtime, self._fan_out.list_relayed_servers(), context.clock.get_time_s()
+        )
+        self._detector = FailureDetector(context, self._voter_nonces, self.links)
         self._queue = SubmissionQueue(context.manifest.fault_limit)
         self._invalid_signer_nonces: dict[int, bytes] = {}
         self._silent_servers: frozenset[int] = frozenset()
@@ -153,6 +157,7 @@ class Leader:
         """Update the live servers, and send the heartbeats that are due."""
         context = self._context
         now_s = context.clock.get_time_s()
+        self.links.send_probes(now_s)
         previous_live_servers = context.live_servers
         context.live_servers = self._detector.list_live_servers(now_s)
         context.lagging_servers = self._detector.list_lagging_servers(context.live_servers, now_s)

@@ -5,6 +5,7 @@ from heapq import nsmallest
 from math import ceil, inf
 
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.links import LinkMonitor
 from ruvera.consensus.messages import Acknowledgement
 
 LIVE_TIMEOUT_S = 1.5
@@ -31,8 +32,11 @@ SPARE_SIGNER_SHARE = 0.1
 class FailureDetector:
     """Tracks the acknowledgements of one term."""
 
-    def __init__(self, context: ReplicaContext, voters: Collection[int]) -> None:
+    def __init__(
+        self, context: ReplicaContext, voters: Collection[int], links: LinkMonitor
+    ) -> None:
         self._context = context
+        self._links = links
         server_count = context.manifest.server_count
         now_s = context.clock.get_time_s()
         # The send time of the latest round that each server acknowledged.
@@ -87,11 +91,12 @@ class FailureDetector:
     def list_live_servers(self, now_s: float) -> tuple[int, ...]:
         """Return the members that are caught up and acknowledged recently, in order.
 
-        Those with a slow disk would delay the clusters that they serve, and are omitted unless
-        the quorum needs them.
+        Those with a slow disk or no direct link would delay the clusters that they serve, and are
+        omitted unless the quorum needs them.
         """
         servers = [index for index, end_s in enumerate(self._live_until_s) if now_s < end_s]
-        fast_servers = [index for index in servers if index not in self._slow_disk_servers]
+        omitted_servers = self._slow_disk_servers | self._links.list_unlinked_servers(now_s)
+        fast_servers = [index for index in servers if index not in omitted_servers]
         if len(fast_servers) >= self._context.manifest.quorum:
             return tuple(fast_servers)
         servers += [i for i in self.list_writing_servers(now_s) if self._pending_writes[i][1]]
@@ -121,7 +126,12 @@ class FailureDetector:
     def list_silent_servers(self, now_s: float, round_duration_s: float) -> list[int]:
         """Return the peers whose acknowledgement is overdue, given the last round's duration."""
         oldest_s = now_s - min(max(SILENCE_TIMEOUT_S, 3 * round_duration_s), MAX_SILENCE_TIMEOUT_S)
-        return [peer for peer in self._context.peers if self._last_progress_s[peer] < oldest_s]
+        unlinked_servers = self._links.list_unlinked_servers(now_s)
+        return [
+            peer
+            for peer in self._context.peers
+            if self._last_progress_s[peer] < oldest_s or peer in unlinked_servers
+        ]
 
     def has_quorum(self, now_s: float) -> bool:
         """Return whether a quorum, this server included, acknowledged recently."""
@@ -137,4 +147,6 @@ class FailureDetector:
             and len(live_servers) >= self._context.manifest.quorum
         ):
             return False
+        # Another leader may have the links that this one lacks.
+        contacts -= self._links.list_unlinked_servers(oldest_s)
         return len(contacts) >= self._context.manifest.quorum

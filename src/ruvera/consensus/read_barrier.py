@@ -9,12 +9,14 @@ from math import inf
 
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Nonce
+from ruvera.runtime import Runtime
 from ruvera.serialization import Index, Record, Term
 
 # All callers of one interval share a barrier, which costs two messages for each server.
 BARRIER_INTERVAL_S = 1.0
 # Until a lock commits, a leader election may intervene.
 BARRIER_TIMEOUT_S = 2.0
+RESEND_INTERVAL_S = 0.4
 
 
 class BarrierRequest(Record, frozen=True, tag="ledger.barrier"):
@@ -46,6 +48,12 @@ class ReadBarrier:
         self._next_callbacks: list[Callable[[bool], None]] = []
         self._barriers: dict[int, _Barrier] = {}
         self._next_start_s = -inf
+        self._network = context.runtime
+        self._probe_server: Callable[[int], None] = lambda _server: None
+
+    def set_routing(self, network: Runtime, probe_server: Callable[[int], None]) -> None:
+        """Send through `network`, which avoids the links that `probe_server` finds broken."""
+        self._network, self._probe_server = network, probe_server
 
     def add_callback(self, callback: Callable[[bool], None]) -> None:
         """Pass `callback` the result of a barrier that starts after this call."""
@@ -60,7 +68,7 @@ class ReadBarrier:
         context = self._context
         if context.is_ready:
             reply = BarrierReply(request.request_id, context.nonce, *context.safety.lock.rank)
-            context.runtime.send(sender, reply)
+            self._network.send(sender, reply)
 
     def handle_reply(self, sender: int, reply: BarrierReply) -> None:
         """Count `reply`."""
@@ -92,10 +100,20 @@ class ReadBarrier:
         self._barriers[request_id] = _Barrier(self._next_callbacks)
         self._next_callbacks = []
         self._next_start_s = runtime.get_monotonic_s() + BARRIER_INTERVAL_S
-        runtime.broadcast(range(context.manifest.server_count), BarrierRequest(request_id))
+        self._network.broadcast(range(context.manifest.server_count), BarrierRequest(request_id))
+        runtime.call_later(RESEND_INTERVAL_S, lambda: self._resend_request(request_id))
         runtime.call_later(
             BARRIER_TIMEOUT_S, lambda: self._finish_barrier(request_id, has_passed=False)
         )
+
+    def _resend_request(self, request_id: int) -> None:
+        context, barrier = self._context, self._barriers.get(request_id)
+        if barrier is not None:
+            servers = [server for server in context.live_servers if server not in barrier.replies]
+            for server in servers:
+                self._probe_server(server)
+            self._network.broadcast(servers, BarrierRequest(request_id))
+            context.runtime.call_later(RESEND_INTERVAL_S, lambda: self._resend_request(request_id))
 
     def _finish_barrier(self, request_id: int, *, has_passed: bool) -> None:
         barrier = self._barriers.pop(request_id, None)

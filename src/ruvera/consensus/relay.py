@@ -48,6 +48,10 @@ class FanOut:
                 groups = [tuple(servers[i::group_count]) for i in range(group_count)]
                 self._groups_by_region.append(groups)
 
+    def list_relayed_servers(self) -> list[int]:
+        """Return the followers that get their rounds from relays."""
+        return [peer for peer in self._context.peers if peer not in self._direct_followers]
+
     def list_failed_servers(self, silent: Collection[int]) -> set[int]:
         """Return the `silent` servers that are not live, unless a quorum needs them."""
         live_servers = self._context.live_servers

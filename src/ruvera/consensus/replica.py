@@ -16,6 +16,7 @@ from ruvera.consensus.excerpts import build_excerpt, load_excerpt
 from ruvera.consensus.follower import Follower
 from ruvera.consensus.forks import ForkDetector, handle_proof_request
 from ruvera.consensus.leader import Leader
+from ruvera.consensus.links import LinkProbe, LinkReply
 from ruvera.consensus.liveness import LIVE_TIMEOUT_S
 from ruvera.consensus.lock_offers import OfferSender
 from ruvera.consensus.log import StateMachine
@@ -122,6 +123,8 @@ class Replica:
         self._subscribe(ViewRequest, self._handle_view_request)
         self._subscribe(RejoinRequest, self._handle_rejoin_request)
         self._subscribe(WritePending, self._handle_write_pending)
+        self._subscribe(LinkProbe, lambda sender, _: runtime.send(sender, LinkReply()))
+        self._subscribe(LinkReply, self._handle_link_reply)
         self._subscribe(Append, self._handle_append)
         self._subscribe(SignaturePreview, endorser.handle_preview)
         self._subscribe(EndorsementRequest, endorser.handle_request)
@@ -232,6 +235,13 @@ class Replica:
         If no quorum confirms that, it calls `callback(False)` instead, within about 3 s.
         """
         self._barrier.add_callback(callback)
+
+    def route_read_barriers(
+        self, network: Runtime, probe_server: Callable[[int], None]
+    ) -> ReadBarrier:
+        """Send the barriers' messages through `network`, and return their handler."""
+        self._barrier.set_routing(network, probe_server)
+        return self._barrier
 
     def evict_servers(self, servers: Iterable[int]) -> None:
         """On the leader, list `servers` as not live until each acknowledges another round."""
@@ -386,6 +396,10 @@ class Replica:
     def _handle_write_pending(self, sender: int, message: WritePending) -> None:
         if self._leader is not None and message.term == self.term:
             self._leader.handle_write_pending(sender, message)
+
+    def _handle_link_reply(self, sender: int, _reply: LinkReply) -> None:
+        if self._leader is not None:
+            self._leader.links.record_reply(sender, self._context.clock.get_time_s())
 
     def _handle_endorsement(self, sender: int, message: Endorsement) -> None:
         if self._leader is not None:

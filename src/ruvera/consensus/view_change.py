@@ -33,7 +33,7 @@ RANK_STEP_S = 0.3
 # Bounds how long a candidate that cannot win, for example behind a one-way partition, keeps
 # others from trying.
 MAX_DEFERRAL_S = 3.0
-# The interval between two elections that one peer's unproved term causes doubles up to this.
+# The interval between two elections that unproved terms cause doubles up to this.
 MAX_REELECTION_INTERVAL_S = 256.0
 # Only the voters that a cold start shows may sign it, so it waits for more than its quorum.
 SPARE_VOTE_WAIT_S = 0.3
@@ -61,8 +61,9 @@ class ViewChange:
         self._yield_until_s = inf
         # For each candidate: its request whose term lacks echoes, and the time of its arrival.
         self._pending_requests: dict[int, tuple[VoteRequest, float]] = {}
-        # For each peer: the earliest next election on its demand, and the interval after that.
-        self._reelection_limits_s: dict[int, tuple[float, float]] = {}
+        # A peer's first demand for an election is granted at once. All later ones share a limit.
+        self._next_reelection_s, self._reelection_interval_s = -inf, REPLY_TIMEOUT_S
+        self._reelection_requesters: set[int] = set()
         # What has been tried since the last leader that obtained a checkpoint.
         self._supported_candidates: set[int] = set()
         self._failed_kind: QuorumKind | None = None
@@ -112,12 +113,13 @@ class ViewChange:
         """Return whether this leader must be elected again, so that `sender` can follow it."""
         self._terms.record_term(sender, term)
         now_s = self._context.clock.get_time_s()
-        earliest_s, interval_s = self._reelection_limits_s.get(sender, (-inf, REPLY_TIMEOUT_S))
+        earliest_s = self._next_reelection_s if sender in self._reelection_requesters else -inf
         # The voters apply the same rate limit to this server as it does.
         if now_s < earliest_s or not self._policy.has_vote_budget(self._context.server_index):
             return False
-        next_interval_s = min(2 * interval_s, MAX_REELECTION_INTERVAL_S)
-        self._reelection_limits_s[sender] = (now_s + interval_s, next_interval_s)
+        self._reelection_requesters.add(sender)
+        self._next_reelection_s = now_s + (interval_s := self._reelection_interval_s)
+        self._reelection_interval_s = min(2 * interval_s, MAX_REELECTION_INTERVAL_S)
         return True
 
     def start_pre_vote(self, is_overdue: bool) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest
 from ruvera.consensus.replica import Replica
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SigningKey
@@ -42,6 +43,8 @@ RoutedMessage = (
     | majority_time.TimeReply
     | witnesses.DowntimeRequest
     | witnesses.DowntimeReply
+    | BarrierRequest
+    | BarrierReply
 )
 
 _decode_message = Decoder[RoutedMessage](RoutedMessage, "routed message").decode
@@ -74,7 +77,13 @@ class RoutingRuntime:
         self._signing_key = signing_key
         self._replica = replica
         self._liveness = liveness
-        self._handlers: dict[type[Record], Callable[[int, Any], None]] = {}
+        barrier = replica.route_read_barriers(self, liveness.probe_server)
+        self._handlers: dict[type[Record], Callable[[int, Any], None]] = {
+            BarrierRequest: barrier.handle_request,
+            BarrierReply: barrier.handle_reply,
+        }
+        # The origin of the envelope being handled. A reply to it does not wait for a probe.
+        self._routed_origin: int | None = None
         runtime.subscribe(Envelope, self._handle_envelope)
 
     def get_monotonic_s(self) -> float:
@@ -93,7 +102,10 @@ class RoutingRuntime:
         self._runtime.subscribe(message_type, handler)
 
     def send(self, receiver_index: int, message: Record) -> None:
-        is_unreachable = receiver_index in self._liveness.unreachable_servers
+        is_unreachable = (
+            receiver_index in self._liveness.unreachable_servers
+            or receiver_index == self._routed_origin
+        )
         if is_unreachable and isinstance(message, RoutedMessage):
             payload = encode(message)
             digest = self._compute_digest(self.server_index, receiver_index, payload)
@@ -112,7 +124,9 @@ class RoutingRuntime:
     def _select_next_hop(self, destination: int) -> int:
         """Prefer the leader, which reaches every server that it lists as live."""
         replica, unreachable = self._replica, self._liveness.unreachable_servers
-        candidates = sorted(set(replica.live_servers) - unreachable - {self.server_index})
+        candidates = sorted(
+            set(replica.live_servers) - unreachable - {self.server_index, destination}
+        )
         # A lagging server is overloaded rather than cut off, and no route reaches it sooner.
         if not candidates or destination in replica.lagging_servers:
             return destination
@@ -133,7 +147,11 @@ class RoutingRuntime:
         self._liveness.probe_server(origin)
         message = _decode_message(envelope.payload)
         if handler := self._handlers.get(type(message)):
-            handler(origin, message)
+            self._routed_origin = origin
+            try:
+                handler(origin, message)
+            finally:
+                self._routed_origin = None
 
     def _compute_digest(self, origin: int, destination: int, payload: bytes) -> bytes:
         return hash_fields("envelope", self._manifest.digest, origin, destination, payload)

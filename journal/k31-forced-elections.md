@@ -1,0 +1,14 @@
+# K31: malicious followers force leader elections
+
+Known from the simulation, the independent check and models' reviews.
+
+**Reduced: claims of a later term.** Each peer had its own doubling interval, although one election serves every claim. After a peer's first claim, all now share one interval of up to 256 s.
+Test: `test_claims_of_several_servers_share_one_limit`. The cost: under attack, an honest server that is ahead for the second time waits up to 256 s to follow the leader.
+
+**Fixed: reporting a real downtime in parts deposed honest leaders.** A leader now answers only for pauses that lie after its first.
+Test: `test_follower_that_reports_an_old_downtime_in_parts_deposes_no_leader`.
+
+**Open.**
+
+- Claims still force some elections, which the same leader wins. An honest server that voted for a failed candidate has no proof of its term, and ignoring it would exclude it for good. The first test has this expected failure.
+- Deposing a leader after one honest preemption is known only from reading. It was neither reproduced nor changed.
