@@ -1,15 +1,9 @@
-"""Runs `ruvera` with a wall clock that is ahead by the seconds in the file OFFSET_PATH.
-
-A coordinator also waits longer for a deal. All of a test's devices share one thread, and one that
-a busy machine delays would be excluded, and then find no second cluster.
-"""
+"""Runs `ruvera` with a wall clock that is ahead by the seconds in the file OFFSET_PATH."""
 
 import time
 from pathlib import Path
-from unittest.mock import patch
 
 from ruvera.cli.main import main
-from ruvera.node.timing import DEVICE_TIMEOUT_S
 
 OFFSET_PATH = Path("clock-offset")
 
@@ -29,5 +23,4 @@ def install_clock_offset():
 
 if __name__ == "__main__":
     install_clock_offset()
-    with patch("ruvera.node.coordinator.dealing.BASE_DEAL_TIMEOUT_S", DEVICE_TIMEOUT_S):
-        main()
+    main()

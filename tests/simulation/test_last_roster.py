@@ -80,3 +80,15 @@ def test_voters_who_never_deal_dissolve_the_last_roster_only_once_more(election)
         election.add_devices(1, rtt_ms=70, voter_index=voter_index)
     wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
     assert len(list_entries(election, ClusterAborted)) == 3
+
+
+@pytest.mark.parametrize("return_delay_s", [1, 12], ids=["before_roster", "after_roster"])
+def test_voters_whose_devices_fail_are_counted_on_their_second_devices(election, return_delay_s):
+    election.schedule_close(20)
+    devices = election.add_devices(20, rtt_ms=70)
+    election.world.run_for(33)
+    election.silence_devices(devices[:4])
+    election.world.run_for(return_delay_s)
+    for voter_index in range(4):
+        election.add_devices(1, rtt_ms=70, voter_index=voter_index, clock_offset_s=-60)
+    wait_for_receipts(election, election.devices)

@@ -3,10 +3,16 @@
 import pytest
 
 from ruvera.election.entries import ClusterAborted
-from ruvera.protocol.frames import Certificate, Deal, Proposal, Roster
+from ruvera.node.evidence.messages import EvidenceStored
+from ruvera.protocol.frames import Certificate, Deal, Dissolve, Proposal, Roster
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import list_entries, list_roster_sizes, record_frames
+from tests.simulation.observers import (
+    list_entries,
+    list_roster_sizes,
+    record_frames,
+    record_messages,
+)
 from tests.simulation.outages import end_outage, start_outage
 
 
@@ -65,6 +71,26 @@ def test_roster_that_reached_half_of_its_members_outlasts_the_crash_of_all_serve
     election.world.run_until(lambda: last_frames, 30, poll_interval_s=0.001)
     start_outage(election, "power_loss")
     election.world.run_for(outage_s)
+    end_outage(election)
+    wait_for_receipts(election, devices)
+    assert election.list_exposed_voters() == []
+
+
+def test_outage_that_ends_while_the_members_dissolve_does_not_split_them(election, network):
+    is_outage_over = False
+    acknowledgements = record_messages(election, EvidenceStored, lambda _: not is_outage_over)
+    dissolves = record_frames(election, Dissolve)
+    devices = election.add_devices(20, rtt_ms=70)
+    election.wait_until(lambda: acknowledgements, 30, "draft")
+    election.world.run_for(0.5)
+    _, coordinator, _ = acknowledgements[0]
+    for server in sorted(set(range(5)) - {coordinator, election.find_leader()})[:2]:
+        election.world.hosts[server].pause()
+    election.world.run_for(115)
+    network.disconnect_devices(devices[:10], 20)
+    election.world.run_for(20)
+    assert len(set(dissolves)) == 10
+    is_outage_over = True
     end_outage(election)
     wait_for_receipts(election, devices)
     assert election.list_exposed_voters() == []

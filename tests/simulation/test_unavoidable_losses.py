@@ -2,11 +2,18 @@
 
 import pytest
 
+from ruvera.election.entries import ClusterOpened, encode_entry
+from ruvera.ledger.state import ElectionState
+from ruvera.node.lobby.lobby import Lobby
+from ruvera.node.lobby.messages import StartCluster
+from ruvera.node.timing import ROOT_TURN_S
 from ruvera.protocol.frames import Deal, Release, Roster
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.test_last_roster import bar_coordinator
 from tests.simulation.test_lobby_rules import send_hello
+from tests.simulation.test_ticket_claims import add_waiting_voters
+from tests.support.ledgers import add_signature
 
 
 def expect_loss(reason):
@@ -100,3 +107,44 @@ def test_voters_after_a_reserve_that_has_left_are_counted(election):
     election.world.run_for(5)
     election.silence_devices(accomplices)
     assert list_uncounted_voters(election, add_voters(election, 3)) == []
+
+
+@expect_loss("K30: no server can check a report")
+def test_voter_with_two_false_reports_is_counted_in_the_last_cluster(election, monkeypatch):
+    monkeypatch.setattr(ElectionState, "get_report_count", lambda _, voter: 2 * (voter == 0))
+    election.schedule_close(5)
+    assert list_uncounted_voters(election, add_voters(election, 15)) == []
+
+
+@expect_loss("K4: a member who has dealt in another cluster cannot sign this one's dissolve")
+def test_members_of_a_roster_that_another_has_overtaken_are_counted(election):
+    election.schedule_close(5)
+    tickets = add_waiting_voters(election, 30)
+    for coordinator, members in ((1, tickets[:20]), (2, tickets[10:])):
+        # Without a claim, as for a roster that is delayed after its claim.
+        message = StartCluster(election.rng.randbytes(32), members, False, may_cancel=False)
+        election.world.hosts[0].runtime.send(coordinator, message)
+        election.world.run_for(0.3)
+    assert list_uncounted_voters(election, election.devices) == []
+
+
+@expect_loss("K22: the ledger cannot tell an invented cluster from one whose sum was released")
+def test_voters_of_an_invented_cluster_are_counted(election):
+    opening = ClusterOpened(bytes(32), 0, tuple(range(12)), ())
+    payload = encode_entry(add_signature(election.configuration, opening, 0))
+    election.world.hosts[0].program.context.replica.submit(payload)
+    election.schedule_close(5)
+    assert list_uncounted_voters(election, add_voters(election, 12)) == []
+
+
+@pytest.mark.parametrize(
+    "grace_s", [300, pytest.param(30, marks=expect_loss("K23: one root's turn spans the grace"))]
+)
+def test_last_voters_are_counted_although_one_root_forms_no_roster(election, monkeypatch):
+    election.schedule_close(5)
+    devices = add_voters(election, 15)
+    election.world.run_for(6)
+    with monkeypatch.context() as patch:
+        patch.setattr(Lobby, "_seat_voters", lambda *_: None)
+        election.world.run_for(ROOT_TURN_S)
+    assert list_uncounted_voters(election, devices) == []

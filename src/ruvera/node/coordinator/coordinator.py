@@ -10,8 +10,9 @@ from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.claims import TicketClaims
+from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.dealing import CollectingDeals
-from ruvera.node.coordinator.finishing import Dissolving
+from ruvera.node.coordinator.finishing import Certifying, Dissolving, Releasing
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply, StandbyRoster
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.round import Round, RoundStage
@@ -19,6 +20,7 @@ from ruvera.node.coordinator.standby import RecoveredRoster, Standby
 from ruvera.node.coordinator.takeover import Polling
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.messages import EvidenceStored
+from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.messages import StartCluster, Ticket
@@ -36,6 +38,9 @@ MAX_ROUND_COUNT = 500
 # A former coordinator's certificate can overtake a dissolve, which then has to be reconsidered.
 # The new poll begins well before the dissolve counts as stalled.
 REPOLL_AFTER_S = Dissolving.stall_timeout_s / 2
+# Gateways soon collect Dissolve statements, and a certificate for the others could then leave
+# neither group a quorum.
+REPOLL_OUTAGE_S = MIN_CLUSTER_AGE_S - timing.DEVICE_TIMEOUT_S
 
 
 class Coordinator:
@@ -59,6 +64,7 @@ class Coordinator:
         self._is_overloaded = is_overloaded
         self._standby = Standby(context)
         self._clock = LiveClock(context)
+        self._last_live_s = context.runtime.get_monotonic_s()
         self._claims = TicketClaims(context)
         self._early_attaches: dict[int, deque[AttachMember]] = defaultdict(
             lambda: deque(maxlen=MAX_EARLY_ATTACH_COUNT)
@@ -158,7 +164,10 @@ class Coordinator:
 
     def _handle_tick(self) -> None:
         self._take_over_orphans()
-        is_overloaded = self._is_overloaded()
+        is_overloaded, now_s = self._is_overloaded(), self._context.runtime.get_monotonic_s()
+        is_long_outage = now_s - self._last_live_s >= REPOLL_OUTAGE_S
+        if self._context.replica.is_live:
+            self._last_live_s = now_s
         for cluster_id, cluster_round in list(self.rounds.items()):
             stage = cluster_round.stage
             if is_overloaded:
@@ -169,9 +178,7 @@ class Coordinator:
                 self.rounds.pop(cluster_id).stage = RoundStage(cluster_round)
                 cluster_round.replication = None
             elif (
-                isinstance(stage, Dissolving)
-                and stage.has_released_member
-                and stage.get_age_s() >= REPOLL_AFTER_S
+                _needs_poll(stage, is_long_outage)
                 and cluster_id in self._context.state.open_clusters
             ):
                 self._poll_members(cluster_round)
@@ -213,6 +220,15 @@ class Coordinator:
         cluster_round = Round(
             self._context, self._placement, self._clock, self._rosters, cluster_id, tickets
         )
+        if not self.rounds:  # The timer has not been running.
+            self._last_live_s = self._context.runtime.get_monotonic_s()
         self.rounds[cluster_id] = cluster_round
         self._timer.start()
         return cluster_round
+
+
+def _needs_poll(stage: RoundStage, is_long_outage: bool) -> bool:
+    """Return whether `stage` rests on answers that the members may since have superseded."""
+    if isinstance(stage, Dissolving):
+        return stage.has_released_member and stage.get_age_s() >= REPOLL_AFTER_S
+    return is_long_outage and isinstance(stage, Confirming | Certifying | Releasing)

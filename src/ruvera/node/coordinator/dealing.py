@@ -10,6 +10,7 @@ from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.lobby.messages import StartCluster, Ticket
+from ruvera.node.lobby.seating import MAX_ABSENCE_COUNT
 from ruvera.node.lobby.tickets import is_ticket_current
 from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.node.timing import (
@@ -114,6 +115,7 @@ class CollectingDeals(RoundStage):
         if not is_final and (not (can_propose or is_overdue) or self._is_deal_expected(age_s)):
             return
         if self._should_retry():
+            self.round.absent_voters = self._deals.list_voters_except(self._deals.deals)
             self.round.enter_stage(Dissolving(self.round))
         elif can_propose and (positions := self._select_set(reservation.reserved_voters)):
             # No dealer needs much longer for its confirmation than for its deal.
@@ -127,21 +129,21 @@ class CollectingDeals(RoundStage):
             self._request_dissolve()
 
     def _should_retry(self) -> bool:
-        """Return whether to dissolve a last cluster that would strand a barred member.
+        """Return whether to dissolve a last cluster that would strand a voter who is present.
 
-        The dissolve displaces the other members' bars, which leaves the lobby more coordinators.
+        For a barred dealer, the dissolve displaces the other members' bars, which leaves the lobby
+        more coordinators. A voter with a new join gets an absence, which limits its repetitions.
         """
-        context = self.round.context
-        barred_voters = context.state.failed_reservations.list_barred_voters(
-            context.runtime.server_index, self._tickets
+        context, deals = self.round.context, self._deals
+        if not self._may_retry or len(deals.deals) < self._quorum:
+            return False
+        state, absent_voters = context.state, set(deals.list_voters_except(deals.deals))
+        barred_dealers = state.failed_reservations.list_barred_voters(
+            context.runtime.server_index, self._tickets.keys() - absent_voters
         )
-        return (
-            self._may_retry
-            and len(self._deals.deals) >= self._quorum
-            and any(
-                context.state.is_free(voter) and self._deals.positions[voter] in self._deals.deals
-                for voter in barred_voters
-            )
+        return any(map(state.is_free, barred_dealers)) or any(
+            state.get_absence_count(voter) < MAX_ABSENCE_COUNT
+            for voter in absent_voters & self.round.rejoined_voters
         )
 
     def _request_dissolve(self) -> None:

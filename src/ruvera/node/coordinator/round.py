@@ -118,6 +118,8 @@ class Round:
         self.dissolve_signatures: dict[int, MemberSignature] = {}
         self.absent_voters: tuple[int, ...] = ()
         self.reported_voters: tuple[int, ...] = ()
+        # The members who wait with another join than the roster's, as on a second device.
+        self.rejoined_voters: set[int] = set()
         self.stage = RoundStage(self)
         # Each member's join ID on each gateway. A route is never replaced, since any server could.
         self._routes = {item.voter_index: {item.gateway: item.join_id} for item in tickets}
@@ -144,6 +146,8 @@ class Round:
         else:
             is_member = gateway in routes or self._route_counts[gateway] < MAX_ROUTES_PER_GATEWAY
         if not is_member:
+            if self._has_roster and routes and not message.has_roster:
+                self.rejoined_voters.add(voter)
             return
         self._route_counts[gateway] += gateway not in routes
         self._routes[voter] = routes | {gateway: message.join_id}

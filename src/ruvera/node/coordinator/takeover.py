@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ruvera.election.limits import (
     MAX_CLUSTER_SIZE,
     MIN_ACCOMPLICE_COUNT,
+    MIN_SET_SIZE,
     compute_confirmation_quorum,
     compute_dissolve_quorum,
 )
@@ -65,6 +66,7 @@ class Polling(RoundStage):
         self._holders = holders
         self._request = encode(Poll(cluster_round.cluster_id))
         self._answers: dict[int, Progress] = {}
+        self._unreleased_voters: set[int] = set()
         # A server may forge an answer, so a voter can have several unverified confirmations.
         self._signatures: list[tuple[int, bytes]] = []
         self._last_answer_age_s = 0.0
@@ -83,6 +85,8 @@ class Polling(RoundStage):
             return
         if voter not in self._answers and len(self._answers) < MAX_CLUSTER_SIZE:
             self._last_answer_age_s = self.get_age_s()
+        if not reply.has_released:
+            self._unreleased_voters.add(voter)
         if voter not in self._answers or reply.has_released:
             self._answers[voter] = reply
         if reply.confirmation is not None:
@@ -106,13 +110,28 @@ class Polling(RoundStage):
         is_idle = idle_s >= POLL_IDLE_S
         if self._recovered_roster is not None and self._can_resume():
             self._resume_dealing(self._recovered_roster)
-        elif self._can_dissolve() and (is_idle or self._is_certificate_impossible()):
+        elif (self._can_dissolve() and (is_idle or self._is_certificate_impossible())) or (
+            self.get_age_s() >= POLL_TIMEOUT_S and self._has_unreleased_quorum()
+        ):
             self.round.enter_stage(Dissolving(self.round))
         elif is_idle and self.get_age_s() >= self._next_broadcast_age_s:
             # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
             self._next_broadcast_age_s = 2 * self.get_age_s() + PEER_TIMEOUT_S
             if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
                 self.round.rosters.broadcast_roster(self.round.cluster_id)
+
+    def _has_unreleased_quorum(self) -> bool:
+        """Return whether a dissolve quorum of the opening's voters have each denied a release.
+
+        No forged answer can hide these, or change the size of the opening.
+        """
+        context = self.round.context
+        cluster = context.state.open_clusters.get(self.round.cluster_id)
+        if cluster is None or cluster.opening is None:
+            return False
+        voters = cluster.opening.voter_indexes
+        quorum = compute_dissolve_quorum(context.manifest, max(len(voters), MIN_SET_SIZE))
+        return len(self._unreleased_voters.intersection(voters)) >= quorum
 
     def _can_resume(self) -> bool:
         """Return whether a new set can be proposed, with a dissolve to fall back on."""
