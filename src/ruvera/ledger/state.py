@@ -98,6 +98,7 @@ class OpenCluster(Record, frozen=True):
     prefix_digest: bytes = bytes(32)
     number: int = NO_CLUSTER
     opened_index: int | None = None
+    amendment_count: int = 0
 
 
 class Recovery(NamedTuple):
@@ -390,6 +391,7 @@ class ElectionState:
             self.prefix_digest,
             number,
             self.size,
+            len(self.amendments.entries),
         )
         if self.grace_started_index is not None:
             self._grace_clusters.add(entry.cluster_id)

@@ -27,6 +27,7 @@ from ruvera.node.evidence.messages import (
     StoreEvidence,
 )
 from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest, verify_draft
+from ruvera.protocol.roster import find_join_key
 from ruvera.runtime import DeleteRange, Put, Table
 
 logger = logging.getLogger(__name__)
@@ -47,6 +48,15 @@ def verify_cluster_draft(context: NodeContext, cluster_id: bytes, data: bytes) -
     )
     if draft.cluster.cluster_id != cluster_id:
         raise VerificationError(f"the draft is not for cluster {cluster_id.hex()}")
+    if cluster := context.state.open_clusters.get(cluster_id):
+        # An attestation covers no later amendment, so a recovery could drop that alone.
+        for header in draft.draft.headers:
+            history = context.state.amendments.get_history(header.voter_index)
+            keys = [item.public_key for item in history if item.sequence > cluster.amendment_count]
+            if keys and find_join_key(context.electorate, header) in keys:
+                raise VerificationError(
+                    f"the code of voter {header.voter_index} was issued after the cluster opened"
+                )
     return draft
 
 

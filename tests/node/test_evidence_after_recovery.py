@@ -1,0 +1,61 @@
+"""A malicious server submits a subtotal again that a recovery dropped. Times are virtual."""
+
+import pytest
+
+from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.credentials import generate_credential
+from ruvera.election.electorate import Electorate
+from ruvera.election.entries import ClusterOpened
+from ruvera.errors import VerificationError
+from ruvera.node.evidence.store import verify_cluster_draft
+from ruvera.protocol.evidence import decode_evidence
+from tests.node.test_evidence_store import (
+    commit_subtotal,
+    fetch_evidence,
+    open_cluster,
+    submit_entry,
+)
+from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.test_dropped_receipts import recover_from_backups
+from tests.support.elections import OFFICER_KEY
+from tests.support.records import create_evidence
+
+
+@pytest.fixture
+def election():
+    with MaliciousElection(0, 5, [0], ()) as election:
+        election.wait_until_open()
+        election.world.run_for(1)
+        yield election
+
+
+def test_draft_is_not_attested_if_it_depends_on_a_grant_after_its_opening(election):
+    context, manifest = election.world.hosts[2].program.context, election.manifest
+    credential = generate_credential(0, election.rng)
+    key = credential.derive_signing_key().public_key
+    grant = sign_amendment(
+        manifest, OFFICER_KEY, 1, AmendmentKind.REISSUE, voter_index=0, public_key=key
+    )
+    votes = [(item, 0) for item in (credential, *election.configuration.credentials[1:12])]
+    electorate = Electorate(context.roll, AmendmentLog(manifest, [grant]))
+    subtotal, evidence = create_evidence(
+        manifest, electorate, context.state.election_key, votes, election.rng
+    )
+    open_cluster(election, 1, subtotal.cluster_id)
+    submit_entry(election, 1, grant)
+    with pytest.raises(VerificationError, match="issued after"):
+        verify_cluster_draft(context, subtotal.cluster_id, decode_evidence(evidence).draft)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="K13: attestations outlive a recovery")
+def test_subtotal_that_is_submitted_again_counts_only_with_evidence(election):
+    backups = [host.disk.create_snapshot() for host in election.world.hosts]
+    entry = commit_subtotal(election)
+    [opening] = [item for _, item, _ in election.ledger.entries if isinstance(item, ClusterOpened)]
+    recover_from_backups(election, backups)
+    election.world.run_for(2)
+    assert election.get_state().ballot_count == 0
+    submit_entry(election, 0, opening)
+    submit_entry(election, 0, entry)
+    if election.get_state().ballot_count and fetch_evidence(election, 1, entry) is None:
+        raise LookupError("no server has the evidence of a counted subtotal")
