@@ -107,7 +107,22 @@ def test_gateways_must_agree_on_the_entry_of_a_receipt():
 
 
 @pytest.mark.parametrize(
-    ("wait_s", "is_grace_ended", "required_count"), [(264, False, 3), (265, False, 1), (0, True, 3)]
+    ("wait_s", "is_grace_ended", "required_count"),
+    [
+        (269, False, 3),
+        (270, False, 1),
+        (0, True, 3),
+        pytest.param(
+            272,
+            False,
+            3,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="K24: one refusal ends a cast in the last 5 s in which a seat is possible",
+            ),
+        ),
+    ],
 )
 def test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed(
     wait_s, is_grace_ended, required_count

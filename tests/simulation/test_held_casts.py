@@ -1,4 +1,4 @@
-"""Casts that a gateway holds while it restarts."""
+"""Counted voters' casts on a gateway that restarts, or that has no quorum."""
 
 from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from tests.simulation.election import SimulatedElection
@@ -25,3 +25,19 @@ def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):
             host.start()
         wait_for_receipts(election, devices)
         assert admitted_voters == []
+
+
+def test_gateway_without_a_quorum_ends_no_new_cast_with_its_receipt():
+    with SimulatedElection(0, 3) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24))
+        election.world.run_for(2)
+        for index in (1, 2):
+            election.crash_server(index)
+        election.world.run_for(5)
+        devices = election.add_devices(1, voter_index=0)
+        election.world.run_for(30)
+        assert devices[0].result is None
+        for index in (1, 2):
+            election.world.hosts[index].start()
+        wait_for_receipts(election, devices)

@@ -44,9 +44,10 @@ class LedgerSource(Protocol):
 class _ServerLedger:
     """The LedgerSource of a running election."""
 
-    def __init__(self, manifest: Manifest, server_index: int | None) -> None:
+    def __init__(self, manifest: Manifest, server_index: int | None, requires_quorum: bool) -> None:
         self._manifest = manifest
         self._server_index = server_index
+        self._requires_quorum = requires_quorum
 
     def get_amendments(self) -> AmendmentLog:
         log = AmendmentLog(self._manifest)
@@ -58,7 +59,7 @@ class _ServerLedger:
 
     def get_receipts(self, voter_indexes: Sequence[int]) -> list[Receipt | None]:
         async def fetch_receipts(api: ApiClient) -> list[Receipt | None]:
-            return [await api.get_receipt(index) for index in voter_indexes]
+            return [await api.get_receipt(index, self._requires_quorum) for index in voter_indexes]
 
         return self._query_servers(fetch_receipts)
 
@@ -75,11 +76,17 @@ class _ServerLedger:
 
 
 def open_ledger_source(
-    manifest: Manifest, record_path: Path | None = None, server_index: int | None = None
+    manifest: Manifest,
+    record_path: Path | None = None,
+    server_index: int | None = None,
+    requires_quorum: bool = False,
 ) -> LedgerSource:
-    """Return a source that stays open until the running command ends."""
+    """Return a source that stays open until the running command ends.
+
+    `requires_quorum` is passed to `ApiClient.get_receipt`.
+    """
     if record_path is None:
-        return _ServerLedger(manifest, server_index)
+        return _ServerLedger(manifest, server_index, requires_quorum)
     if server_index is not None:
         raise click.UsageError("--record and --server are mutually exclusive")
     # The verifier's imports would slow down every look-up during the vote.

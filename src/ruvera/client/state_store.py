@@ -9,7 +9,7 @@ from hashlib import sha256
 from pathlib import Path
 from typing import Protocol
 
-from ruvera.election.files import sync_directory, write_new_file
+from ruvera.election.files import create_directory, write_new_file
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
@@ -88,10 +88,7 @@ def open_file_store(
     Two processes with one state could be made to accept two rosters or to confirm two sets.
     """
     directory = state_directory / f"{manifest.digest.hex()[:16]}-voter-{voter_index}"
-    new_directories = [path for path in (directory, *directory.parents) if not path.exists()]
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for path in new_directories:
-        sync_directory(path.parent)
+    create_directory(directory, mode=0o700)
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         try:

@@ -50,7 +50,7 @@ from ruvera.serialization import encode
 
 CAST_TIMEOUT_S = 285.0
 # A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
-MIN_EXPIRED_CAST_S = 265.0
+MIN_EXPIRED_CAST_S = 269.9
 # A recovery may drop a receipt, and takes longer than this.
 RECENT_RECEIPT_S = 15.0
 # A voter who began in time by the device's clock may be this late by a gateway's.

@@ -19,12 +19,14 @@ from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
+from ruvera.node.gateway.receipts import are_receipts_current
 from ruvera.node.node import TallyNode
 from ruvera.server import views
 from ruvera.server.api_types import (
     CERTIFICATE_BLOCKER_CODES,
     DEFAULT_PAGE_LIMIT,
     MAX_PAGE_LIMIT,
+    NO_QUORUM_HEADER,
     ResultResponse,
     RollMembership,
 )
@@ -195,7 +197,10 @@ class _Handlers:
         if self._node.context.state.get_receipt_index(voter_index) is None:
             await self._reader.fetch_voter_state()
         if receipt := self._node.build_receipt(voter_index):
-            return build_json_response(msgspec.Raw(encode_receipt(receipt)))
+            response = build_json_response(msgspec.Raw(encode_receipt(receipt)))
+            if not are_receipts_current(self._node.context):
+                response.headers[NO_QUORUM_HEADER] = "1"
+            return response
         raise ApiError(404, "no_receipt", f"no ballot is stored for voter {voter_index}")
 
     async def get_result(self, _: web.Request) -> web.Response:

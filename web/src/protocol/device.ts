@@ -51,7 +51,7 @@ import { type BallotStatus, verifyPeriod, verifyWelcome } from "./welcome.ts";
 
 export const CAST_TIMEOUT_MS = 285_000;
 // A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
-const MIN_EXPIRED_CAST_MS = 265_000;
+const MIN_EXPIRED_CAST_MS = 269_900;
 // A recovery may drop a receipt, and takes longer than this.
 export const RECENT_RECEIPT_MS = 15_000;
 // A voter who began in time by the device's clock may be this late by a gateway's.

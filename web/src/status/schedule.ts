@@ -11,15 +11,19 @@ interface ScheduleResponse {
 }
 
 /**
- * Returns `response` unless it says that a member cannot vote. It is then replaced by a response of
- * `request` on which enough servers agree. Throws UnreachableError if there is none.
+ * Returns `response` unless it says that a member cannot vote, or changes `confirmedClosesAtS`. It
+ * is then replaced by a response of `request` on which enough servers agree. Throws
+ * UnreachableError if there is none.
  */
 export async function confirmSchedule<T extends ScheduleResponse>(
   manifest: Manifest,
   response: T,
   request: (server: Server, signal: AbortSignal) => Promise<T>,
+  confirmedClosesAtS: number,
 ): Promise<T> {
-  if (!needsAgreement(manifest, response)) return response;
+  const { period, closes_at_s } = response.status;
+  const isChanged = period !== null && closes_at_s !== confirmedClosesAtS;
+  if (!isChanged && !needsAgreement(manifest, response)) return response;
   return fetchAgreedValue(manifest, request, getKey, AbortSignal.timeout(AGREEMENT_TIMEOUT_MS));
 }
 

@@ -88,12 +88,19 @@ function createSnapshot({ server, status, turnout }: ServerResponse): Snapshot {
 }
 
 const search = new ServerSearch(manifest.servers);
+let confirmedClosesAtS = manifest.closesAtS;
 
 /** Returns a snapshot without the turnout and the result. */
 export async function fetchStatusSnapshot(): Promise<Snapshot | SearchFailure> {
   const response = await search.findResponse(fetchServerStatus);
   if (typeof response === "string") return response;
-  const confirmed = await confirmSchedule(manifest, response, fetchServerStatus).catch(() => null);
+  const confirmed = await confirmSchedule(
+    manifest,
+    response,
+    fetchServerStatus,
+    confirmedClosesAtS,
+  ).catch(() => null);
+  if (confirmed?.status.period) confirmedClosesAtS = confirmed.status.closes_at_s;
   if (confirmed?.status.period !== response.status.period) search.forgetServer();
   return confirmed ? createSnapshot(confirmed) : "unreachable";
 }
@@ -107,6 +114,8 @@ export async function fetchFullSnapshot(
   );
   if (typeof response === "string") return response;
   const snapshot = createSnapshot(response);
+  // One server must not be able to withhold the result for good.
+  if (Date.now() >= 1000 * manifest.closesAtS) search.forgetServer();
   if (response.status.phase !== "decrypted") return snapshot;
   const timeout = AbortSignal.timeout(RESULT_TIMEOUT_MS);
   const result = await fetchAgreedResult(manifest, timeout).catch(() => null);

@@ -8,7 +8,7 @@ import { describeReceipt, type ReceiptView } from "./views.ts";
 
 // A receipt with the signatures of 1,000 servers has about 95 KB.
 const MAX_RECEIPT_BYTES = 1024 * 1024;
-const LOOKUP_TIMEOUT_MS = 10_000;
+const LOOKUP_TIMEOUT_MS = 30_000;
 const MAX_DENIAL_AGE_MS = 1000;
 
 /** Whether the ballot of a valid receipt is in the count. A recovery may have dropped it. */

@@ -307,3 +307,11 @@ test("the votes of exactly half of all members are no tie", async () => {
   await openResult(page, "passed", [12, 12, 0], ["1", "2"], { isOfAllMembers: true });
   expect(await page.locator(".decision").textContent()).toMatch(/needed: 12/);
 });
+
+test("after the closing time, does not keep asking a server that reports no result", async () => {
+  const [page, urls] = [await openDevice(browser), new Set<string>()];
+  await overrideSiteData(page, { closesAtS: 1 });
+  page.on("request", (request) => request.url().endsWith("/v1/turnout") && urls.add(request.url()));
+  await page.goto(statusUrl);
+  await expect.poll(() => urls.size).toBeGreaterThan(1);
+});

@@ -1,6 +1,9 @@
 import { afterEach, expect, test, vi } from "vitest";
+import * as z from "zod/mini";
+import { getItem } from "../../src/arrays.ts";
 import { bytesToHex } from "../../src/bytes.ts";
 import { fetchAgreedResult } from "../../src/client/agreement.ts";
+import { fetchResource } from "../../src/client/api.ts";
 import { UnreachableError } from "../../src/client/failover.ts";
 import { manifest } from "../support/vectors.ts";
 
@@ -45,4 +48,12 @@ test.for([4, null])("the answer %s of another election's servers is ignored", as
   await expect(fetchWithMaliciousServer(() => count, new Uint8Array(32))).rejects.toThrow(
     UnreachableError,
   );
+});
+
+test("a server without a quorum confirms no receipt", async () => {
+  vi.stubGlobal("fetch", () => Response.json({}, { headers: { "Ruvera-No-Quorum": "1" } }));
+  const signal = new AbortController().signal;
+  await expect(
+    fetchResource(getItem(servers, 0), "/v1/receipts/0", z.unknown(), signal),
+  ).rejects.toThrow("quorum");
 });

@@ -13,8 +13,11 @@ const EXTENDED: Schedule = { period: "open", closes_at_s: nowS + 3600 };
 async function confirmStatus(status: Schedule, opensAtS = nowS - 7200) {
   const queriedServers: Server[] = [];
   const election = { ...manifest, faultLimit: 1, opensAtS, closesAtS: opensAtS + 1800 };
-  const response = await confirmSchedule(election, { status }, (server) =>
-    Promise.resolve({ status: queriedServers.push(server) === 1 ? status : EXTENDED }),
+  const response = await confirmSchedule(
+    election,
+    { status },
+    (server) => Promise.resolve({ status: queriedServers.push(server) === 1 ? status : EXTENDED }),
+    EXTENDED.closes_at_s,
   );
   return [response.status, queriedServers.length];
 }
@@ -24,6 +27,7 @@ test.each<Schedule>([
   { ...EXTENDED, period: "grace" },
   { ...EXTENDED, period: "before_opening" },
   { period: "open", closes_at_s: nowS - 5400 },
+  { period: "open", closes_at_s: nowS + 7200 },
 ])("one server cannot report $period until $closes_at_s", async (status) => {
   expect(await confirmStatus(status)).toEqual([EXTENDED, 3]);
 });

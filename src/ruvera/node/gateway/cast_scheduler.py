@@ -6,6 +6,7 @@ last. A full gateway evicts in the opposite order.
 
 from math import inf
 
+from ruvera.election.receipt import Receipt
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway import admission
 from ruvera.node.gateway.availability import Availability
@@ -14,7 +15,7 @@ from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.gateway.load_control import LoadControl
 from ruvera.node.gateway.queue_balancer import QueueBalancer
-from ruvera.node.gateway.receipts import build_receipt
+from ruvera.node.gateway.receipts import are_receipts_current, build_receipt
 from ruvera.node.gateway.session import Session
 from ruvera.node.gateway.session_state import ADMITTED, State
 from ruvera.node.gateway.session_table import SessionTable
@@ -83,7 +84,7 @@ class CastScheduler:
         context, session = self._context, cast.session
         self._availability.record_progress()
         if context.replica.is_ready and (receipt := build_receipt(context, cast.voter_index)):
-            session.finish(frames.Counted(receipt))
+            self._send_receipt(cast, receipt)
         elif cast.voter_index in self._sessions.casts_by_voter and admission.is_replayed_hello(
             context, cast.hello
         ):
@@ -133,6 +134,13 @@ class CastScheduler:
         """Return whether an outage has stalled the cluster of `cast` for MIN_CLUSTER_AGE_S."""
         stalled_s = min(self._availability.get_outage_s(), cast.hello.seated_ms / 1000)
         return stalled_s >= MIN_CLUSTER_AGE_S
+
+    def _send_receipt(self, cast: Cast, receipt: Receipt) -> None:
+        """A new join may replace a dropped ballot, so a possibly dropped receipt cannot end it."""
+        if cast.hello.cluster_id is not None or are_receipts_current(self._context):
+            cast.session.finish(frames.Counted(receipt))
+        else:
+            cast.session.redirect()
 
     def _count_other_joins(self, cast: Cast) -> int:
         """End any earlier connection of the join, and return the voter's other casts."""
@@ -193,7 +201,7 @@ class CastScheduler:
         expiry_s = cast.compute_expiry_s(self._availability.has_met_outage(cast), cast.arrived_s)
         # `handle_cast` has not looked for a receipt if this server was not ready then.
         if receipt := build_receipt(self._context, cast.voter_index):
-            cast.session.finish(frames.Counted(receipt))
+            self._send_receipt(cast, receipt)
         elif now_s >= expiry_s and not self._has_seat(cast):
             self._evict_session(cast.session, MAX_RETRY_DELAY_S)
         else:

@@ -18,3 +18,8 @@ def build_receipt(context: NodeContext, voter_index: int) -> Receipt | None:
     """Return the receipt of `voter_index`, or None if the voter is not counted."""
     index = context.state.get_receipt_index(voter_index)
     return None if index is None else build_receipts(context, index, [voter_index])[0]
+
+
+def are_receipts_current(context: NodeContext) -> bool:
+    """Return False if the other servers may have dropped this one's receipts in a recovery."""
+    return context.replica.is_live or context.state.closed_index is not None
