@@ -2,7 +2,7 @@
 
 import pytest
 
-from ruvera.consensus.messages import Append, FetchReply, LockOffer
+from ruvera.consensus.messages import Append, FetchReply, LockOffer, PreVoteRequest
 from ruvera.election.closing_record import ClosingRecord
 from ruvera.serialization import encode
 from tests.consensus.test_forks import lock_one_follower
@@ -209,3 +209,16 @@ def test_empty_servers_on_slow_links_report_their_transfer_before_any_election(l
     assert all("fetching" in cluster.get_replica(index).describe_blocker() for index in wiped)
     assert len(cluster.voters_by_term) == 1
     cluster.wait_until_converged(timeout_s=90)
+
+
+def test_transfer_finds_the_one_source_that_still_runs():
+    cluster = start_cluster(16)
+    cluster.commit_payloads()
+    cluster.world.run_for(5)
+    cluster.hosts[0].wipe_disk()
+    drop_messages(cluster, PreVoteRequest)
+    cluster.restart_servers(cluster.indexes)
+    cluster.world.run_for(2)
+    cluster.crash_servers(range(2, 16))
+    cluster.world.run_for(5)
+    assert cluster.get_replica(0).committed_size == len(cluster.committed)

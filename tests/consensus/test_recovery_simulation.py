@@ -10,6 +10,7 @@ import sys
 import pytest
 
 from ruvera.consensus.errors import ForkError
+from ruvera.consensus.messages import ProvedCommit
 from tests.consensus.test_replica_simulation import use_small_limits
 from tests.consensus.test_rollback import Backup
 from tests.support.replicas import start_cluster
@@ -108,13 +109,20 @@ def run_simulation(seed):
         lose_other_disks(cluster, holder, backups)
         operate_until_live(cluster, cluster.indexes)
         for replica in cluster.list_replicas():
-            assert replica.read_entries(0, len(entries)) == entries
+            assert replica.read_entries(0, len(entries)) == entries, "a server lost a commit"
     return cluster
 
 
 @pytest.mark.parametrize("seed", range(16))
 def test_commits_of_one_running_server_survive_any_loss_of_other_disks(seed):
     run_simulation(seed)
+
+
+def test_branch_order_by_terms_alone_loses_commits(monkeypatch):
+    monkeypatch.setattr(ProvedCommit, "history", frozenset())
+    with pytest.raises(AssertionError, match="lost a commit"):
+        for seed in range(32):
+            run_simulation(seed)
 
 
 if __name__ == "__main__":

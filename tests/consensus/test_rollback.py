@@ -221,3 +221,26 @@ def test_empty_servers_that_fetched_the_dropped_log_first_do_not_recover_with_it
     assert cluster.find_leader() is None
     for index in cluster.indexes:
         assert ("contradicts" in cluster.get_replica(index).describe_blocker()) == (index != 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K8: a commit is lost with its last copy"
+)
+def test_recovery_keeps_commits_that_no_disk_holds():
+    cluster, backup = stop_cluster_after_backup()
+    entries = list(cluster.committed)
+    backup.restore_servers(cluster.indexes)
+    del cluster.committed[backup.size :]
+    cluster.recover_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=20)
+    assert cluster.committed[: len(entries)] == entries
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="K25: a needed server that is silent forces a recovery"
+)
+def test_cold_start_with_one_empty_disk_needs_no_malicious_server():
+    cluster, _ = stop_cluster_after_backup()
+    cluster.hosts[0].wipe_disk()
+    cluster.start_servers(range(4))
+    cluster.wait_until_converged(timeout_s=120)

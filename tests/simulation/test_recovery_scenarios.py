@@ -73,7 +73,8 @@ def test_voters_who_wait_for_a_waived_officer_are_told_that_voting_has_closed():
         recover_quorum(election)
         election.world.run_for(2)
         assert "has waived" in election.world.hosts[0].program.lifecycle.describe_blocker()
-        election.schedule_close(10)
+        election.schedule_close(25)
+        election.world.run_for(10)
         devices = election.add_devices(24)
         election.wait_until(lambda: all(device.result for device in devices), 280, "outcomes")
         assert {device.result.reason for device in devices} == {"closed"}

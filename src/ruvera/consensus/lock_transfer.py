@@ -42,6 +42,7 @@ POLL_INTERVAL_S = 1.0
 INITIAL_POLL_COUNT = 2
 # Members elect a leader within this time, and need no transfer for that.
 MEMBER_POLL_DELAY_S = 3.0
+MAX_SOURCE_DELAY_S = 8.0
 
 
 @dataclass(slots=True)
@@ -159,7 +160,7 @@ class LockTransfer:
             self._context.runtime.send(sender, request)
 
     def handle_probe(self, sender: int, probe: FetchProbe) -> None:
-        """Echo `probe`, or conclude from its echo that a request or its reply was lost."""
+        """Echo `probe`. An echo shows that `sender` runs, and has no earlier reply in transit."""
         request = self._requests.get(sender)
         if not probe.is_echo:
             self._context.runtime.send(sender, replace(probe, is_echo=True))
@@ -167,6 +168,10 @@ class LockTransfer:
             del self._requests[sender]
             self._slice_sizes[sender].record_failure()
             self._continue_transfer()
+        elif request is None:
+            targets = [t for t in self._list_targets() if sender in self._list_further_sources(t)]
+            if targets:
+                self._request_slice(targets[0], sender)
 
     def handle_fetch_reply(self, sender: int, reply: FetchReply) -> None:
         """Merge a slice, and request the next. An unusable reply counts as lost."""
@@ -214,9 +219,15 @@ class LockTransfer:
         if offers.target is not None and offers.is_contradicting(offers.target):
             proof_request = CommitProofRequest(context.log.committed_size)
             context.runtime.broadcast(offers.list_sources(offers.target), proof_request)
-        elif offers.target is None and self._may_change_log():
-            for target in offers.list_expired_targets():  # Its holder may have returned.
-                self._request_slice(target)
+        # Any of these may have stopped since its offer, so the first to echo gets the request.
+        sources = {i for target in self._list_targets() for i in self._list_further_sources(target)}
+        context.runtime.broadcast(sorted(sources), FetchProbe(None))
+
+    def _list_targets(self) -> list[Target]:
+        """Return the current target, or else the expired ones, whose holders may have returned."""
+        offers = self.offers
+        targets = [offers.target] if offers.target else offers.list_expired_targets()
+        return [t for t in targets if self._may_change_log() and not offers.is_contradicting(t)]
 
     def _continue_transfer(self, source: int | None = None) -> None:
         """Adopt the targets that this log holds, and request the next, preferably from `source`."""
@@ -230,7 +241,10 @@ class LockTransfer:
             if is_locked and not context.safety.is_upgrading and not offers.list_sources(target):
                 self._restore_locked_entries()
             if lock.certificate is None or not log.has_prefix(lock.size, lock.root):
-                self._request_slice(target, source)
+                if source is not None and source in offers.list_sources(target):
+                    self._request_slice(target, source)
+                elif not self._requests and (sources := offers.list_sources(target)):
+                    self._request_slice(target, context.runtime.rng.choice(sources))
                 return
             self._adopt_certificate(lock.certificate)
             offers.select_target()
@@ -265,18 +279,19 @@ class LockTransfer:
             log.restore_locked_entries()
             context.matched_size = log.committed_size
 
-    def _request_slice(self, target: Target, source: int | None = None) -> None:
-        """Ask `source`, or else one more peer each time that the wait for a reply has doubled."""
-        context, log, now_s = self._context, self._context.log, self._context.clock.get_time_s()
+    def _list_further_sources(self, target: Target) -> list[int]:
+        """Return the peers to ask for `target`: one more each time that the wait has doubled."""
+        now_s = self._context.clock.get_time_s()
+        requests = [item for item in self._requests.values() if item.target.branch == target.branch]
+        wait_s = min((now_s - item.sent_at_s for item in requests), default=inf)
+        if wait_s < min(POLL_INTERVAL_S * 2 ** (len(requests) - 1), MAX_SOURCE_DELAY_S):
+            return []
         sources = [peer for peer in self.offers.list_sources(target) if peer not in self._requests]
-        if source is None or source not in sources:
-            requests = [r for r in self._requests.values() if r.target.branch == target.branch]
-            wait_s = min((now_s - item.sent_at_s for item in requests), default=inf)
-            # A source that is known to be as slow would only send a duplicate.
-            sources = [i for i in sources if wait_s > 2 * self._reply_durations_s.get(i, 0.0)]
-            if not sources or wait_s < POLL_INTERVAL_S * 2 ** (len(requests) - 1):
-                return
-            source = context.runtime.rng.choice(sorted(sources))
+        # A source that is known to be as slow would only send a duplicate.
+        return [peer for peer in sources if wait_s > 2 * self._reply_durations_s.get(peer, 0.0)]
+
+    def _request_slice(self, target: Target, source: int) -> None:
+        context, log, now_s = self._context, self._context.log, self._context.clock.get_time_s()
         if target.branch not in self._progress:
             logger.info("fetching %d entries from server %d", target.lock.size, source)
         first_index = min(self._find_verified_size(target), target.lock.size - 1)

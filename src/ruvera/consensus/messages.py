@@ -278,9 +278,9 @@ class FetchRequest(Record, frozen=True, tag="ledger.fetch"):
 
 
 class FetchProbe(Record, frozen=True, tag="ledger.fetch_probe"):
-    """Follows the FetchRequest of `requested_at_s`, so its echo follows the reply."""
+    """Follows the FetchRequest of `requested_at_s`, if any, so its echo follows the reply."""
 
-    requested_at_s: float
+    requested_at_s: float | None
     is_echo: bool = False
 
 

@@ -1,0 +1,13 @@
+# K25, K34 and K35: recoveries that might never finish
+
+Model reviewers suspected all three by reading.
+
+**K25, fixed in part.** A malicious holder could block a recovery by proving a commit and withholding it. `--discard-unavailable-commits` now ends that wait. Stalls count for each peer, so one certificate after another
+gains nothing, and a slow source does not keep a server from asking another. Tests: `test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time` and `test_slow_source_does_not_prevent_asking_another`.
+
+Three delays remain, none with a loss. A malicious server that a cold start needs can force a recovery by silence, which looks like a crash; only a smaller quorum would help.
+A sole holder can give its commit to one server just as the others vote, which then needs an empty disk. A malicious leader can stop after a recovery that omits an empty server, so the operators must consent again.
+We made no attempt at the last two.
+
+**K34 and K35, not reproduced.** Servers now fetch the latest commit before any lock, and a lock that contradicts it is discarded or ignored. `test_recovery_simulation.py` crashes leaders in a recovery's first rounds,
+with dropped branches and reused terms. No seed hung or raised `InvariantError`.
