@@ -46,3 +46,8 @@ class NodeContext:
     def is_voting_live(self) -> bool:
         """Whether the ledger is live, and no wait for the officer keeps clusters from opening."""
         return self.replica.is_live and self.state.unconfirmed_recovery is None
+
+    @property
+    def may_count_ballots(self) -> bool:
+        """Whether no recovery may have dropped the revocation of an open cluster's member."""
+        return self.state.unconfirmed_recovery is None and not self.state.is_officer_waived

@@ -166,6 +166,7 @@ class Coordinator:
         self._take_over_orphans()
         is_overloaded, now_s = self._is_overloaded(), self._context.runtime.get_monotonic_s()
         is_long_outage = now_s - self._last_live_s >= REPOLL_OUTAGE_S
+        is_interrupted = is_long_outage or not self._context.may_count_ballots
         if self._context.replica.is_live:
             self._last_live_s = now_s
         for cluster_id, cluster_round in list(self.rounds.items()):
@@ -178,7 +179,7 @@ class Coordinator:
                 self.rounds.pop(cluster_id).stage = RoundStage(cluster_round)
                 cluster_round.replication = None
             elif (
-                _needs_poll(stage, is_long_outage)
+                _needs_poll(stage, is_interrupted)
                 and cluster_id in self._context.state.open_clusters
             ):
                 self._poll_members(cluster_round)
@@ -227,8 +228,8 @@ class Coordinator:
         return cluster_round
 
 
-def _needs_poll(stage: RoundStage, is_long_outage: bool) -> bool:
-    """Return whether `stage` rests on answers that the members may since have superseded."""
+def _needs_poll(stage: RoundStage, is_interrupted: bool) -> bool:
+    """Return whether `stage` rests on answers or keys that may since have been superseded."""
     if isinstance(stage, Dissolving):
         return stage.has_released_member and stage.get_age_s() >= REPOLL_AFTER_S
-    return is_long_outage and isinstance(stage, Confirming | Certifying | Releasing)
+    return is_interrupted and isinstance(stage, Confirming | Certifying | Releasing)

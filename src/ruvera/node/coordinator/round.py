@@ -88,11 +88,13 @@ class Ending(RoundStage):
 
     def __init__(self, cluster_round: "Round", entry: SubtotalCommitted | ClusterAborted) -> None:
         super().__init__(cluster_round)
+        self._is_abort = isinstance(entry, ClusterAborted)
         self._payload = encode_entry(entry)
         self._submitter = RetryingSubmitter(cluster_round.context)
 
     def advance(self) -> None:
-        self._submitter.submit_if_due(self._payload)
+        if self._is_abort or self.round.context.may_count_ballots:
+            self._submitter.submit_if_due(self._payload)
 
 
 class Round:

@@ -99,16 +99,17 @@ class Polling(RoundStage):
 
     def advance(self) -> None:
         idle_s = self.get_age_s() - self._last_answer_age_s
+        may_count = self.round.context.may_count_ballots
         if self._recovered is None:
             self._search_draft()
-        elif self._can_certify(*self._recovered, idle_s):
+        elif may_count and self._can_certify(*self._recovered, idle_s):
             replication, confirmations = self._recovered
             self.round.replication = replication
             replication.send_draft()
             self.round.enter_stage(Certifying(self.round, replication, confirmations))
             return
         is_idle = idle_s >= POLL_IDLE_S
-        if self._recovered_roster is not None and self._can_resume():
+        if may_count and self._recovered_roster is not None and self._can_resume():
             self._resume_dealing(self._recovered_roster)
         elif (self._can_dissolve() and (is_idle or self._is_certificate_impossible())) or (
             self.get_age_s() >= POLL_TIMEOUT_S and self._has_unreleased_quorum()

@@ -70,6 +70,8 @@ def get_prefix_digest(context: NodeContext, subtotal: Subtotal) -> bytes:
 
 def attest_subtotal(context: NodeContext, subtotal: Subtotal, completion_digest: bytes) -> bytes:
     """Return this server's signature on a `subtotal` that it derived from verified evidence."""
+    if not context.may_count_ballots:
+        raise VerificationError("no subtotal is attested until the officer confirms the recovery")
     digests = (completion_digest, get_prefix_digest(context, subtotal))
     digest = compute_subtotal_digest(context.manifest.digest, subtotal, *digests)
     return context.identity.signing_key.sign(digest)
