@@ -143,10 +143,11 @@ def run_election(election: MaliciousElection) -> None:
     finish_election(election, PROGRESS_TIMEOUT_S)
     election.ledger.check_certificates(election.coalition.archive.branches)
     if rng.random() < 0.1 and operators.has_backups:
-        # The close may be lost, and with it the result. The monitor still permits only one total.
+        # The key directories restore the close. The monitor permits only one total.
         operators.restore_key_directories()
         operators.lose_disks()
         world.run_for(3 * GRACE_S)
+        election.wait_until(lambda: election.get_state().counts, PROGRESS_TIMEOUT_S, "result")
 
 
 def _vote_across_recovery(election: MaliciousElection, operators: Operators) -> None:

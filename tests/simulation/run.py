@@ -3,7 +3,7 @@
 The faults stay within what the product promises to tolerate: wiped or rolled-back disks within the
 ledger's limit on stale servers, restored key directories and malicious servers within f together,
 and large clock errors on a minority. In a recovery, every quorum keeps one honest disk with the
-election key. A recovery after the result must yield no second total, but may yield none.
+election key. A recovery after the result must yield that result again.
 """
 
 import argparse
