@@ -226,3 +226,15 @@ async def test_counts_whose_sum_cannot_be_formatted_are_ignored(ledger, bodies):
         bodies["/v1/result"] = [false_result, result, result]
         async with ApiClient(ledger.manifest) as api:
             assert await api.get_result_response() == result
+
+
+@pytest.mark.parametrize("malicious_index", range(3))
+async def test_dropped_checkpoint_of_the_honest_size_is_not_exported(
+    ledger, bodies, malicious_index
+):
+    checkpoint = ledger.create_checkpoint()
+    bodies["/v1/checkpoint"] = [checkpoint, checkpoint]
+    dropped_checkpoint = sign_checkpoint(ledger.election, 1, checkpoint.size, bytes(32))
+    bodies["/v1/checkpoint"].insert(malicious_index, dropped_checkpoint)
+    async with ApiClient(ledger.manifest) as api:
+        assert await api.get_checkpoint() == checkpoint

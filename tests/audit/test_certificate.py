@@ -262,7 +262,11 @@ def test_equal_labels_in_a_translation_remove_no_row(record_path):
 
 @pytest.mark.parametrize(
     ("options", "expected_text"),
-    [("--output {}/site/final", "--output must be outside"), ("--time-zone +01:00:30", "+01:00")],
+    [
+        ("--output {}/site/final", "--output must be outside"),
+        ("--time-zone +01:00:30", "+01:00"),
+        ("--organization \udce5", "not text"),
+    ],
 )
 def test_unusable_option_is_refused_with_its_cause(tmp_path, options, expected_text):
     write_amended_record(tmp_path / "record")

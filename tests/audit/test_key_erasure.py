@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from ruvera.admin.key_erasure import erase_file, find_secret_key_files
 from ruvera.election.closing_record import FileClosingStore
 from ruvera.election.identity import SECRET_KEYS_FILE, save_identity
 from tests.audit.test_tampering import edit_lines
@@ -89,3 +90,15 @@ def test_record_with_damaged_evidence_erases_no_keys(key_directory, record_path)
     with edit_lines(record_path / "evidence.jsonl") as lines:
         lines[1]["evidence"] = lines[0]["evidence"]
     assert "ledger entry 16" in erase_keys(key_directory, "--record", record_path).stderr
+
+
+@pytest.mark.parametrize("completed_count", [0, 1])
+def test_repetition_of_an_interrupted_erasure_leaves_no_key(
+    key_directory, proof_path, completed_count
+):
+    paths = find_secret_key_files(key_directory)
+    for path in paths[:completed_count]:
+        erase_file(path)
+    paths[completed_count].write_bytes(bytes(100))
+    assert erase_keys(key_directory, "--proof", proof_path).exit_code == 0
+    assert not [path for path in paths if path.exists()]

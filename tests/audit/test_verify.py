@@ -159,3 +159,21 @@ def test_key_erasure_of_another_election_needs_a_confirmation(record_path, tmp_p
     assert (key_directory / SECRET_KEYS_FILE).exists()
     assert run_command(*arguments, "--cancelled", stdin="y\n").exit_code == 0
     assert not (key_directory / SECRET_KEYS_FILE).exists()
+
+
+def test_receipt_counts_if_its_subtotal_was_committed_again_after_a_recovery(tmp_path):
+    election = create_test_election(3, 10)
+    dropped, ledger = LedgerBuilder(election), LedgerBuilder(election)
+    for item in (dropped, ledger):
+        item.open_election()
+    key, votes = ledger.state.election_key, [(item, 0) for item in election.credentials]
+    subtotal, evidence = create_evidence(election.manifest, election.roll, key, votes, ledger.rng)
+    commit_subtotal(dropped, subtotal, evidence)
+    proven_entry = dropped.prove_entry(len(dropped.log) - 1)
+    assert ledger.append_recovery(range(3)).is_accepted and ledger.resume_voting().is_accepted
+    commit_subtotal(ledger, subtotal, evidence)
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {subtotal.cluster_id: evidence}).write_directory(tmp_path)
+    receipt = Receipt(RECEIPT_VERSION, ledger.manifest.digest, 3, proven_entry)
+    assert verify_record(tmp_path, receipts=[receipt]).result.ballot_count == 10

@@ -28,6 +28,12 @@ def find_secret_key_files(key_directory: Path) -> list[Path]:
     return paths
 
 
+def has_erasure_begun(key_directory: Path) -> bool:
+    """Return whether the identity, which is erased first, is already overwritten or deleted."""
+    path = key_directory / SECRET_KEYS_FILE
+    return not path.exists() or not any(path.read_bytes())
+
+
 def list_unfinished_elections(key_directory: Path, finished: Iterable[Manifest]) -> list[str]:
     """Return the fingerprint prefixes of the elections that use the keys, except `finished`."""
     marker_paths = key_directory.glob(f"{_MARKER_PREFIX}*")

@@ -69,7 +69,7 @@ def verify_record(
     """
     with open_verified_record(path, on_progress, expected_manifest_digest) as record:
         for receipt in receipts:
-            _verify_receipt_is_counted(record.report.manifest, record.tree, receipt)
+            _verify_receipt_is_counted(record.state, record.tree, receipt)
         subtotals = record.report.certificate.unverified_subtotals
         if subtotals and not allows_lost_evidence:
             raise VerificationError(f"evidence of ledger entry {subtotals[0].ledger_index} is lost")
@@ -185,11 +185,16 @@ def _verify_result(result: ElectionResult | None, state: ElectionState) -> Elect
     return result
 
 
-def _verify_receipt_is_counted(manifest: Manifest, tree: MerkleTree, receipt: Receipt) -> None:
+def _verify_receipt_is_counted(state: ElectionState, tree: MerkleTree, receipt: Receipt) -> None:
     try:
-        details = verify_receipt(manifest, receipt)
+        details = verify_receipt(state.manifest, receipt)
     except VerificationError as error:
         raise VerificationError(f"receipt of voter {receipt.voter_index}: {error}") from error
+    if state.recoveries and receipt.voter_index < state.amendments.index_count:
+        # A dropped subtotal can commit again at another index. Its cluster ID covers the ballot.
+        end_index = state.get_cluster_end_index(details.cluster_id)
+        if end_index is not None and state.get_receipt_index(receipt.voter_index) == end_index:
+            return
     index, size = details.ledger_index, tree.size
     leaf_hash = hash_ledger_leaf(receipt.entry.payload, receipt.entry.verdict)
     try:

@@ -63,6 +63,10 @@ def certify_result(
     With --site and without --translation, the certificate has the languages of the site.
     """
     load_time_zone(time_zone or "")
+    try:
+        (organization or "").encode()
+    except UnicodeEncodeError as error:
+        raise InputError("--organization contains bytes that are not text in UTF-8") from error
     if record_url is not None:
         if site_directory is None:
             raise InputError("--record-url requires --site")

@@ -5,7 +5,12 @@ from random import SystemRandom
 
 import click
 
-from ruvera.admin.key_erasure import erase_file, find_secret_key_files, list_unfinished_elections
+from ruvera.admin.key_erasure import (
+    erase_file,
+    find_secret_key_files,
+    has_erasure_begun,
+    list_unfinished_elections,
+)
 from ruvera.audit.result_proof import create_result_proof, verify_result_proof
 from ruvera.audit.verify import verify_record_is_complete
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
@@ -108,8 +113,9 @@ def erase_keys(
             for path in record_paths
         ),
     ]
-    for manifest in manifests:
-        find_server_index(manifest, load_identity(key_directory))
+    if not has_erasure_begun(key_directory):
+        for manifest in manifests:
+            find_server_index(manifest, load_identity(key_directory))
     fingerprints = list_unfinished_elections(key_directory, manifests)
     if cancelled:
         for election in [f"election {item}" for item in fingerprints] or ["their election"]:

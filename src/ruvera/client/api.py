@@ -167,8 +167,14 @@ class ApiClient:
 
         def find_median(checkpoints: list[Checkpoint]) -> Checkpoint | None:
             for candidate in reversed(checkpoints):
-                lower_count = sum(item.size <= candidate.size for item in checkpoints)
-                upper_count = sum(item.size >= candidate.size for item in checkpoints)
+                # Another root of the same size contradicts `candidate`.
+                sizes = [
+                    item.size
+                    for item in checkpoints
+                    if item.size != candidate.size or item.root == candidate.root
+                ]
+                lower_count = sum(size <= candidate.size for size in sizes)
+                upper_count = sum(size >= candidate.size for size in sizes)
                 if min(lower_count, upper_count) >= self.required_agreement_count:
                     return candidate
             return None
