@@ -1,6 +1,7 @@
 """A server writes its closing record without blocking its event loop."""
 
 import asyncio
+import errno
 import os
 import threading
 from contextlib import closing
@@ -27,3 +28,20 @@ def test_queued_updates_share_one_write_on_another_thread(tmp_path, monkeypatch)
     monkeypatch.setattr(os, "fsync", record_fsync)
     assert asyncio.run(cast_votes([3, 5, 5, 4, 6])) == ([True, True, False, False, True], 6)
     assert len(fsync_threads) == 4 and threading.current_thread() not in fsync_threads
+
+
+def test_full_key_volume_stops_the_server_with_its_cause(tmp_path, monkeypatch):
+    errors = []
+
+    def fail_fsync(_descriptor):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    async def cast_vote():
+        with closing(BackgroundClosingStore(tmp_path, bytes(32))) as store:
+            store.update_record_later(lambda record: record.cast_vote(1), errors.append)
+
+    monkeypatch.setattr(os, "fsync", fail_fsync)
+    monkeypatch.setattr("ruvera.server.fatal.abort_process", errors.append)
+    asyncio.run(cast_vote())
+    [error] = errors
+    assert "No space left on device" in str(error) and "key directory" in str(error)
