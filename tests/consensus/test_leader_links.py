@@ -32,3 +32,13 @@ def test_leader_whose_quorum_needs_a_broken_link_is_replaced():
     cluster.world.run_for(12)
     cluster.get_replica(followers[0]).submit(b"payload")
     cluster.world.run_until(lambda: b"payload" in cluster.committed_indexes, 1)
+
+
+def test_entry_that_is_submitted_as_the_link_breaks_commits_once():
+    cluster = start_cluster(20)
+    leader, follower = cluster.find_leader(), cluster.list_followers()[0]
+    cluster.world.block_links([leader, follower], [leader, follower])
+    cluster.get_replica(follower).submit(b"payload")
+    cluster.world.run_until(lambda: b"payload" in cluster.committed_indexes, 2)
+    cluster.world.run_for(10)
+    assert [payload for payload, _ in cluster.committed].count(b"payload") == 1

@@ -101,6 +101,8 @@ class ReplicaContext:
         self.peak_round_entry_count = 0.0
         # Submitted payloads that leave with the next acknowledgement.
         self.deferred_payloads: list[bytes] = []
+        # Whether the last acknowledgement went to a relay.
+        self.is_relayed = False
         self.term_listeners: list[Callable[[], None]] = []
 
     @property
@@ -227,7 +229,7 @@ class ReplicaContext:
 
     def acknowledge_append(self, receiver: int, append: Append) -> None:
         """After fsync, acknowledge the merged `append`, and sign its round if that is safe."""
-        statement = None
+        statement, self.is_relayed = None, receiver != self.term_owner
         if append.round_number:
             prefix = Prefix(append.size, self.log.get_root(append.size))
             statement = self.safety.sign_round(prefix, append.certificate, self.log)

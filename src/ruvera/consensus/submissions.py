@@ -24,6 +24,8 @@ RESEND_AGE_S = 5.0
 COMPLAINT_AGE_S = 8.0
 CENSORSHIP_AGE_S = 15.0
 REPEAT_INTERVAL_S = 2.0
+# Until the leader notices a broken link, an entry that no round contains also goes through a relay.
+RELAY_AGE_S = 0.6
 
 
 def verify_deferred_payloads(payloads: tuple[bytes, ...]) -> None:
@@ -42,6 +44,7 @@ class _Watch:
     origin: int
     age_s: float
     resend_age_s: float
+    relay_age_s: float = inf
 
 
 class Submissions:
@@ -59,16 +62,14 @@ class Submissions:
     def send_payload(self, payload: bytes) -> None:
         """Send `payload` to the leader, at once or with the next acknowledgement."""
         context = self._context
-        if (
-            context.batch_entry_count >= MIN_ROUND_ENTRIES_TO_DEFER
-            and len(context.deferred_payloads) < MAX_DEFERRED_PAYLOADS
-            and len(payload) <= MAX_DEFERRED_PAYLOAD_BYTES
-        ):
+        watch = _Watch(context.server_index, 0.0, RESEND_AGE_S)
+        if context.batch_entry_count >= MIN_ROUND_ENTRIES_TO_DEFER and self._can_defer(payload):
             context.deferred_payloads.append(payload)
         elif context.has_leader:
             context.runtime.send(context.term_owner, Submit(payload))
+            watch.relay_age_s = RELAY_AGE_S
         if len(self._watches) < MAX_WATCHED_PAYLOADS:
-            self._add_watch(payload, _Watch(context.server_index, 0.0, RESEND_AGE_S))
+            self._add_watch(payload, watch)
 
     def handle_complaint(self, sender: int, payload: bytes) -> None:
         """Submit and watch `payload`, unless an earlier complaint of `sender` is pending."""
@@ -87,6 +88,17 @@ class Submissions:
                 self._age_watches()
         elif context.clock.get_time_s() - context.last_append_s > RESEND_AGE_S:
             self._abandon_watches()
+
+    def _can_defer(self, payload: bytes) -> bool:
+        has_room = len(self._context.deferred_payloads) < MAX_DEFERRED_PAYLOADS
+        return has_room and len(payload) <= MAX_DEFERRED_PAYLOAD_BYTES
+
+    def _send_through_relay(self, payload: bytes) -> None:
+        log = self._context.log
+        if self._can_defer(payload) and all(
+            record.payload != payload for record in log.read_records(log.committed_size, log.size)
+        ):
+            self._context.deferred_payloads.append(payload)
 
     def _add_watch(self, payload: bytes, watch: _Watch) -> None:
         if self._context.has_leader:
@@ -117,6 +129,9 @@ class Submissions:
             if watch.age_s >= watch.resend_age_s:
                 watch.resend_age_s += REPEAT_INTERVAL_S
                 context.runtime.send(self._leader, Submit(payload))
+            if watch.age_s >= watch.relay_age_s and context.is_relayed:
+                watch.relay_age_s = 2 * watch.age_s
+                self._send_through_relay(payload)
             is_own = watch.origin == context.server_index
             if is_own and watch.age_s >= COMPLAINT_AGE_S and now_s >= self._next_complaint_s:
                 self._next_complaint_s = now_s + REPEAT_INTERVAL_S
