@@ -92,9 +92,11 @@ async function loadClient(
     savedState = data;
     return Promise.resolve();
   });
+  // Connection failures are recorded for each server object.
+  const servers = structuredClone(manifest.servers);
   const lookup = new Lookup(
-    { ...manifest, electionKey, faultLimit },
-    new ServerRotation(manifest.servers),
+    { ...manifest, servers, electionKey, faultLimit },
+    new ServerRotation(servers),
   );
   client = new VoterClient(lookup, credential);
   await client.load({ save }, state);
@@ -260,16 +262,35 @@ test("sends no deal that it could not persist", async () => {
 });
 
 test("keeps trying without the election key, at bounded intervals", async () => {
-  isReachable = () => Date.now() > 200_000;
+  const attemptTimesMs: number[] = [];
+  isReachable = () => attemptTimesMs.push(Date.now()) > 0 && Date.now() > 200_000;
+  vi.stubGlobal("fetch", () =>
+    isReachable() ? new Response() : Promise.reject(new TypeError("offline")),
+  );
   await loadClient();
   const result = client.cast(1, options);
   await vi.advanceTimersByTimeAsync(200_000);
-  const intervalsMs = sockets
+  const intervalsMs = attemptTimesMs
     .slice(1)
-    .map((item, index) => item.startMs - (sockets[index]?.startMs ?? 0));
+    .map((timeMs, index) => timeMs - getItem(attemptTimesMs, index));
   expect(Math.max(...intervalsMs)).toBeLessThanOrEqual(MAX_BACKOFF_MS);
   expect(Math.min(...intervalsMs.slice(8))).toBeGreaterThanOrEqual(MAX_BACKOFF_MS / 2);
   expect(await waitForResult(result, 10)).toEqual({ reason: "too_few_voters" });
+});
+
+test("an outage does not raise Firefox's delay of WebSockets above 2 s", async () => {
+  isReachable = () => false;
+  await loadClient();
+  await waitForResult(client.cast(1, options), 1000);
+  const failures = new Map<string, { timeMs: number; delayMs: number }>();
+  for (const { url, startMs } of sockets) {
+    const last = failures.get(url);
+    const delayMs =
+      last && startMs - last.timeMs < 60_000 + last.delayMs ? 1.5 * last.delayMs : 400;
+    expect(delayMs).toBeLessThan(2000);
+    failures.set(url, { timeMs: startMs, delayMs });
+  }
+  expect(failures.size).toBe(manifest.servers.length);
 });
 
 test("a reload keeps the deadline of the cast", async () => {
