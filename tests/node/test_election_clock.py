@@ -361,3 +361,15 @@ def test_step_of_all_clocks_counts_within_four_fast_turns(monkeypatch):
         host.clock_offset_s = 3600
     ceremony.world.run_for(LASTING_READING_COUNT * turn_s + 2)
     assert ceremony.list_entries(GraceStarted)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K38: a minority may be wrong too")
+def test_restarted_server_corrects_its_clock_with_a_minority_of_readings(ceremony):
+    _, _, host, *unread_hosts = ceremony.list_hosts_from_leader()
+    for unread_host in unread_hosts:
+        drop_time_replies(unread_host, [host.index])
+    host.crash()
+    host.clock_offset_s = 3600
+    host.start()
+    ceremony.run_until_time(OPEN_S + 10)
+    assert host.program.clock.period is Period.OPEN

@@ -6,6 +6,9 @@ import os
 import threading
 from contextlib import closing
 
+import pytest
+
+from ruvera.errors import InputError
 from ruvera.server.closing_store import BackgroundClosingStore
 
 
@@ -45,3 +48,12 @@ def test_full_key_volume_stops_the_server_with_its_cause(tmp_path, monkeypatch):
     asyncio.run(cast_vote())
     [error] = errors
     assert "No space left on device" in str(error) and "key directory" in str(error)
+
+
+def test_truncated_record_names_its_remedy(tmp_path):
+    with closing(BackgroundClosingStore(tmp_path, bytes(32))) as store:
+        store.register_election()
+        [path] = tmp_path.iterdir()
+        path.write_bytes(path.read_bytes()[:10])
+        with pytest.raises(InputError, match=r"malformed .* latest backup"):
+            store.read_record()

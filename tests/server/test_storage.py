@@ -160,3 +160,11 @@ def test_corrupt_evidence_reads_as_missing_and_can_be_stored_again(tmp_path, dat
     assert database.scan(Table.EVIDENCE, b"", 1) == []
     commit_operations(database, write)
     assert database.get(Table.EVIDENCE, b"key") == write.value
+
+
+def test_schema_that_is_not_text_is_reported_as_corrupt(tmp_path, database):
+    database.close()
+    path = tmp_path / DATABASE_FILE_NAME
+    path.write_bytes(path.read_bytes().replace(b"CREATE TABLE log", b"CREATE T\xc1BLE log"))
+    with pytest.raises(StorageError, match="is corrupt"):
+        Database(tmp_path, DIGEST)

@@ -135,7 +135,15 @@ class FileClosingStore:
         if not self._path.exists():
             return ClosingRecord()
         data = read_bounded_file(self._path, "closing record")
-        stored = decode_versioned_json(data, _StoredRecord, CLOSING_RECORD_VERSION, str(self._path))
+        try:
+            stored = decode_versioned_json(
+                data, _StoredRecord, CLOSING_RECORD_VERSION, str(self._path)
+            )
+        except InputError as error:
+            raise InputError(
+                f"{error}. If the file is damaged, restore it from the latest backup; do not "
+                "delete it, since it records what this server has signed"
+            ) from error
         is_binding = stored.version > 1 or stored.locked_term is not None
         return ClosingRecord(
             root=stored.root if is_binding else None,

@@ -94,7 +94,8 @@ class Database:
         if version not in (0, FORMAT_VERSION):
             raise InputError(
                 f"data directory {self._directory} has format version {version}; "
-                f"this release reads version {FORMAT_VERSION}"
+                f"this release reads version {FORMAT_VERSION}. A later release wrote it, "
+                "or it is corrupt"
             )
         # Without cache_spill, `stage` never writes to the disk, so it can run on the event loop.
         self._writer.executescript(
@@ -154,6 +155,8 @@ class Database:
             yield
         except sqlite3.ProgrammingError:
             raise
+        except UnicodeDecodeError as error:  # SQLite's message quotes the damaged schema.
+            raise self._build_corruption_error("its schema is not valid UTF-8") from error
         except sqlite3.DatabaseError as error:
             error_name = getattr(error, "sqlite_errorname", "")
             if error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
