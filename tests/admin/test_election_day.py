@@ -6,6 +6,7 @@ Each closing time is an hour or more away, and the tests advance the servers' cl
 import asyncio
 import csv
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -222,14 +223,19 @@ def test_officer_restores_a_replaced_code_that_a_recovery_dropped(run_command, m
     codes = read_column("codes.csv", "code")
     for process in processes:
         process.send_signal(signal.SIGSTOP)
-    shutil.copytree("data", "old-data")
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+    # A key directory's excerpt of the opening may otherwise preserve the reissue.
+    directories = ("data", "test-keys")
+    for name in directories:
+        shutil.copytree(name, f"old-{name}")
     for process in processes:
         process.send_signal(signal.SIGCONT)
     run_command(f"amend reissue M0 {OPTIONS}")
     assert "No recovery awaits" in run_command("amend resume --election election").stdout
     stop_servers()
-    shutil.rmtree("data")
-    Path("old-data").rename("data")
+    for name in directories:
+        shutil.rmtree(name)
+        Path(f"old-{name}").rename(name)
     shutil.rmtree("data/s3")  # Four servers with data would resume without a recovery.
     with ExitStack() as stack:
         stack.callback(stop_servers)
