@@ -16,14 +16,15 @@ from msgspec.structs import replace
 
 from ruvera.cli.main import main
 from ruvera.client.api import ApiClient
-from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.state_store import MemoryStateStore, open_file_store
 from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import Credential, format_code
 from ruvera.election.receipt import encode_receipt
 from ruvera.election.roll import Roll
+from ruvera.protocol.frames import Counted
 from ruvera.server.api_types import Condition
 from ruvera.simulator.local_cluster import LocalCluster
-from tests.support.clusters import create_open_ledger, create_receipt
+from tests.support.clusters import LocalVoter, create_open_ledger, create_receipt
 from tests.support.elections import HOST
 
 UNKNOWN_CODE = format_code(Credential(0, bytes(12)))
@@ -231,3 +232,15 @@ def test_unwritable_output_directory_is_reported_before_the_vote(ledger, tmp_pat
     monkeypatch.setattr("os.access", lambda _path, mode: not mode & os.W_OK)
     result = run_command(tmp_path, "vote", "--output", tmp_path / "receipt.json")
     assert result.exit_code == 1 and "not writable; nothing was done" in result.stderr
+
+
+def test_resume_without_servers_saves_the_unconfirmed_receipt(ledger, tmp_path, monkeypatch):
+    monkeypatch.setattr("ruvera.client.voter.RECEIPT_CHECK_TIMEOUT_S", 0.1)
+    voter, receipt, path = LocalVoter(ledger, 0), create_receipt(ledger, 0), tmp_path / "out.json"
+    voter.deliver_frame(Counted(receipt))
+    with open_file_store(tmp_path / "config/ruvera", ledger.manifest, 0) as store:
+        store.save(voter.state)
+    code = format_code(ledger.election.credentials[0])
+    result = run_command(tmp_path, "vote", "--code", code, "--resume", "--output", path)
+    assert result.exit_code == 3 and "do not confirm" in result.stderr
+    assert path.read_bytes() == encode_receipt(receipt)

@@ -466,3 +466,12 @@ def test_deal_is_not_sent_if_the_state_cannot_be_saved(network, ledger):
     with pytest.raises(RuveraError, match="cannot save the device state: No space"):
         network.cast_ballot(lambda _: connection, FullDiskStore(cluster.members[1].state))
     assert [type(frame) for frame in connection.sent] == [frames.Hello]
+
+
+@pytest.mark.parametrize("live_region", [1, 2, 3])
+def test_hedges_of_a_slow_link_skip_no_region(network, live_region):
+    def create_connection(server):
+        reply = network.counted if server.region == live_region else frames.RetryAfter(0)
+        return MockConnection([reply], 0.6)
+
+    assert network.cast_ballot(create_connection).receipt

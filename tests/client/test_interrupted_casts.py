@@ -83,3 +83,17 @@ def test_device_leaves_a_gateway_that_withholds_the_opening(network):
     assert device.handle_frame(encode(heartbeat)).retry_after_s is None
     voter.wall_time_s += 10
     assert device.handle_frame(encode(heartbeat)).retry_after_s == 0
+
+
+def test_repeated_cast_without_servers_keeps_the_stored_receipt(network):
+    store = MemoryStateStore()
+    network.cast_ballot(lambda _: MockConnection([network.counted]), store)
+    result = MockNetwork(network.ledger).cast_ballot(lambda _: MockConnection([]), store)
+    assert result.reason == "unconfirmed_receipt"
+    welcome = create_welcome(network.ledger, receipt=network.counted.receipt)
+    assert resume_cast(network, store, welcome) == "already_voted"
+
+
+def test_cast_after_a_damaged_state_states_the_strictest_exposure(network):
+    network.cast_ballot(lambda _: MockConnection([network.counted]), MemoryStateStore(b""))
+    assert network.connections[0].sent[0].join.header.exposure_count == 2

@@ -57,13 +57,14 @@ def create_election(ports):
 
 
 @main.command("vote")
-def cast_ballots():
+@click.argument("state_directory", type=click.Path(path_type=Path))
+def cast_ballots(state_directory):
     """Cast for each voter without a receipt. An interrupted cast resumes from its stored state."""
     manifest, secrets = load_manifest(Path("election")), json.loads(Path("secrets").read_text())
 
     async def cast_ballot(index):
         credential = Credential(index, bytes.fromhex(secrets[index]))
-        with open_file_store(Path("devices"), manifest, index) as store:
+        with open_file_store(state_directory, manifest, index) as store:
             result = await VoterClient(manifest, None, credential, store).cast(index % OPTION_COUNT)
         if result.receipt:
             Path(f"{index}.part").write_bytes(msgspec.json.encode(result.receipt))
@@ -90,10 +91,11 @@ class Release:
         subprocess.run([self._python, "-P", *arguments], env=self._environment, check=True)
 
     @contextmanager
-    def run_load(self, server_count):
+    def run_load(self, server_count, state_directory="devices"):
         """Run the first `server_count` servers and the voters, and then kill them all at once."""
         commands = [list_server_arguments("server", index) for index in range(server_count)]
-        commands = [[*command, "--listen", HOST] for command in commands] + [[__file__, "vote"]]
+        commands = [[*command, "--listen", HOST] for command in commands]
+        commands.append([__file__, "vote", state_directory])
         with Path("processes.log").open("ab") as log:
             options = {"env": self._environment, "stdout": log, "stderr": log}
             processes = [subprocess.Popen([self._python, "-P", *c], **options) for c in commands]
@@ -177,7 +179,8 @@ def check_upgrade(old_checkout, output_directory, server_count):
         with old.run_load(server_count):
             wait_for_receipts("old release")
         # One server fewer than a cold start needs, so the new release commits nothing.
-        with new.run_load(ceil(3 * server_count / 4) - 1):
+        # The old client cannot read the device state that the new one writes.
+        with new.run_load(ceil(3 * server_count / 4) - 1, "new-devices"):
             time.sleep(15)
         with old.run_load(server_count):
             wait_for_receipts("old release again")

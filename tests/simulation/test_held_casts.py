@@ -1,8 +1,13 @@
 """Counted voters' casts on a gateway that restarts, or that has no quorum."""
 
+import pytest
+from msgspec.structs import replace
+
 from ruvera.node.gateway.admitted_casts import AdmittedCasts
+from ruvera.protocol.frames import Counted
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.gateways import RawDevice
 
 
 def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):
@@ -41,3 +46,21 @@ def test_gateway_without_a_quorum_ends_no_new_cast_with_its_receipt():
         for index in (1, 2):
             election.world.hosts[index].start()
         wait_for_receipts(election, devices)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="K8: a server that is cut off from a recovery sends its receipt to a seated device",
+)
+def test_gateway_without_a_quorum_sends_a_seated_device_no_receipt():
+    with SimulatedElection(0, 3) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24))
+        election.world.run_for(2)
+        for index in (0, 2):
+            election.crash_server(index)
+        election.world.run_for(5)
+        device = RawDevice(election, 1, replace(election.create_hello(0), cluster_id=bytes(32)))
+        election.world.run_for(2)
+        assert not any(isinstance(frame, Counted) for frame in device.received)

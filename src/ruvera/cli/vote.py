@@ -106,8 +106,10 @@ def cast_vote(
                     "interrupted before a receipt arrived; continue with `ruvera vote --resume`"
                 ) from None
     _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
-    if result.receipt is not None and output_path is not None:
-        save_receipt(result.receipt, output_path)
+    is_unconfirmed = resume and result.reason == "unconfirmed_receipt"
+    receipt = client.device.stored_receipt if is_unconfirmed else result.receipt
+    if receipt is not None and output_path is not None:
+        save_receipt(receipt, output_path)
     raise click.exceptions.Exit(EXIT_CODES[result.outcome])
 
 

@@ -52,6 +52,7 @@ class GatewayLink:
         self._was_referred = self._was_queued = False
         self._progress_s = self._progress_deadline_s = inf
         self._servers, self._next_server = servers, next(servers)
+        self._candidates: list[ServerInfo] = []
         self._last_region: int | None = None
         self._connector = connector
         self._rng = rng
@@ -123,6 +124,7 @@ class GatewayLink:
                 await self._close_gateway("no frame arrived in time")
                 self.gateway, self._connect_task = self._connect_task.result(), None
                 self._last_region = self.gateway.server.region
+                self._restore_hedges(self.gateway.server)
                 return None
             if self._interrupt.done():
                 self._interrupt = self._loop.create_future()
@@ -153,6 +155,7 @@ class GatewayLink:
 
     def _start_connect(self) -> asyncio.Task[Gateway]:
         if self._connect_task is None:
+            self._candidates = self._preferred_servers.copy()
             servers = chain(self._preferred_servers, self._iterate_candidates())
             self._was_referred, self._preferred_servers = bool(self._preferred_servers), []
             self._connect_task = asyncio.create_task(
@@ -170,7 +173,14 @@ class GatewayLink:
             server, self._next_server = self._next_server, next(self._servers)
             if server.region != avoided_region or self._next_server.region == avoided_region:
                 avoided_region = None
+                self._candidates.append(server)
                 yield server
+
+    def _restore_hedges(self, winner: ServerInfo) -> None:
+        """Put the candidates after `winner` back in the order, or a slow link always skips them."""
+        if hedges := self._candidates[self._candidates.index(winner) + 1 :]:
+            self._servers = chain(hedges[1:], [self._next_server], self._servers)
+            self._next_server = hedges[0]
 
     async def _wait_for_event(self) -> None:
         if self.gateway is not None and self._receive_task is None:

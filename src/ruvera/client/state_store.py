@@ -1,6 +1,7 @@
 """Storage of a device's state between frames and across restarts."""
 
 import fcntl
+import logging
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,6 +13,8 @@ from typing import Protocol
 from ruvera.election.files import create_directory, write_new_file
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
+
+logger = logging.getLogger(__name__)
 
 _STATE_FILE = "state.bin"
 _TEMPORARY_FILE = "state.new"
@@ -56,7 +59,7 @@ class FileStateStore:
         self._directory_descriptor = directory_descriptor
 
     def load(self) -> bytes | None:
-        """Return the last saved state, or None. Raise InputError if both copies are damaged."""
+        """Return the last saved state, or None. It is empty if both copies are damaged."""
         if not self.path.exists():
             return None
         data = self.path.read_bytes()
@@ -65,10 +68,8 @@ class FileStateStore:
                 return record[_CHECKSUM_SIZE:]
         if data.startswith(_UNFRAMED_STATE_KEY, 1):
             return data
-        raise InputError(
-            "the device state is damaged. `ruvera receipt` shows whether your ballot is saved; "
-            "if it is not, vote with another --state directory"
-        )
+        logger.warning("the device state in %s is damaged; its cast cannot be resumed", self.path)
+        return b""
 
     def save(self, state: bytes) -> None:
         """Replace the state atomically, and return after fsync."""

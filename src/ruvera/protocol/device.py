@@ -156,6 +156,11 @@ class Device:
         return Stage.DEALT if attempt.seat.confirmed_positions is None else Stage.CONFIRMED
 
     @property
+    def stored_receipt(self) -> Receipt | None:
+        """The latest receipt in the state. A recovery may have dropped its ballot."""
+        return self._state.receipt or self._state.earlier_receipt
+
+    @property
     def has_failed_cast(self) -> bool:
         """Whether an earlier cast sent a join and ended without a receipt."""
         return len(self._state.commitment_digests) > len(self._state.cast_digests)
@@ -201,14 +206,14 @@ class Device:
                 state.erase_cast()
             reason = "saved" if state.cast_digests else "already_voted"
             return Step(encode(state), result=build_result(reason, state.receipt))
-        if state.receipt is not None and choice is None:
-            self.is_casting = True
+        has_unfinished_cast = state.attempt is not None or bool(state.encrypted_choice)
+        if choice is None and not has_unfinished_cast:
+            if self.stored_receipt is None:
+                raise InputError("there is no unfinished ballot to resume; give a choice")
+            state.receipt, self.is_casting = self.stored_receipt, True
             return Step(retry_after_s=0.0)
         state.archive_receipt()
-        if choice is None:
-            if state.attempt is None and not state.encrypted_choice:
-                raise InputError("there is no unfinished ballot to resume; give a choice")
-        elif choice != self._decrypt_choice():
+        if choice is not None and choice != self._decrypt_choice():
             state.erase_cast()
             state.encrypted_choice = self._cipher.encrypt(bytes([choice]))
         if state.cast_at_s is None or self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S:
@@ -307,7 +312,7 @@ class Device:
 
     def give_up(self) -> Step:
         """End the cast at the client's own deadline."""
-        return self._finish_cast("unconfirmed_receipt" if self._state.receipt else "no_receipt")
+        return self._finish_cast("unconfirmed_receipt" if self.stored_receipt else "no_receipt")
 
     def _get_attempt(self) -> Attempt:
         if self._state.attempt is None:

@@ -12,6 +12,7 @@ from msgspec import Struct
 from ruvera.crypto.channel import decrypt_once, encrypt_once
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.credentials import Credential
+from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
 from ruvera.election.limits import compute_threshold
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
@@ -116,9 +117,14 @@ decode_device_state = Decoder[DeviceState](DeviceState, "device state").decode
 def load_device_state(
     data: bytes | None, manifest: Manifest, voter_index: int, cipher: StateCipher
 ) -> DeviceState:
-    """Decode `data` of any supported version, or return the initial state if it is None."""
-    if data is None:
-        return DeviceState(DEVICE_STATE_VERSION, manifest.digest, voter_index, cipher.code_digest)
+    """Decode `data` of any supported version, or return the initial state if it is None.
+
+    Empty `data` stands for a damaged state, whose exposure count may have been the strictest.
+    """
+    if not data:
+        state = DeviceState(DEVICE_STATE_VERSION, manifest.digest, voter_index, cipher.code_digest)
+        state.exposure_count = 0 if data is None else MAX_AUTOMATIC_SUM_COUNT
+        return state
     fields = _decode_fields(data)
     if (version := fields.get("version")) == 1:
         try:

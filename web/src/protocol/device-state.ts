@@ -6,7 +6,7 @@ import { decryptOnce, encryptOnce } from "../crypto/channel.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { RosterKeys } from "../election/cluster.ts";
 import type { Credential } from "../election/credentials.ts";
-import { computeThreshold } from "../election/limits.ts";
+import { computeThreshold, MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
 import { Receipt } from "../election/receipt.ts";
 import {
   Bytes,
@@ -102,6 +102,16 @@ const Version1State = z.object({
 });
 
 const StoredState = z.union([DeviceState, Version1State]);
+const LaterState = z.object({ version: Index.check(z.gt(DEVICE_STATE_VERSION)) });
+
+function isDecodable(schema: z.ZodMiniType, data: Uint8Array): boolean {
+  try {
+    decodeMessage(schema, data, "device state");
+    return true;
+  } catch {
+    return false;
+  }
+}
 
 /** Returns a random salt and the ciphertext of `plaintext` under the voting code. */
 export async function encryptSecrets(
@@ -142,12 +152,16 @@ export function createDeviceState(manifestDigest: Uint8Array, voterIndex: number
   };
 }
 
-/** Decodes `data` of any supported version. */
+/** Decodes `data` of any supported version. A damaged state gets the strictest exposure count. */
 export async function loadDeviceState(
   data: Uint8Array,
   manifestDigest: Uint8Array,
   credential: Credential,
 ): Promise<DeviceState> {
+  if (!isDecodable(StoredState, data) && !isDecodable(LaterState, data)) {
+    const state = createDeviceState(manifestDigest, credential.voterIndex);
+    return { ...state, exposure_count: MAX_AUTOMATIC_SUM_COUNT };
+  }
   const stored = decodeMessage(StoredState, data, "device state");
   if (
     !equalBytes(stored.manifest_digest, manifestDigest) ||

@@ -451,3 +451,9 @@ test("a minimized state keeps an unresolved seat, but no cast and no undealt joi
   await loadClient(minimizeDeviceState(getDeviceVector("proposal").state));
   expect([client.device.stage, client.device.isCasting]).toEqual(["dealt", false]);
 });
+
+test("a damaged state is replaced by an exposed one, but a later version is refused", async () => {
+  await loadClient(getDeviceVector("roster").state.slice(0, -1));
+  expect(decode(savedState)).toMatchObject({ attempt: null, exposure_count: 2 });
+  await expect(loadClient(encode({ version: 3 }))).rejects.toThrow("malformed device state");
+});
