@@ -92,3 +92,21 @@ def test_voters_whose_devices_fail_are_counted_on_their_second_devices(election,
     for voter_index in range(4):
         election.add_devices(1, rtt_ms=70, voter_index=voter_index, clock_offset_s=-60)
     wait_for_receipts(election, election.devices)
+
+
+def test_absences_delay_no_cast_after_two_minutes(election):
+    for _ in range(4):
+        election.add_devices(1, rtt_ms=70, voter_index=1000, vanish_at=2 / 8)
+        wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
+    assert election.get_state().get_absence_count(1000) >= 3
+    election.world.run_for(125)
+    election.add_devices(1, rtt_ms=70, voter_index=1000)
+    election.add_devices(12, rtt_ms=70)
+    wait_for_receipts(election, election.devices[-13:], timeout_s=10)
+
+
+@pytest.mark.parametrize("grace_s", [24])
+def test_wait_for_dropouts_leaves_a_short_grace_the_time_for_a_second_roster(election):
+    election.schedule_close(2)
+    election.add_devices(4, rtt_ms=70, vanish_at=2 / 8)
+    wait_for_receipts(election, election.add_devices(12, rtt_ms=70))

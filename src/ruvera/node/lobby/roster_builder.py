@@ -8,6 +8,7 @@ from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.roster_sender import LastRosterLimits, RosterSender
+from ruvera.node.lobby.rule import MAX_GRACE_SHARE
 from ruvera.node.lobby.seating import (
     MAX_ABSENCE_COUNT,
     SeatingPolicy,
@@ -56,7 +57,8 @@ class RosterBuilder:
     def get_late_member_timeout_s(self) -> float:
         """Return how long the last voters wait for a member who has not answered its roster."""
         if self._clock.period is Period.GRACE:
-            return QUIET_PERIOD_S
+            share_s = MAX_GRACE_SHARE * self._clock.get_remaining_grace_s()
+            return min(max(share_s, DEVICE_TIMEOUT_S), QUIET_PERIOD_S)
         uncounted_count = self._manifest.roll_size - self._context.state.ballot_count
         is_cluster_expected = (
             self._clock.get_time_until_close_s() > MIN_REMAINING_PERIOD_S

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from ruvera.crypto.channel import verify_exchange_key
-from ruvera.election.entries import ClusterAborted, Entry, Verdict
+from ruvera.election.entries import ClusterAborted, ClusterOpened, Entry, Verdict
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import MAX_REPORTS_PER_ABORT, ElectionState
 from ruvera.node.context import NodeContext
@@ -66,13 +66,16 @@ class TicketPool:
         # These outlive the tickets, so a reload or a dissolve does not restart a wait.
         self._first_arrivals_s: dict[int, float] = {}
         self._last_reports_s: dict[int, float] = {}
+        # For each voter with an absence, the time of the last entry that may have added another.
+        self._last_absences_s: dict[int, float] = {}
+        self._started_s = context.runtime.get_monotonic_s()
         # The times of the latest aborts that named each voter as absent.
         self._absence_times_s: dict[int, list[float]] = {}
         # The voters with an earlier report whom this lobby has seated, until their next ticket.
         self._seated_reported_voters: set[int] = set()
         self._ballot_count = 0
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
-        context.machine.subscribe(self._handle_entry, ClusterAborted)
+        context.machine.subscribe(self._handle_entry, ClusterAborted, ClusterOpened)
 
     def add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
         """Add or refresh `ticket`."""
@@ -108,7 +111,7 @@ class TicketPool:
             ticket,
             exposure_count=state.get_exposure_count(voter_index, ticket.join.header.exposure_count),
             report_count=self._get_report_count(voter_index, now_s),
-            absence_count=state.get_absence_count(voter_index),
+            absence_count=self._get_absence_count(voter_index, now_s),
             joined_s=joined_s,
             arrived_s=now_s,
             first_arrived_s=self._first_arrivals_s.setdefault(voter_index, now_s),
@@ -209,6 +212,11 @@ class TicketPool:
         """Forget the first arrival of each voter who is not waiting."""
         self._first_arrivals_s = {key: voter.first_arrived_s for key, voter in self.voters.items()}
 
+    def _get_absence_count(self, voter_index: int, now_s: float) -> int:
+        """Return the ledger's count, or 0 if the last absence is older than MAX_PENALTY_S."""
+        age_s = now_s - self._last_absences_s.get(voter_index, self._started_s)
+        return 0 if age_s >= MAX_PENALTY_S else self._context.state.get_absence_count(voter_index)
+
     def _get_report_count(self, voter_index: int, now_s: float) -> int:
         """Return the ledger's count, or 0 if the last report is older than MAX_PENALTY_S.
 
@@ -219,12 +227,17 @@ class TicketPool:
         return 0 if is_expired else self._context.state.get_report_count(voter_index)
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if isinstance(entry, ClusterAborted) and verdict.is_accepted:
-            state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
+        state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
+        if isinstance(entry, ClusterOpened) and verdict.is_accepted:
+            # A subtotal does not name its absent members.
+            for voter in filter(state.get_absence_count, entry.voter_indexes):
+                self._last_absences_s[voter] = now_s
+        elif isinstance(entry, ClusterAborted) and verdict.is_accepted:
             for voter in set(entry.absent_voters):
                 if voter < state.amendments.index_count and state.get_absence_count(voter):
                     times_s = self._absence_times_s.get(voter, [])[-MAX_ABSENCE_COUNT:]
                     self._absence_times_s[voter] = [*times_s, now_s]
+                    self._last_absences_s[voter] = now_s
             for voter in entry.reported_voters[:MAX_REPORTS_PER_ABORT]:
                 if voter < state.amendments.index_count and state.get_report_count(voter):
                     self._last_reports_s[voter] = now_s
