@@ -1,0 +1,18 @@
+# K2: the last one to nine voters stay uncounted
+
+It was in our records. A model tester showed it with 45 casts 100 s before the close, and five more 30 s later.
+
+**Avoidable, and fixed.** Voters whom the last roster omitted although they were known: [K3](k3-slow-device.md), [K87](k87-lapsed-tickets.md),
+[K88](k88-expiring-casts.md), [K93](k93-lobby-holds.md), [K95](k95-barred-coordinator.md), [K110](k110-earlier-absences.md) and [K111](k111-gateway-change.md).
+
+**The reason.** A device that changed its gateway at 270 s ended with `no_receipt`. It now gets `too_few_voters`:
+`test_voter_who_changes_its_gateway_at_the_lobby_timeout_is_told_the_reason`.
+
+**No fix.** Twelve voters cast, and five more 300 s later. The twelve need an answer within five minutes, and a counted ballot cannot enter a second sum.
+So the five have no sum of ten, unless every group is refused and told to return at the close.
+
+**Open.** If the earlier casts are within 240 s of the close, the reserve could wait for it, as it does in the last minute. We built that as one more
+condition in `SeatingRule.record_ticket`, and the tester's script counted 50 of 50. We did not keep it: 10 to 31 voters would wait up to 260 s
+instead of 5 s, in any election of a few minutes, and the same loss occurs with a burst that is a little earlier.
+
+Both are expected failures of `test_five_voters_after_a_pause_in_the_traffic_are_counted`.
