@@ -210,7 +210,7 @@ class ScriptedCluster:
         self.collect_releases()
 
     def commit_subtotal(self) -> None:
-        commit_subtotal(self.ledger, self.subtotal)
+        commit_subtotal(self.ledger, self.subtotal, self.evidence)
 
     def collect_dissolves(self, receivers: Iterable[int] | None = None) -> DissolveProof:
         replies = self.broadcast_frame(frames.DissolveRequest(self.cluster_id), receivers).values()
