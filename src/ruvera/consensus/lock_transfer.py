@@ -178,6 +178,8 @@ class LockTransfer:
         context, request = self._context, self._requests.get(sender)
         if request is None or reply.request != request.message or not self._may_change_log():
             return
+        if not reply.records:
+            return  # The source's log has changed since its offer.
         target, first_index = request.target, reply.request.first_index
         end_index = first_index + len(reply.records)
         if end_index != target.lock.size and not is_full_slice(reply):
