@@ -3,8 +3,11 @@
 import pytest
 
 from ruvera.election.entries import ClusterAborted
+from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.protocol.frames import Certificate, Deal, Dissolve, Proposal, Roster
+from ruvera.runtime import Table
+from ruvera.serialization import encode
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import (
@@ -94,3 +97,12 @@ def test_outage_that_ends_while_the_members_dissolve_does_not_split_them(electio
     end_outage(election)
     wait_for_receipts(election, devices)
     assert election.list_exposed_voters() == []
+
+
+def test_frame_that_a_peer_calls_a_roster_reaches_no_disk(election):
+    share = election.rng.randbytes(64)
+    request = ForwardRequest(bytes(32), (), encode(["roster", share]), is_roster=True)
+    election.world.hosts[0].runtime.broadcast(range(5), request)
+    election.world.run_for(1)
+    values = [item for host in election.world.hosts for item in host.disk.list_values(Table.CACHE)]
+    assert share not in b"".join(values)

@@ -36,11 +36,9 @@ class RosterCache:
         context.runtime.subscribe(RosterCopy, self._handle_copy)
 
     def add_roster(self, cluster_id: bytes, frame: bytes) -> None:
-        """Keep the unverified `frame`."""
+        """Keep the unverified `frame` in memory only, since a peer can put shares into it."""
         if len(frame) <= MAX_ROSTER_BYTES and cluster_id not in self._frames:
             self._insert_frame(cluster_id, frame)
-            if self._store.is_writable():
-                self._store.write_roster(cluster_id, frame)
 
     def call_when_stored(
         self, cluster_id: bytes, build_frame: Callable[[], bytes], callback: Callable[[], None]

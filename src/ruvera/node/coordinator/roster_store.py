@@ -28,16 +28,16 @@ class RosterStore:
         """Return whether the caller may call `write_roster` now."""
         return not self._traffic.is_heavy() and self._writes.get_rate() < MAX_WRITE_RATE
 
-    def write_roster(
-        self, cluster_id: bytes, frame: bytes, on_done: Callable[[], None] | None = None
-    ) -> None:
-        """Store `frame`, and call `on_done` when it is durable or after WRITE_TIMEOUT_S."""
+    def write_roster(self, cluster_id: bytes, frame: bytes, on_done: Callable[[], None]) -> None:
+        """Store `frame`, and call `on_done` when it is durable or after WRITE_TIMEOUT_S.
+
+        This server must have built `frame` from verified joins.
+        """
+        callbacks = [on_done]
 
         def finish_write() -> None:
-            nonlocal on_done
-            callback, on_done = on_done, None
-            if callback is not None:
-                callback()
+            if callbacks:
+                callbacks.pop()()
 
         self._writes.record_event()
         operation = Put(Table.CACHE, _build_key(cluster_id), cluster_id + frame)
