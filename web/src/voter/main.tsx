@@ -77,6 +77,9 @@ const linkCode = takeLinkCode();
 if (linkCode === null) {
   restoreApp(isReload());
 } else {
+  // The link may be that of the tab's own cast. Its `castId` matches no other member's state.
+  const content = restoreTab(true);
+  const castId = content && "code" in content ? content.castId : undefined;
   clearTab();
-  mountApp({ code: linkCode, isCasting: false });
+  mountApp({ code: linkCode, isCasting: false, castId });
 }

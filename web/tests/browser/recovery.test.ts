@@ -56,6 +56,15 @@ test.for([
   await expectCountedOnce(page, voter.index);
 });
 
+test("the member's link, opened again during the cast, still ends with the tab's own ballot", async () => {
+  const { page, voter } = await startCast();
+  await Promise.all([page.waitForEvent("load"), page.goto(voter.link)]);
+  await waitForPhase(page, "Waiting for other voters");
+  await election.castPythonBallots();
+  await page.getByRole("link", { name: "Save receipt" }).waitFor();
+  expect(await page.getByRole("heading").textContent()).toBe("Your ballot is saved");
+});
+
 test("a second tab opens no connection, and shows the first tab's receipt", async () => {
   const { page, voter } = await startCast();
   const secondTab = await page.context().newPage();
