@@ -127,7 +127,9 @@ def test_cold_start_adopts_the_only_log_with_a_committed_entry():
     cluster.wait_until_converged()
 
 
-def test_cold_start_by_three_quarters_waits_for_a_server_with_a_higher_lock():
+@pytest.mark.parametrize("has_offers", [False, True])
+def test_cold_start_by_three_quarters_waits_for_a_server_with_a_higher_lock(has_offers):
+    dropped_types = PreVoteRequest if has_offers else PreVoteRequest | LockOffer
     cluster = start_cluster(8)
     followers = cluster.list_followers()
     holders = (cluster.find_leader(), followers[6])
@@ -139,13 +141,12 @@ def test_cold_start_by_three_quarters_waits_for_a_server_with_a_higher_lock():
         cluster.hosts[index].restore_disk(snapshot)
     cluster.world.run_for(1)
     cluster.world.message_filters.append(
-        lambda sender, _, message: (
-            sender not in holders or not isinstance(message, PreVoteRequest | LockOffer)
-        )
+        lambda sender, _, message: sender not in holders or not isinstance(message, dropped_types)
     )
     cluster.start_servers(cluster.indexes)
     cluster.world.run_for(30)
-    assert cluster.find_leader() is None
+    # With an offer the others fetch the lock. The monitor requires that no commit is lost.
+    assert (cluster.find_leader() is not None) == has_offers
     cluster.world.message_filters.pop()
     cluster.wait_until_converged()
 

@@ -119,7 +119,8 @@ def test_resumed_cluster_with_too_few_deals_dissolves(election):
     assert election.list_exposed_voters() == []
 
 
-def test_successor_proposes_no_second_set_if_a_member_has_confirmed(election):
+def crash_coordinator_after_one_proposal(election):
+    """Return the requests with a proposal. Only the first of the coordinator's 20 is delivered."""
     proposals = record_frames(election, frames.Proposal)
     requests = []
 
@@ -127,19 +128,36 @@ def test_successor_proposes_no_second_set_if_a_member_has_confirmed(election):
         if not isinstance(frames.decode_server_frame(request.frame), frames.Proposal):
             return False
         requests.append(request)
-        return len(requests) > 1
+        return 1 < len(requests) <= 20
 
     record_messages(election, ForwardRequest, is_later_proposal)
-    # The oldest cast gets the first proposal, and its answer is the first to reach the successor.
-    election.add_devices(1, rtt_ms=10)
-    election.world.run_for(1)
-    election.add_devices(19, rtt_ms=300)
     _, coordinator = wait_for_cluster(election)
     election.wait_until(lambda: proposals, 5, "proposal")
     election.world.run_for(0.2)
     election.crash_server(coordinator)
+    return requests
+
+
+def test_successor_proposes_no_second_set_if_a_member_has_confirmed(election):
+    # The oldest cast gets the first proposal, and its answer is the first to reach the successor.
+    election.add_devices(1, rtt_ms=10)
+    election.world.run_for(1)
+    election.add_devices(19, rtt_ms=300)
+    requests = crash_coordinator_after_one_proposal(election)
     election.wait_until(lambda: list_entries(election, ClusterAborted), 4, "dissolve")
     assert len(requests) == 20
+
+
+@pytest.mark.parametrize("first_rtt_ms", [70, 150])
+def test_confirmation_that_reaches_the_successor_late_costs_no_ballot(election, first_rtt_ms):
+    """The privacy monitor requires that the member confirms no other set."""
+    election.add_devices(1, rtt_ms=first_rtt_ms)
+    election.world.run_for(1)
+    election.add_devices(19, rtt_ms=70)
+    crash_coordinator_after_one_proposal(election)
+    election.wait_until(lambda: not election.get_state().open_clusters, 4, "end of the cluster")
+    wait_for_receipts(election, election.devices, timeout_s=40)
+    assert election.list_exposed_voters() == []
 
 
 @pytest.mark.parametrize("field", ["nonce", "tickets", "encoding"])

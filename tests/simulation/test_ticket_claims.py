@@ -70,10 +70,16 @@ def always_claim(monkeypatch):
 
 @pytest.mark.usefixtures("always_claim")
 @pytest.mark.parametrize("server_count", [8])
-def test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again(election, monkeypatch):
+@pytest.mark.parametrize("is_coordinator_alive", [True, False])
+def test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again(
+    election, monkeypatch, is_coordinator_alive
+):
     spared_servers = {get_root(election), election.find_leader()}
     failed_server, other_server = sorted(set(range(8)) - spared_servers)[:2]
-    monkeypatch.setattr(Placement, "select_coordinator", lambda *_: other_server)
+    coordinators = iter([other_server if is_coordinator_alive else failed_server])
+    monkeypatch.setattr(
+        Placement, "select_coordinator", lambda *_: next(coordinators, other_server)
+    )
     for server in (failed_server, other_server):
         with restrict_gateways(election, [server]):
             election.add_devices(10, region=server % 4, rtt_ms=20, reading_s=5)
@@ -83,7 +89,7 @@ def test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again(ele
     cancellations = record_messages(election, CancelRoster)
     election.crash_server(failed_server, is_power_loss=True)
     wait_for_receipts(election, election.devices, timeout_s=5 + QUIET_PERIOD_S)
-    assert (len(cancellations), list_roster_sizes(election)) == (1, [20])
+    assert (len(cancellations), list_roster_sizes(election)) == (int(is_coordinator_alive), [20])
     assert election.list_exposed_voters() == []
 
 

@@ -1,0 +1,62 @@
+# Review of the tests that 0.5.0 changed
+
+A fault test may be replaced only by one as strict, and someone who did not write the change must check it. A model that
+had written none of the fixes read every change to a test of 0.4.0, and to `docs/`. It ran the old form of the three
+tests below against the new product. The other verdicts rest on reading. Times are virtual.
+
+## Weaker, and restored
+
+Each of these had lost its old workload. None hid a lost ballot.
+
+| Test | Change | Finding | Now |
+| --- | --- | --- | --- |
+| `test_successor_proposes_no_second_set_if_a_member_has_confirmed` | Round trips of 10 and 300 ms, not 70 | The old form fails with 2 of 8 seeds. A successor resumes once a dissolve quorum has denied a confirmation, so the test required the winner of a race. Only the device's refusal of a second set protects secrecy. | A second test has the old round trips, and a slower confirming member. The cluster must end in the same 4 s, with everyone counted and nobody exposed. |
+| `test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again` | The coordinator always survives. | The old form fails with 2 of 8 seeds, only in its count of cancellations. With `SCENARIO_SEED=7` the new one does too, so the crashed coordinator is not the only cause. | Also with a crashed coordinator, and the same timeout |
+| `test_cold_start_by_three_quarters_waits_for_a_server_with_a_higher_lock` | It drops the holders' offers too. | With offers, the others fetch the lock and start, which loses nothing. | Both workloads |
+
+## Weaker, because the product changed
+
+| Test | What the product lost |
+| --- | --- |
+| `test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time` | A peer with a valid certificate now blocks a recovery until `Q` operators give its entries up. The old timeout dropped receipts. A forged offer keeps a limit of 30 s. |
+| `test_grace_pauses_while_the_ledger_is_down`, `test_bare_majority_does_not_close`, `test_follower_cannot_delay_the_end_with_reports_of_one_more_millisecond`, `test_recovered_close.py`, the upgraded elections | The close comes up to 60 s later after an outage, so that an extension can commit. The end of admission keeps its old time and tolerance. |
+| `tests/independent/upgrade.py` | An older client cannot read the new device state, so devices no longer go back a release. Servers still do. |
+| `test_unproven_refusal_needs_more_servers_than_may_lie`, the tests of stored receipts | An offline device no longer says "saved", and `wrong_election` needs more servers. Both refuse more. |
+| `shared-device.test.ts`, a minimized state | A shared device keeps that an uncounted member began in time. The code and the choice are still cleared. |
+
+## As strict
+
+| Test | Check |
+| --- | --- |
+| `test_slow_disk.py`, `server_launcher.py` | Stricter: the fsync of 2.5 s is back, and the patched deal timeout is gone. The status of a disk that is too slow needs a slower one. |
+| `test_one_servers_report_does_not_shorten_the_downtime_of_an_empty_disk`, deleted | It required an outage since the opening, which was the bug. Its successor has a lying witness and requires the true interval. |
+| `test_recovery_does_not_resume_a_log_that_restored_backups_dropped`, `test_older_logs_yield_a_second_total_only_if_no_key_directory_has_the_close`, `test_officer_restores_a_replaced_code_that_a_recovery_dropped` | Each also rolls back what key directories now keep. The fault is larger, and the assertions are the same. |
+| `test_malicious_simulation.py` | Its operators recover by the same rule, but a detected rollback no longer counts as data. |
+| `test_quorum.py`, the model | They follow the rule for consenting voters. No stored schedule was removed. |
+| `test_second_init_is_refused_even_after_the_disk_is_lost` | The server now runs first. A new test has the old steps, after which the first start needs all servers. |
+| `test_roster_that_arrives_during_a_leader_election_is_not_lost` | 10 ms instead of 1 ms, for a new fsync. It now asserts what the short time implied: the ledger is still down. |
+| `test_amending.py` | Each case has a successor that runs the commands. A slower command's history is tested under the lock. |
+| The simulation's stored live time | Without it, the backdated opening would be an outage in every run, and excuse more. |
+| The attack seeds, `test_outcomes.py`, rounded and case-sensitive IDs, one gateway's receipt, a watching tab | Stricter |
+| The device vectors | A clock that is 20 s slow no longer proves a timely start. There are vectors on both sides of the tolerance. |
+| The page's retry intervals | Probes count as attempts, with the same bounds and the same 10 s to reconnect. |
+| `test_stale_follower.py` | Stricter: the follower can no longer pass by leaving its leader. |
+| `tests/compatibility`, `rules.test.ts`, mocks and versions | Mechanical. A manifest of 0.4.0 is current, so `init` refuses it for another reason. No old fixture changed. |
+
+## Adapted reproduction scripts
+
+| Script | Verdict |
+| --- | --- |
+| `damaged_state`, `empty_host_label`, three with longer voting windows | Only the setup changed. |
+| `suspended_reissue_appends_old_code` | The same final checks, and two more |
+| `k09_stale_cold_start` | A refused start passes, but only if `ruvera status` reports it. |
+| `slow_clock_moves_deadline` | It reads the result's counts, which is what it claims. |
+| `stored_receipt_archived` | Weaker by design: offline, it requires a valid receipt file, not "saved". |
+
+## The documents
+
+No promise P1 to P8 changed. Three sentences say less:
+
+- `ledger.md`: stale and unreachable servers may be any minority "without a loss". A detected rollback can now refuse a cold start that used to succeed.
+- `ledger.md`: the wait for a proved commit has no timeout, as above.
+- `lobby-and-close.md`: a recurring short fault extends the hold only once.
