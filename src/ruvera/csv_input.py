@@ -94,13 +94,13 @@ def find_header(
 
 
 def _read_records(lines: list[str], delimiter: str) -> Iterator[Header]:
-    reader, first_line_number = csv.reader(lines, delimiter=delimiter, skipinitialspace=True), 1
-    # With the wrong delimiter, a quotation mark can start a cell that exceeds the reader's limit.
-    with suppress(csv.Error):
-        for cells in reader:
-            cells = [cell.strip() for cell in cells]
-            yield Header(first_line_number, reader.line_num, delimiter, cells, cells)
-            first_line_number = reader.line_num + 1
+    """Yield the record that starts at each line, since a title may have a stray quotation mark."""
+    for index in range(len(lines)):
+        reader = csv.reader(lines[index:], delimiter=delimiter, skipinitialspace=True)
+        # With the wrong delimiter, a quotation mark can start a cell above the reader's limit.
+        with suppress(csv.Error):
+            cells = [cell.strip() for cell in next(reader)]
+            yield Header(index + 1, index + reader.line_num, delimiter, cells, cells)
 
 
 def _check_line_breaks(header: Header, lines: list[str]) -> None:

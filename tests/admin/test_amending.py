@@ -9,7 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from ruvera.client.api import ApiError
+from ruvera.admin.amendment_session import AmendmentSession
+from ruvera.client.api import ApiError, UnreachableError
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.credentials import SECRET_SIZE, Credential, format_code
 from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
@@ -278,3 +279,23 @@ def test_lookup_prints_the_working_code_of_a_second_election_on_the_same_roll(el
     election.run_command("amend reissue A1")
     election.start_election("Second question?")
     assert election.is_working(election.get_code("roll lookup A1"))
+
+
+def test_copy_without_the_import_options_does_not_add_a_member_again(election):
+    Path(SECOND, "codes-import.json").unlink()
+    election.run_command("amend add EVA --allow-similar")
+    result = election.run_command("amend add EVA --allow-similar", 1, SECOND)
+    assert "codes-import.json" in result.stderr and len(election.log.entries) == 1
+
+
+def test_batch_continues_after_an_outage_between_two_members(election, monkeypatch):
+    read_ledger, errors = AmendmentSession._read_ledger, [UnreachableError("outage")] * 3
+
+    async def read_after_outage(session):
+        if election.log.entries and errors:
+            raise errors.pop()
+        await read_ledger(session)
+
+    monkeypatch.setattr(AmendmentSession, "_read_ledger", read_after_outage)
+    election.run_command("amend reissue A1 A2")
+    assert len(election.log.entries) == 2 and not errors

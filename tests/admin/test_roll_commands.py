@@ -86,6 +86,9 @@ def test_unquoted_comma_before_an_empty_last_cell_is_refused(run_command, ending
         '"Fee paid\r\n2030";"Member\nID";email\nyes;1;a@example.org\nyes;2;b@example.org\n',
         "name,email,country\nAnn,a@example.org,ID\nBo,b@example.org,SE\n",
         "Email,office@example.org\nmember_id,email\n1,a@example.org\n2,b@example.org\n",
+        "Sorted by,Email\n\nmember_id,name,email\n1,Ann,a@example.org\n2,Bo,b@example.org\n",
+        '"Members of 2030\nmember_id,email\n1,a@example.org\n2,b@example.org\n',
+        "member_id,email,office@example.org\n1,a@example.org\n2,b@example.org\n",
         "member_id,email\n1,a@example.org,\n2,b@example.org,\n",
     ],
 )
@@ -333,3 +336,21 @@ def test_terminated_import_leaves_no_codes_and_can_be_repeated(run_command, monk
         assert "Aborted" in run_command(IMPORT_COMMAND, 1).stderr
     assert not Path("codes.csv").exists()
     run_command(IMPORT_COMMAND)
+
+
+@pytest.mark.parametrize(
+    "last_column",
+    [
+        "",
+        pytest.param(
+            "note",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K128: the shifted row is a valid one"
+            ),
+        ),
+    ],
+)
+def test_row_that_shifts_into_a_last_column_that_others_omit_is_refused(run_command, last_column):
+    rows = "1,Ann,active\n2,Berg, Eva,active\n3,Cy,active\n"
+    write_members(f"member_id,name,status,{last_column}\n{rows}")
+    assert "line 3: " in run_command(f"{IMPORT_COMMAND} --eligible status=active", 1).stderr

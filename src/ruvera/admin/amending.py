@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from ruvera.admin import new_member
 from ruvera.admin.amendment_session import AmendmentSession, name_commit_on_failure
 from ruvera.admin.codes_file import CodeRow, CodesFile, build_row
+from ruvera.admin.import_options import get_options_path
 from ruvera.admin.member import Member
 from ruvera.admin.officer_key import derive_added_credential, derive_legacy_credential
 from ruvera.admin.staged_file import lock_path
@@ -142,7 +143,18 @@ class Amender:
     def _recognize_addition(self, log: AmendmentLog, member_id: str) -> Credential | None:
         """Return the first credential of the member, if it was added and has no row for that."""
         voter_indexes = new_member.list_unknown_additions(self._codes, log)
-        return self._search_additions(log, member_id, voter_indexes)
+        credential = self._search_additions(log, member_id, voter_indexes)
+        if (
+            credential is None
+            and self._codes.identity_rule.case_sensitive_ids is None
+            and self._search_additions(log, member_id.casefold(), voter_indexes)
+        ):
+            raise InputError(
+                f"another copy of the files has added {member_id!r}, possibly in another case. "
+                f"Copy its {get_options_path(self._codes.path).name} here, or first repeat that "
+                f"addition here with the ID {member_id.casefold()!r}"
+            )
+        return credential
 
     def _find_former_index(self, log: AmendmentLog, member_id: str) -> int | None:
         """Return the last voter index of a removed member."""

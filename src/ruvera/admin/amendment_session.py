@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from ruvera.admin.amendment_history import AmendmentHistory, HistoryDocument
 from ruvera.admin.restoration import HistoryComparison, compare_history, may_have_been_dropped
 from ruvera.admin.staged_file import StagedFile, lock_path
-from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
+from ruvera.client.amendments import RETRY_DELAY_S, AmendmentRejectedError, AmendmentSubmission
 from ruvera.client.api import ApiClient, UnreachableError
 from ruvera.client.electorate_queries import fetch_amendments
 from ruvera.client.resumption import fetch_awaited_recovery, submit_resumption
@@ -74,6 +74,7 @@ class AmendmentSession:
         self._manifest = manifest
         self._timeout_s = timeout_s
         self._observer = observer
+        self._has_read_ledger = False
 
     def report_contention(self) -> None:
         """Say that the command waits for a lock."""
@@ -85,7 +86,7 @@ class AmendmentSession:
     def open_step(self, on_contention: Callable[[], None] | None = None) -> Iterator[None]:
         """Hold the lock, after which the history and the ledger get what the other one has."""
         with lock_path(self.history.path.parent, on_contention or self.report_contention):
-            asyncio.run(self._read_ledger())
+            asyncio.run(self._read_ledger_with_retries())
             self._update_history()
             self._restore_amendments()
             yield
@@ -154,6 +155,22 @@ class AmendmentSession:
             count = len(self.log.entries)
             entry = sign_resumption(self._manifest, self.officer_key, recovery_digest, count)
             asyncio.run(submit_resumption(self._manifest, entry, self._timeout_s))
+
+    async def _read_ledger_with_retries(self) -> None:
+        """Fail at once before a command's first step, and wait for the servers in a later one."""
+        deadline_s, has_reported = time.monotonic() + self._timeout_s, False
+        while True:
+            try:
+                await self._read_ledger()
+                break
+            except UnreachableError as error:
+                if not self._has_read_ledger or time.monotonic() >= deadline_s:
+                    raise
+                if not has_reported:
+                    self._observer.report_delay(str(error))
+                has_reported = True
+            await asyncio.sleep(RETRY_DELAY_S)
+        self._has_read_ledger = True
 
     async def _read_ledger(self) -> None:
         async with ApiClient(self._manifest) as api:

@@ -1,6 +1,7 @@
 """The columns of a member list, and the spellings of those that identify a member."""
 
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from itertools import chain, islice
 
 from ruvera.admin.member import Member, is_email_address, normalize_text, split_name
@@ -68,7 +69,7 @@ def read_columns(
     needs_id = starts_with_address or "member_id" in chosen_names
     key_names = ("member_id",) if needs_id else ("member_id", "email")
     try:
-        header, data_lines = find_header(
+        header, data_lines = _find_unambiguous_header(first_lines, chosen_names) or find_header(
             iter(first_lines),
             tuple(_SPELLINGS),
             _SPELLINGS,
@@ -84,6 +85,17 @@ def read_columns(
         if field_name not in header.columns:
             raise InputError(f"line {header.line_number} has no column {column_name!r}")
     return MemberColumns(header), chain(data_lines, lines)
+
+
+def _find_unambiguous_header(
+    lines: list[str], chosen_names: Mapping[str, str]
+) -> tuple[Header, Iterator[str]] | None:
+    """Find a record that names the ID and another field, as neither a title nor a member does."""
+    with suppress(InputError):
+        header, data_lines = find_header(iter(lines), tuple(_SPELLINGS), _SPELLINGS, chosen_names)
+        if sum(column in _SPELLINGS for column in header.columns) > 1:
+            return header, data_lines
+    return None
 
 
 def _contains_words(text: str, words: str) -> bool:

@@ -131,6 +131,9 @@ class _RowParser:
         self._errors: list[str] = []
         # The first lines of the members' rows with at least the header's cells, by cell count.
         self._line_numbers_by_width: defaultdict[int, list[int]] = defaultdict(list)
+        # The lines with a value below an unnamed last cell of the header, among `_row_count` rows.
+        self._unnamed_value_lines = array("Q")
+        self._row_count = 0
         self._line_numbers_by_note: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))
 
     def parse_rows(self, lines: Iterator[str]) -> None:
@@ -147,6 +150,12 @@ class _RowParser:
         for width, line_numbers in sorted(self._line_numbers_by_width.items())[1:]:
             for line_number in line_numbers[: max(0, MAX_LISTED_ROWS - len(self._errors))]:
                 self._errors.append(f"line {line_number}: {self._describe_surplus(width)}")
+        if 2 * len(self._unnamed_value_lines) < self._row_count:
+            self._errors += [
+                f"line {line_number}: a value is in the unnamed last column; put quotation marks "
+                f"around a value that contains {self._header.delimiter!r}, or name that column"
+                for line_number in self._unnamed_value_lines[:MAX_LISTED_ROWS]
+            ]
         if self._errors:
             raise InputError("\n  ".join(["correct these rows:", *self._errors]))
         self._filter.check_values_were_seen()
@@ -221,7 +230,10 @@ class _RowParser:
             self.table.add_row(line_number, member, other_cells, [doubt])
             return
         validate_member(member, "".join(other_cells))
+        self._row_count += 1
         if len(cells) >= len(self._header.columns):
+            if not self._header.cells[-1] and cells[len(self._header.cells) - 1].strip():
+                self._unnamed_value_lines.append(line_number)
             line_numbers = self._line_numbers_by_width[len(cells)]
             if len(line_numbers) < MAX_LISTED_ROWS:
                 line_numbers.append(line_number)
