@@ -8,7 +8,7 @@ A model tester found it: one of 29 voters dealt in time, was refused a reservati
 roster has more candidates, even if every server was barred. Without 60 s for that, or for casts over 230 s old, the lobby takes any unbarred coordinator.
 We rejected doing so always, since accomplices could then choose the coordinator of every last roster.
 
-The same mistake left out a voter who had moved to a second device after the roster was sent. That also dissolves it, at most twice for a voter.
+The same mistake left out a voter who had moved to a second device after the roster was sent. That also dissolves a [probably last](k3-slow-device.md) one, at most twice for a voter.
 
 **Tests.** `test_last_roster_counts_the_members_who_bar_coordinators`, `test_voters_whose_devices_fail_are_counted_on_their_second_devices`.
 

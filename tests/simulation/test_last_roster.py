@@ -110,3 +110,20 @@ def test_wait_for_dropouts_leaves_a_short_grace_the_time_for_a_second_roster(ele
     election.schedule_close(2)
     election.add_devices(4, rtt_ms=70, vanish_at=2 / 8)
     wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
+
+
+def test_wait_for_dropouts_leaves_the_oldest_casts_the_time_for_a_second_roster(election):
+    election.schedule_close(255)
+    devices = election.add_devices(9, rtt_ms=70)
+    election.world.run_for(250)
+    devices += election.add_devices(3, rtt_ms=70)
+    election.add_devices(4, rtt_ms=70, vanish_at=2 / 8)
+    wait_for_receipts(election, devices)
+
+
+def test_reloading_voter_dissolves_the_last_roster_at_most_twice(election):
+    election.schedule_close(600)
+    devices = election.add_devices(20, rtt_ms=70)
+    reload_page(election, 100, duration_s=90)
+    assert all(device.has_receipt for device in devices)
+    assert len(list_entries(election, ClusterAborted)) <= 2

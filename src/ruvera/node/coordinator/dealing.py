@@ -141,9 +141,10 @@ class CollectingDeals(RoundStage):
         barred_dealers = state.failed_reservations.list_barred_voters(
             context.runtime.server_index, self._tickets.keys() - absent_voters
         )
+        rejoined_voters = self.round.rejoined_voters if self._late_deal_timeout_s else set()
         return any(map(state.is_free, barred_dealers)) or any(
             state.get_absence_count(voter) < MAX_ABSENCE_COUNT
-            for voter in absent_voters & self.round.rejoined_voters
+            for voter in absent_voters & rejoined_voters
         )
 
     def _request_dissolve(self) -> None:

@@ -87,8 +87,12 @@ class RosterBuilder:
         can_retry = not is_grace or self._clock.get_remaining_grace_s() >= ROOT_TURN_S
         can_retry &= self._clusters.reported_abort_count < MAX_GRACE_DISSOLVE_COUNT
         limits = LastRosterLimits(
-            # The oldest cast keeps the time for the rest of the round.
-            min(self.get_late_member_timeout_s(), max(LAST_SEAT_WAIT_S - oldest_age_s, 0.0)),
+            min(
+                self.get_late_member_timeout_s(),
+                # The oldest cast keeps the time for a second roster, or else for this round.
+                max(MAX_HOLD_AGE_S - oldest_age_s, DEVICE_TIMEOUT_S),
+                max(LAST_SEAT_WAIT_S - oldest_age_s, 0.0),
+            ),
             may_retry=self._has_time_to_retry() and oldest_age_s < MAX_HOLD_AGE_S - ROOT_TURN_S,
         )
         candidates = self._list_candidates(now_s, max_report_count=int(can_retry))
