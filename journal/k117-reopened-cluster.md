@@ -6,9 +6,10 @@ backup the devices returned, and the cluster committed before the officer could 
 **Cause.** The wait for the officer stopped only new clusters.
 
 **Fix.** Until the officer confirms, and after a waiver, no server attests a subtotal and no coordinator submits one. An open cluster dissolves if it can.
-Otherwise it finishes after the confirmation, or is aborted at its timeout. `amend resume` waits for that abort if it must restore a member's amendment.
+Otherwise its timeouts pause, and it can finish after the confirmation. It is aborted if it blocks an amendment, for which `amend resume` waits.
+Our first version let the timeouts run, which exposed such clusters unless the officer resumed within 150 s.
 No verdict changed. We rejected committing a stored completion, since that cluster too may have been aborted later.
 
 **Tests.** `tests/simulation/test_recovered_clusters.py`.
 
-**Cost.** Members who had released are exposed if the officer takes over 150 s, and `amend resume` can wait that long.
+**Cost.** Its members wait for the officer, and must be connected again afterwards. An amendment for one of them exposes all, and takes up to 20 s more.

@@ -8,7 +8,7 @@ from ruvera.protocol.frames import Deal
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import list_entries, record_messages
-from tests.simulation.test_lobby_rules import add_steady_traffic
+from tests.simulation.test_lobby_rules import add_steady_traffic, reload_page
 from tests.support.ledgers import add_signature, create_dissolve_proof
 
 

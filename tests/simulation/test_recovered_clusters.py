@@ -5,6 +5,7 @@ import pytest
 from ruvera.election.entries import ClusterAborted, encode_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import ForwardReply
+from ruvera.node.coordinator.supervisor import report_blocked_amendment
 from ruvera.protocol.frames import Confirm, Deal, Release, decode_device_frame
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import list_entries, record_frames, record_messages
@@ -38,7 +39,10 @@ def resume_voting(election):
 @pytest.mark.parametrize("frame_type", [Deal, Confirm, Release])
 def test_open_cluster_is_counted_only_after_the_officer_resumes(election, frame_type):
     devices = recover_with_open_cluster(election, frame_type)
-    election.world.run_for(40)
+    election.world.run_for(5)
+    term = election.get_state().term
+    election.world.run_for(200)
+    assert election.get_state().term == term
     assert election.get_state().ballot_count == 0
     assert election.get_state().is_free(0) == (frame_type is not Release)
     resume_voting(election)
@@ -48,7 +52,9 @@ def test_open_cluster_is_counted_only_after_the_officer_resumes(election, frame_
 
 def test_released_cluster_is_aborted_so_that_the_officer_can_restore_amendments(election):
     recover_with_open_cluster(election, Release)
-    election.wait_until(lambda: list_entries(election, ClusterAborted), 175, "abort")
+    election.world.run_for(5)
+    report_blocked_amendment(election.world.hosts[0].program.context, 0)
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 25, "abort")
     assert election.get_state().is_free(0)
     assert len(election.list_exposed_voters()) == 12
 

@@ -35,6 +35,12 @@ class AdoptionRequest(Record, frozen=True, tag="adoption_request"):
     voter_index: Index
 
 
+class AmendmentBlocked(Record, frozen=True, tag="amendment_blocked"):
+    """Tells the leader that a reservation keeps the officer from restoring an amendment."""
+
+    cluster_id: Bytes32
+
+
 class RosterRequest(Record, frozen=True, tag="roster_request"):
     """Asks for a RosterCopy. A server without one does not answer."""
 

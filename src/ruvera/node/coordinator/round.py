@@ -195,6 +195,8 @@ class Round:
         if self.stage.get_age_s() >= PROBE_DELAY_S:
             for voter in self._silent_voters:
                 self.context.liveness.probe_server(next(reversed(self._routes[voter])))
+        if self.context.state.is_grace_blocked:
+            self._started_s = self.clock.get_time_s()
         is_abort_useful = self.placement.companions.is_abort_useful(self.cluster_id)
         deadline_s = self._started_s + (ROUND_TIMEOUT_S if is_abort_useful else CLUSTER_TIMEOUT_S)
         is_overdue = self.clock.get_time_s() >= deadline_s or self.stage.is_stalled()

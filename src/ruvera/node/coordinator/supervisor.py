@@ -6,7 +6,7 @@ from ruvera.election.entries import AbortRequested, ClusterReassigned, encode_en
 from ruvera.ledger.state import OpenCluster
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.coordinator.messages import AdoptionRequest
+from ruvera.node.coordinator.messages import AdoptionRequest, AmendmentBlocked
 from ruvera.node.coordinator.region_watch import RegionWatch
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import MAX_STEP_S, LiveClock
@@ -35,6 +35,16 @@ def request_adoption(context: NodeContext, cluster_id: bytes, voter_index: int) 
         context.runtime.send(leader, AdoptionRequest(cluster_id, voter_index))
 
 
+def report_blocked_amendment(context: NodeContext, voter_index: int) -> None:
+    """Ask to abort the cluster of `voter_index`, if it awaits the officer. The caller retries."""
+    leader, cluster_id = (
+        context.replica.leader_index,
+        context.state.get_reserving_cluster(voter_index),
+    )
+    if context.state.is_grace_blocked and leader is not None and cluster_id is not None:
+        context.runtime.send(leader, AmendmentBlocked(cluster_id))
+
+
 class Supervisor:
     """Runs on every server and acts on the leader."""
 
@@ -61,6 +71,7 @@ class Supervisor:
             context.runtime, timing.TICK_INTERVAL_S, self._handle_tick, self._needs_ticks
         )
         context.runtime.subscribe(AdoptionRequest, self._handle_adoption_request)
+        context.runtime.subscribe(AmendmentBlocked, self._handle_blocked_amendment)
         context.machine.subscribe_commits(self._handle_commit)
 
     def _needs_ticks(self) -> bool:
@@ -75,7 +86,20 @@ class Supervisor:
     def _update_ages(self) -> None:
         """Followers do this too, so that a change of leader restarts no timeout."""
         now_s, open_clusters = self._clock.get_time_s(), self._context.state.open_clusters
+        if self._context.state.is_grace_blocked:
+            self._first_seen_s = {}  # No cluster can finish until the officer resumes voting.
         self._first_seen_s = {key: self._first_seen_s.get(key, now_s) for key in open_clusters}
+
+    def _handle_blocked_amendment(self, _sender: int, message: AmendmentBlocked) -> None:
+        context, state, cluster_id = self._context, self._context.state, message.cluster_id
+        if (
+            context.replica.is_leader
+            and state.is_grace_blocked
+            and cluster_id in state.open_clusters
+            and cluster_id not in state.abort_requests
+            and cluster_id not in self._submitted_s
+        ):
+            self._submit_entry(AbortRequested(cluster_id, context.runtime.server_index))
 
     def _handle_adoption_request(self, sender: int, request: AdoptionRequest) -> None:
         replica, state, cluster_id = self._context.replica, self._context.state, request.cluster_id

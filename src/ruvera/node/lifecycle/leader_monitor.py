@@ -115,6 +115,8 @@ class LeaderMonitor:
     def _check_clusters(self) -> str | None:
         """Detect a leader that invents clusters, seizes them, or replaces no coordinator."""
         state, index = self._context.state, self._interval_index
+        if state.is_grace_blocked:
+            self._open_clusters = {}  # They wait for the officer.
         stalled_count = sum(
             key in self._open_clusters and bool(item.reserved_voters or item.opening)
             for key, item in state.open_clusters.items()
