@@ -203,3 +203,14 @@ test("ElectionContext never returns a coefficient twice", () => {
     .flatMap(({ opening }) => opening);
   expect(new Set(scalars).size).toBe(120);
 });
+
+// K119: two damaged copies still block the member in this browser.
+test.fails("StateStore returns no bytes if both copies are damaged", async () => {
+  const store = new StateStore("destroyed");
+  await store.claim();
+  const database = await openDB("ruvera");
+  const state = { data: Uint8Array.of(2), copy: Uint8Array.of(3), checksum: new Uint8Array(32) };
+  await database.put("devices", { state }, "destroyed");
+  database.close();
+  expect((await store.claim())?.data).toHaveLength(0);
+});
