@@ -244,3 +244,20 @@ def test_resume_without_servers_saves_the_unconfirmed_receipt(ledger, tmp_path, 
     result = run_command(tmp_path, "vote", "--code", code, "--resume", "--output", path)
     assert result.exit_code == 3 and "do not confirm" in result.stderr
     assert path.read_bytes() == encode_receipt(receipt)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K71: the library waits for a stalled store"
+)
+async def test_library_cast_ends_while_a_write_of_its_state_stalls(ledger, monkeypatch):
+    class StalledStore(MemoryStateStore):
+        def save(self, state):
+            has_ended.wait(1)
+            super().save(state)
+
+    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 0.01)
+    has_ended, store = threading.Event(), StalledStore()
+    await VoterClient(ledger.manifest, None, ledger.election.credentials[0], store).cast(0)
+    state = store.state
+    has_ended.set()
+    assert state is None
