@@ -299,3 +299,13 @@ def test_batch_continues_after_an_outage_between_two_members(election, monkeypat
     monkeypatch.setattr(AmendmentSession, "_read_ledger", read_after_outage)
     election.run_command("amend reissue A1 A2")
     assert len(election.log.entries) == 2 and not errors
+
+
+def test_file_of_amendments_keeps_its_mode_and_its_symbolic_link(election):
+    election.run_command("amend reissue A1")
+    path = Path(FIRST, "codes-amendments.csv")
+    target_path = path.rename("shared.csv").resolve()
+    target_path.chmod(0o640)
+    path.symlink_to(target_path)
+    assert election.get_code("amend reissue A1") in target_path.read_text()
+    assert path.is_symlink() and target_path.stat().st_mode & 0o777 == 0o640

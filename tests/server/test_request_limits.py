@@ -101,3 +101,13 @@ async def test_unknown_expectation_gets_a_json_error(streams, value):
     reader, writer = streams
     writer.write(b"GET /healthz HTTP/1.1\r\nHost: test\r\nExpect: %s\r\n\r\n" % value)
     assert b'"error":"expectation_failed"' in await read_response(reader)
+
+
+async def test_body_of_a_connect_request_is_not_parsed_as_requests(streams):
+    reader, writer = streams
+    body = build_request()
+    writer.write(
+        b"CONNECT a:1 HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n" % len(body) + body
+    )
+    with pytest.raises((asyncio.IncompleteReadError, ConnectionError)):
+        await asyncio.wait_for(reader.readuntil(b"200 OK"), TIMEOUT_S)

@@ -57,6 +57,10 @@ class ReaderConnection(asyncio.Protocol):
         self, request: web.BaseRequest, handler: RequestHandler
     ) -> web.StreamResponse:
         """Forward the body of `request`, run `handler`, and then forward the next request."""
+        if request.method == "CONNECT":
+            # aiohttp would parse its body as further requests, which the buffer would not count.
+            self._transport.abort()
+            return web.Response(status=405)
         self._body_size = request.content_length or 0
         self._forward_request()
         try:
