@@ -29,6 +29,16 @@ def commit(key: Point, value: int, blinding: int, addend: Point | None = None) -
     return combine_generators(((VALUE_GENERATOR, value), (key, blinding)), addend)
 
 
+def commit_secret(key: Point, value: int, blinding: int) -> Point:
+    """Return `commit(key, value, blinding)` by the same curve operations for every `value`.
+
+    A multiplication by 0 would be skipped, so the random `blinding` also masks `value`.
+    """
+    return combine_generators(
+        ((VALUE_GENERATOR, value + blinding), (VALUE_GENERATOR, -blinding), (key, blinding))
+    )
+
+
 def seal(key: Point, value: int, blinding: int) -> Ciphertext:
     """Encrypt `value` under `key` with the randomness `blinding`."""
     return Ciphertext(multiply_base(blinding), commit(key, value, blinding))

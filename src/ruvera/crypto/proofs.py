@@ -12,7 +12,14 @@ from collections.abc import Sequence
 from random import Random
 
 from ruvera.crypto import version_1_proofs
-from ruvera.crypto.elgamal import Ciphertext, Opening, commit, encode_ciphertexts, seal
+from ruvera.crypto.elgamal import (
+    Ciphertext,
+    Opening,
+    commit,
+    commit_secret,
+    encode_ciphertexts,
+    seal,
+)
 from ruvera.crypto.group import (
     BASE,
     ENDOMORPHISM_SCALAR,
@@ -64,7 +71,7 @@ def prove_ballot(
         (generate_scalar(rng) % 2**128, (generate_scalar(rng), generate_scalar(rng))) for _ in bits
     ]
     announcements = [
-        commit(key, (branch - value) * expand_challenge(simulated_challenge), nonce)
+        commit_secret(key, (branch - value) * expand_challenge(simulated_challenge), nonce)
         for (value, _), (simulated_challenge, nonces) in zip(bits, secrets, strict=True)
         for branch, nonce in enumerate(nonces)
     ]

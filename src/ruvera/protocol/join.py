@@ -10,7 +10,7 @@ from ruvera.crypto.channel import ExchangeKey
 from ruvera.crypto.elgamal import (
     Ciphertext,
     Opening,
-    commit,
+    commit_secret,
     decode_ciphertexts,
     encode_ciphertexts,
     seal,
@@ -80,7 +80,7 @@ def seal_ballot(
     """Return the sealed ballot and, for each slot, the remainder to share with the cluster."""
     masks, sealed_share, proof = mask or _seal_mask(election_key, context, len(slot_values), rng)
     openings = [(value, generate_scalar(rng)) for value in slot_values]
-    commitments = [commit(election_key, *opening) for opening in openings]
+    commitments = [commit_secret(election_key, *opening) for opening in openings]
     validity_proof = prove_ballot(election_key, context, commitments, openings, rng)
     ballot = SealedBallot(encode_points(commitments), validity_proof, sealed_share, proof)
     remainders = [

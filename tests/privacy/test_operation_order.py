@@ -1,0 +1,35 @@
+"""What the sequence of a device's curve operations reveals about its choice."""
+
+from random import Random
+from unittest.mock import Mock
+
+import pytest
+
+from ruvera.crypto import group
+from ruvera.protocol.join import seal_ballot
+
+
+def record_curve_calls(monkeypatch, slot_values):
+    """Return the name and the summand count of each libsecp256k1 call for a new device's ballot."""
+    key = group.multiply_base(7)
+    library = Mock(wraps=group.lib, SECP256K1_EC_UNCOMPRESSED=group.lib.SECP256K1_EC_UNCOMPRESSED)
+    group.VALUE_GENERATOR.encode()
+    with monkeypatch.context() as patch:
+        patch.setattr(group, "lib", library)
+        patch.setattr(group, "_get_window_table", group._WindowTable)
+        seal_ballot(key, bytes(32), slot_values, Random(0))
+    return [
+        (name, arguments[-1] if name.endswith("combine") else None)
+        for name, arguments, _ in library.method_calls
+    ]
+
+
+@pytest.mark.parametrize("option_count", [2, 3, 8])
+def test_every_choice_makes_the_same_curve_calls(monkeypatch, option_count):
+    first_calls, *other_calls = (
+        record_curve_calls(monkeypatch, [int(choice == slot) for slot in range(1, option_count)])
+        for choice in range(option_count)
+    )
+    assert ("secp256k1_ecdh", None) in first_calls
+    assert ("secp256k1_ec_pubkey_tweak_mul", None) not in first_calls
+    assert all(calls == first_calls for calls in other_calls)
