@@ -1,11 +1,13 @@
 import pytest
+from msgspec.structs import replace
 
-from ruvera.crypto.threshold import create_dealing
-from ruvera.election.entries import KeyDealt, compute_key_context
+from ruvera.crypto.group import ORDER, decode_points, encode_points, multiply_base
+from ruvera.crypto.threshold import combine_dealings, create_dealing, prove_key_share
+from ruvera.election.entries import KeyDealt, KeyShareConfirmed, compute_key_context, decode_entry
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle import key_generation
 from tests.node.ceremony import Ceremony
-from tests.support.ledgers import corrupt_key_share
+from tests.support.ledgers import LedgerBuilder, corrupt_key_share
 
 
 @pytest.mark.parametrize("server_count", [1, 2, 3, 4, 5, 25])
@@ -74,6 +76,55 @@ def test_dealers_of_invalid_shares_are_replaced(monkeypatch):
     for server in ceremony.world.list_programs():
         assert sorted(server.state.dealings) == [2, 3, 4]
         assert server.key_generation.get_key_share() is not None
+
+
+def create_forging_dealing(ledger, dealer, victim, forged_share):
+    """Return the last dealing, after which `forged_share` matches the key of `victim`."""
+    dealing = ledger.create_dealing(dealer)
+    joint_key = combine_dealings((*ledger.state.dealings.values(), dealing))
+    offset = multiply_base(forged_share) - joint_key.get_verification_key(victim)
+    commitments = decode_points(dealing.commitments, ledger.manifest.majority)
+    commitments[1] += offset * pow(victim + 1, -1, ORDER)
+    return replace(dealing, commitments=encode_points(commitments))
+
+
+def test_server_accuses_a_dealer_that_forged_its_confirmation(monkeypatch):
+    ceremony, dealer, victim = Ceremony(5, close_s=1000), 2, 3
+    for host in ceremony.hosts:
+        monkeypatch.setattr(host.program.key_generation, "_submit_dealing", lambda: None)
+        if host.index != victim:
+            monkeypatch.setattr(host.program.key_generation, "_submit_response", lambda: None)
+    ledger = LedgerBuilder(ceremony.election)
+    for index in range(dealer):
+        ledger.append_dealing(index)
+    ledger.append_dealing(dealer, create_forging_dealing(ledger, dealer, victim, forged_share=7))
+    proof = prove_key_share(ledger.get_proof_context(victim), 7, ledger.rng)
+    assert ledger.append_entry(KeyShareConfirmed(victim, proof)).is_accepted
+    ceremony.commit_entries(*(decode_entry(payload) for payload, _ in ledger.log))
+    ceremony.world.run_for(5)
+    assert ceremony.wait_for_leader().state.disqualified_dealers == {dealer}
+    monkeypatch.undo()
+    ceremony.wait_for_phase(Phase.OPEN)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K33: only its receiver can verify a key share"
+)
+def test_server_that_was_down_until_the_opening_has_a_valid_key_share(monkeypatch):
+    ceremony = Ceremony(5, close_s=1000)
+    faulty_context = compute_key_context(ceremony.election.manifest.digest, 0)
+
+    def create_faulty_dealing(context, *arguments):
+        dealing = create_dealing(context, *arguments)
+        return corrupt_key_share(dealing, 4) if context == faulty_context else dealing
+
+    monkeypatch.setattr(key_generation, "create_dealing", create_faulty_dealing)
+    ceremony.wait_until_ready()
+    ceremony.hosts[4].crash()
+    ceremony.wait_for_phase(Phase.OPEN)
+    ceremony.hosts[4].start()
+    ceremony.wait_for_phase(Phase.OPEN)
+    assert ceremony.hosts[4].program.key_generation.get_key_share() is not None
 
 
 def test_wiped_servers_recover_their_shares_from_the_log():

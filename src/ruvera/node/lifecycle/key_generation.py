@@ -126,7 +126,8 @@ class KeyGeneration:
             return
         if len(state.dealings) < self._context.manifest.majority:
             self._submit_dealing()
-        elif not is_confirmed:
+        # A confirmation is unsigned, so the last dealer can forge one for an invalid share.
+        elif not is_confirmed or self.get_key_share() is None:
             self._submit_response()
 
     def _submit_dealing(self) -> None:
