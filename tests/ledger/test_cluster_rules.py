@@ -96,11 +96,21 @@ def test_overlapping_set_is_refused(ledger):
     assert commit_subtotal(ledger, cluster_id, range(10, 30)).is_accepted
 
 
-def test_invented_aborts_count_as_at_most_one_exposure(ledger, monkeypatch):
-    monkeypatch.setitem(ledger.state.exposures.counts, 0, 3)
-    counts = [ledger.state.get_exposure_count(0, stated_count) for stated_count in (0, 1, 2)]
-    assert counts == [1, 1, 2]
-    assert ledger.state.get_exposure_count(1, 0) == 0
+def test_exposure_count_is_the_larger_of_the_recorded_and_the_stated_one(ledger):
+    for _ in range(2):
+        abort_cluster(ledger, ledger.open_cluster(range(10)))
+    counts = [ledger.state.get_exposure_count(0, stated_count) for stated_count in (0, 1, 3)]
+    assert counts == [2, 2, 3]
+    assert ledger.state.get_exposure_count(10, 0) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K19: an abort beyond the budget is not recorded"
+)
+def test_each_aborted_cluster_of_one_coordinator_exposes_its_voters(ledger):
+    for cluster_id in [ledger.open_cluster(range(10)), ledger.open_cluster(range(10, 20))]:
+        abort_cluster(ledger, cluster_id)
+    assert [ledger.state.get_exposure_count(voter, 0) for voter in (0, 10)] == [1, 1]
 
 
 def test_subtotal_after_an_abort_is_refused(ledger):

@@ -9,6 +9,8 @@ from ruvera.node.lobby.seating import WaitingVoter
 from tests.simulation import misbehaviors
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.operators import Operators
 from tests.simulation.test_malicious_servers import FOLLOWER, create_election
 from tests.simulation.violations import ViolationError
 from tests.support.malicious_server import ServerAttack
@@ -63,6 +65,56 @@ def test_second_devices_of_exposed_voters_get_unexposed_companions(monkeypatch, 
             wait_for_receipts(election, second_devices)
             for voters in list_summed_sets(election)[1:]:
                 assert len(voters - exposed_voters) >= max(10, 4 * len(voters & exposed_voters))
+
+
+def expose_next_cluster(election, start_devices):
+    """Abort the cluster of `start_devices()` after its releases, and let its devices vanish."""
+    abort_count = election.get_state().abort_count
+    election.world.conditions.max_fsync_s = 0.1
+    misbehaviors.abort_released_cluster(election)
+    devices = start_devices()
+    election.wait_until(lambda: election.get_state().abort_count > abort_count, 60, "abort")
+    election.silence_devices(devices)
+    election.world.run_for(15)
+
+
+def test_new_device_after_two_sums_gets_twenty_companions():
+    with SimulatedElection(0, 5) as election:
+        election.wait_until_open()
+
+        def add_group(companion_count):
+            companions = election.add_devices(companion_count, rtt_ms=70)
+            return add_second_devices(election, [1000], rtt_ms=70) + companions
+
+        for _ in range(2):
+            expose_next_cluster(election, lambda: add_group(11))
+        assert [1000 in voters for voters in list_summed_sets(election)] == [True, True]
+        devices = add_group(12)
+        election.world.run_for(100)
+        wait_for_receipts(election, devices + election.add_devices(30, rtt_ms=70))
+        [voters] = [item for item in list_summed_sets(election)[2:] if 1000 in item]
+        assert len(voters) > 20
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K19: a recovery drops the only record of a sum"
+)
+def test_second_devices_get_companions_after_a_recovery_dropped_their_sum():
+    with MaliciousElection(0, 5, [], []) as election:
+        operators = Operators(election)
+        election.wait_until_open()
+        backups = {host: host.disk.create_snapshot() for host in election.world.hosts}
+        wait_for_receipts(election, election.add_devices(11, rtt_ms=70))
+        [dropped_voters] = list_summed_sets(election)
+        for host, backup in backups.items():
+            election.crash_server(host.index)
+            host.restore_disk(backup)
+        operators.recover_ledger()
+        election.wait_until(lambda: not election.ledger.is_recovering, 300, "recovery")
+        devices = add_second_devices(election, sorted(dropped_voters)[1:], rtt_ms=70)
+        election.wait_for_devices(devices)
+        # The difference of the two sums would be the first voter's ballot.
+        assert list_summed_sets(election) == [dropped_voters]
 
 
 def test_monitor_requires_a_device_to_state_its_own_sums():

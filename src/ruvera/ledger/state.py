@@ -252,12 +252,8 @@ class ElectionState:
         return self._voters.list_unavailable(voter_indexes, self.amendments.keyless_voters)
 
     def get_exposure_count(self, voter_index: int, stated_count: int) -> int:
-        """Return the voter's exposure count. A join's `stated_count` omits other devices.
-
-        The ledger adds at most one, since a coordinator can invent aborts, and a voter with two
-        exposures needs five times as many companions.
-        """
-        return max(stated_count, min(self.exposures.counts.get(voter_index, 0), 1))
+        """Return the voter's exposure count. A join's `stated_count` omits other devices."""
+        return max(stated_count, self.exposures.counts.get(voter_index, 0))
 
     def get_absence_count(self, voter_index: int) -> int:
         """Return how many clusters recorded the voter as absent."""
