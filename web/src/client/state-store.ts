@@ -8,6 +8,8 @@ import { sleep } from "./timers.ts";
 const DATABASE_NAME = "ruvera";
 const DATABASE_VERSION = 1;
 const STORE_NAME = "devices";
+/** The keys of device states are hexadecimal, and so sort before this prefix. */
+export const SUM_COUNT_KEY_PREFIX = "sum-count/";
 // The timeout is a count of short timers, so that a suspended page does not use it up.
 const TIMEOUT_TICK_COUNT = 10;
 const TIMEOUT_TICK_MS = 1000;
@@ -51,6 +53,12 @@ export class StateStore {
     return row?.state ? { data: selectIntactCopy(row.state) } : null;
   }
 
+  /** Returns the stored state, and keeps its owner. */
+  async read(): Promise<Uint8Array | null> {
+    const row = await accessDatabase((database) => database.get(STORE_NAME, this.key));
+    return row?.state ? selectIntactCopy(row.state) : null;
+  }
+
   /** Durably stores `data`, or throws SupersededError or StorageError. */
   async save(data: Uint8Array): Promise<void> {
     const state = createStoredState(data);
@@ -90,7 +98,9 @@ export class StateStore {
 }
 
 export function listStateKeys(): Promise<string[]> {
-  return accessDatabase((database) => database.getAllKeys(STORE_NAME));
+  return accessDatabase((database) =>
+    database.getAllKeys(STORE_NAME, IDBKeyRange.upperBound(SUM_COUNT_KEY_PREFIX)),
+  );
 }
 
 function createStoredState(data: Uint8Array): StoredState {

@@ -1,6 +1,7 @@
 /** Runs one member's client under the lock that the tabs of a browser share. */
 
 import { bytesToHex } from "../bytes.ts";
+import { ExposureHistory } from "../client/exposure-history.ts";
 import type { Lookup } from "../client/lookup.ts";
 import { listStateKeys, StateStore, SupersededError } from "../client/state-store.ts";
 import { LockTimeoutError, TabLock } from "../client/tab-lock.ts";
@@ -18,6 +19,7 @@ export class VoterRunner {
   readonly client: VoterClient;
   readonly storageKey: string;
   readonly lock: TabLock;
+  readonly #history: ExposureHistory;
   /** The cast that the member confirmed last in this tab. Only its ballot is shown as "saved". */
   confirmedCastId: string | undefined;
 
@@ -29,6 +31,7 @@ export class VoterRunner {
     this.client = new VoterClient(lookup, credential);
     this.storageKey = `${bytesToHex(lookup.manifest.digest)}/${bytesToHex(credential.signingKey.publicKey)}`;
     this.lock = new TabLock(this.storageKey);
+    this.#history = new ExposureHistory(lookup.manifest.digest, credential, this.storageKey);
   }
 
   cast(choice: number, castId: string): Promise<SessionView | null> {
@@ -59,10 +62,18 @@ export class VoterRunner {
     );
   }
 
+  async #deleteCountedState(): Promise<void> {
+    await navigator.locks.request(this.storageKey, async () => {
+      await this.#history.saveSumCount();
+      await new StateStore(this.storageKey).shrink(minimizeDeviceState);
+    });
+  }
+
   async #runTask(startMs: number, task: Task): Promise<SessionView | null> {
     const runLocked = async (signal: AbortSignal) => {
       const store = new StateStore(this.storageKey);
-      await this.client.load(store, (await store.claim())?.data ?? null);
+      const data = (await store.claim())?.data ?? null;
+      await this.client.load(store, await this.#history.restoreExposureCount(data));
       return task({
         signal,
         onProgress: (progress) => {
@@ -77,7 +88,7 @@ export class VoterRunner {
       const timeoutMs = Math.max(Math.round(startMs + CAST_TIMEOUT_MS - performance.now()), 0);
       const result = await this.lock.runExclusive(runLocked, showWait, timeoutMs);
       // The tabs that already wait for the lock read the receipt before it is deleted.
-      if (result && "receipt" in result) minimizeState(this.storageKey, {}).catch(console.error);
+      if (result && "receipt" in result) this.#deleteCountedState().catch(console.error);
       if (result?.reason === "saved" && this.client.device.castId !== this.confirmedCastId) {
         return describeResult({ ...result, reason: "already_voted" });
       }
@@ -94,11 +105,11 @@ export class VoterRunner {
 /** Reduces each state but `keptKey` and those in use to what an uncounted member needs. */
 export async function minimizeStates(keptKey?: string): Promise<void> {
   const keys = (await listStateKeys()).filter((key) => key !== keptKey);
-  await Promise.all(keys.map((key) => minimizeState(key, { ifAvailable: true })));
+  await Promise.all(keys.map(minimizeState));
 }
 
-async function minimizeState(key: string, lockOptions: LockOptions): Promise<void> {
-  await navigator.locks.request(key, lockOptions, async (lock) => {
+async function minimizeState(key: string): Promise<void> {
+  await navigator.locks.request(key, { ifAvailable: true }, async (lock) => {
     if (lock) await new StateStore(key).shrink(minimizeDeviceState);
   });
 }

@@ -123,7 +123,10 @@ export async function readStoredStates(page: Page): Promise<unknown[]> {
       });
     const database = await awaitRequest(indexedDB.open("ruvera"));
     const rows = await awaitRequest(
-      database.transaction("devices").objectStore("devices").getAll(),
+      database
+        .transaction("devices")
+        .objectStore("devices")
+        .getAll(IDBKeyRange.upperBound("sum-count/")),
     );
     return rows.map(
       (row: { state: { data: Uint8Array } | null }) => row.state && [...row.state.data],

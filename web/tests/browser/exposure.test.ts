@@ -1,0 +1,59 @@
+/** The exposure count that the page states after a replaced code and after a receipt. */
+
+import { encode } from "@msgpack/msgpack";
+import { expect, test } from "vitest";
+import {
+  clickButton,
+  joinLobby,
+  openDevice,
+  prependWorkerSource,
+  readStoredStates,
+  reviewChoice,
+  waitForHeading,
+} from "../support/browser.ts";
+import { QUESTION, startSuite } from "../support/election.ts";
+
+const { browser, election } = await startSuite();
+
+test("a replaced code's exposure count applies to the new code, and to no other member", async () => {
+  const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+  await reviewChoice(page, voter.link, 1);
+  const [state] = await readStoredStates(page);
+  await page.goto("about:blank");
+  await page.goto(election.siteUrl);
+  await page.evaluate(`new Promise((resolve) => {
+    indexedDB.open("ruvera").onsuccess = ({ target }) => {
+      const transaction = target.result.transaction("devices", "readwrite");
+      const data = Uint8Array.of(${encode({ ...(state as object), exposure_count: 2 }).join()});
+      transaction.objectStore("devices").openCursor().onsuccess = (event) => event.target.result.update({ state: { data } });
+      transaction.oncomplete = () => resolve();
+    };
+  })`);
+  const code = await election.callController<string>("grant_code", "reissue", voter.index);
+  for (const link of [`${election.siteUrl}#code=${code}`, election.allocateVoter().link]) {
+    await reviewChoice(await page.context().newPage(), link, 1);
+  }
+  const states = (await readStoredStates(page)) as { exposure_count: number }[];
+  expect(states.map((item) => item.exposure_count).sort()).toEqual([0, 2, 2]);
+});
+
+test("a receipt's sum counts once if the member votes again, as after a recovery", async () => {
+  const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+  await joinLobby(page, voter.link);
+  await election.castPythonBallots();
+  for (const heading of ["Your ballot is saved", "You have already voted"]) {
+    await waitForHeading(page, heading);
+    await expect.poll(() => readStoredStates(page)).toEqual([]);
+    await clickButton(page, "Finish and clear this page");
+    await waitForHeading(page, "Enter your voting code");
+    if (heading === "Your ballot is saved") await page.goto(voter.link);
+  }
+  // No server reports the receipt to this tab.
+  const tab = await page.context().newPage();
+  await prependWorkerSource(tab, "WebSocket = class { close() {} };");
+  await tab.goto(voter.link);
+  await waitForHeading(tab, QUESTION);
+  expect(await readStoredStates(tab)).toEqual([
+    expect.objectContaining({ exposure_count: 1, receipt: null }),
+  ]);
+});
