@@ -32,5 +32,8 @@ def get_pinned_context(certificate: str, is_websocket: bool = False) -> ssl.SSLC
     # The only trusted certificate identifies the server, whatever its address or this clock.
     context.check_hostname = False
     context.verify_flags |= _VERIFY_NO_CHECK_TIME
-    context.load_verify_locations(cadata=certificate)
+    try:
+        context.load_verify_locations(cadata=certificate)
+    except (ssl.SSLError, TypeError, ValueError) as error:
+        raise ConnectionError(f"cannot load the manifest's certificate: {error}") from error
     return context

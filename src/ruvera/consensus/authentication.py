@@ -4,6 +4,7 @@ from hashlib import blake2b
 
 import nacl.signing
 from msgspec.structs import replace
+from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.public import Box
 
 from ruvera.consensus.messages import MAC_SIZE, Acknowledgement, Append, View, Vote
@@ -82,8 +83,14 @@ class PeerKeys:
     def compute_mac(self, peer: int, term: int, item: Acknowledgement) -> bytes:
         """Return the MAC of `term` and of all other fields of `item`, under the key of `peer`."""
         if peer not in self._keys:
-            peer_key = nacl.signing.VerifyKey(self._manifest.servers[peer].signing_key)
-            secret = Box(self._secret_key, peer_key.to_curve25519_public_key()).shared_key()
+            secret = self._derive_secret(self._manifest.servers[peer].signing_key)
             self._keys[peer] = hash_fields("ledger-mac-key", self._manifest.digest, secret)
         data = encode((term, replace(item, mac=b"")))
         return blake2b(data, key=self._keys[peer], digest_size=MAC_SIZE).digest()
+
+    def _derive_secret(self, signing_key: bytes) -> bytes:
+        # A manifest of version 1 or 2 may have such a key. No MAC of its owner then verifies.
+        if not crypto_core_ed25519_is_valid_point(signing_key):
+            return bytes(self._secret_key)
+        peer_key = nacl.signing.VerifyKey(signing_key).to_curve25519_public_key()
+        return Box(self._secret_key, peer_key).shared_key()

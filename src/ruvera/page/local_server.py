@@ -93,8 +93,8 @@ class _Handlers:
     async def relay_request(self, request: web.Request) -> web.StreamResponse:
         server = self._get_server(request)
         url = build_url(server, f"/v1/{request.match_info['path']}")
-        context = get_pinned_context(server.certificate)
         try:
+            context = get_pinned_context(server.certificate)
             upstream = await self._session.get(
                 url, params=request.query, ssl=context, allow_redirects=False
             )

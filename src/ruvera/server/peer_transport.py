@@ -60,11 +60,13 @@ class PeerTransport:
         self._contexts = contexts
         self._loop = asyncio.get_running_loop()
         self._indexes_by_certificate = {
-            ssl.PEM_cert_to_DER_cert(server.certificate): index
-            for index, server in enumerate(manifest.servers)
+            certificate: index
+            for certificate, index in contexts.indexes_by_certificate.items()
             if index != server_index
         }
-        self._links = {index: _Link() for index in self._indexes_by_certificate.values()}
+        self._links = {
+            index: _Link() for index in range(manifest.server_count) if index != server_index
+        }
         self._links_to_flush: list[_Link] = []
         self._dial_tasks: list[asyncio.Task[None]] = []
         self._initial_frame: bytes | None = None

@@ -1,5 +1,6 @@
 """TLS 1.3 contexts for the peer port and the public port."""
 
+import logging
 import ssl
 from pathlib import Path
 from typing import NamedTuple
@@ -8,9 +9,11 @@ from cryptography import x509
 
 from ruvera.crypto.tls import KEY_EXCHANGE_CURVE
 from ruvera.election.files import read_bounded_file
-from ruvera.election.identity import CERTIFICATE_FILE, TLS_KEY_FILE
+from ruvera.election.identity import CERTIFICATE_FILE, TLS_KEY_FILE, load_peer_certificate
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
+
+logger = logging.getLogger(__name__)
 
 
 class CertificateFiles(NamedTuple):
@@ -25,20 +28,27 @@ class PeerContexts(NamedTuple):
 
     server: ssl.SSLContext
     client: ssl.SSLContext
+    indexes_by_certificate: dict[bytes, int]  # of the trusted servers, by DER encoding
 
 
 def create_peer_contexts(manifest: Manifest, key_directory: Path) -> PeerContexts:
     """Return the mutual-TLS contexts. The transport matches each certificate to its server."""
     files = _get_identity_files(key_directory)
+    certificates = {}
+    for index, server in enumerate(manifest.servers):
+        try:
+            certificates[index] = load_peer_certificate(server)
+        except InputError as error:
+            logger.error("server %s has unusable keys, and counts as down: %s", server.name, error)
     contexts = PeerContexts(
         _create_context(ssl.PROTOCOL_TLS_SERVER, files),
         _create_context(ssl.PROTOCOL_TLS_CLIENT, files),
+        {ssl.PEM_cert_to_DER_cert(block): index for index, block in certificates.items()},
     )
-    certificates = "\n".join(server.certificate for server in manifest.servers)
-    for context in contexts:
+    for context in (contexts.server, contexts.client):
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
-        context.load_verify_locations(cadata=certificates)
+        context.load_verify_locations(cadata="".join(certificates.values()))
     contexts.client.set_ecdh_curve(KEY_EXCHANGE_CURVE)
     return contexts
 
