@@ -55,6 +55,16 @@ def test_fourth_dissolve_suspends_a_coordinator():
     assert ledger.state.suspended_servers == {1}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K32: only an abort raises a score")
+def test_coordinator_that_keeps_reserving_surplus_voters_is_suspended():
+    ledger = create_ledger()
+    for first_voter in range(0, 800, 50):
+        cluster_id, voters = ledger.rng.randbytes(32), range(first_voter, first_voter + 50)
+        append_opening(ledger, 1, voters, cluster_id=cluster_id)
+        ledger.append_entry(ledger.create_subtotal_entry(cluster_id, voters[:10]))
+    assert ledger.state.suspended_servers == {1}
+
+
 def test_forged_opening_reserves_no_voter():
     ledger = create_ledger()
     verdict = append_opening(ledger, 1, range(10), signer=LEADER)

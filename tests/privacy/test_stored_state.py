@@ -75,6 +75,17 @@ def test_state_of_no_stage_yields_the_ballot(create_voter):
     assert decode_device_state(states[1]).attempt.encrypted_secrets == b""
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K20: what resumes a cast also yields its ballot"
+)
+def test_state_before_the_deal_and_the_code_do_not_yield_the_ballot():
+    ledger = create_open_ledger()
+    [voter] = start_voters(ledger, [0])
+    cipher = StateCipher(ledger.election.credentials[0], ledger.rng)
+    secrets = cipher.decrypt(decode_device_state(voter.state).attempt.encrypted_secrets)
+    assert not has_remainder(list_blocks(secrets), ledger.state.election_key, voter.join.ballot)
+
+
 def test_states_for_two_choices_differ_only_in_random_bytes(create_voter):
     def describe_value(value):
         if isinstance(value, dict | list):

@@ -1,0 +1,100 @@
+"""What malicious servers can still achieve. Each scenario passes without its attack."""
+
+import pytest
+
+from ruvera.consensus.messages import Submit
+from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
+from ruvera.election.entries import ClusterOpened, encode_entry
+from ruvera.crypto.hashing import hash_fields
+from ruvera.node.timing import ROOT_TURN_S
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.test_malicious_servers import FIRST_LEADER, FOLLOWER, create_election
+from tests.support.ledgers import add_signature
+
+VOTER = 0
+
+
+def parametrize_attack(reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.parametrize("is_attacked", [False, pytest.param(True, marks=mark)])
+
+
+def reserve_voters(election, voters):
+    """Let FOLLOWER open a cluster of `voters` that has no roster."""
+    opening = ClusterOpened(election.rng.randbytes(32), FOLLOWER, tuple(voters), ())
+    payload = encode_entry(add_signature(election.configuration, opening, FOLLOWER))
+    election.world.hosts[FOLLOWER].program.context.replica.submit(payload)
+    election.world.run_for(1)
+
+
+@parametrize_attack("K18: the servers decrypt a tally of one cluster")
+def test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster(is_attacked):
+    with create_election(FOLLOWER) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(10, choice=1, rtt_ms=70))
+        if is_attacked:
+            reserve_voters(election, range(10, 30))
+        election.schedule_close(5)
+        election.add_devices(20, choice=0, rtt_ms=70)
+        election.wait_until(lambda: election.get_state().counts, 300, "result")
+        assert election.get_state().counts != (0, 10)
+
+
+@parametrize_attack("K27: a coordinator can reserve a voter without a join")
+def test_chosen_voter_is_counted_within_a_minute_in_steady_traffic(is_attacked):
+    with create_election(FOLLOWER) as election:
+        election.wait_until_open()
+        if is_attacked:
+            reserve_voters(election, [VOTER])
+        [device] = election.add_devices(1, rtt_ms=70)
+        for _ in range(3):
+            election.add_devices(12, rtt_ms=70)
+            election.world.run_for(20)
+        assert device.has_receipt
+
+
+@parametrize_attack("K26: a leader's lists of live servers can select the root lobby")
+def test_lobby_that_drops_tickets_loses_the_root_after_its_turn(is_attacked):
+    with create_election(FIRST_LEADER, server_count=9) as election:
+        election.wait_until_open()
+        leader = election.world.hosts[FIRST_LEADER].program
+        detector = leader.context.replica._leader._detector
+        spare_count = 9 - election.manifest.quorum
+
+        def rank_servers(turn_offset):
+            turn = int(leader.clock.get_time_s() // ROOT_TURN_S) + turn_offset
+            followers = set(range(9)) - {FIRST_LEADER}
+            return sorted(followers, key=lambda server: hash_fields("root-lobby", turn, server))
+
+        def list_live_servers(_now_s):
+            ranking = rank_servers(0)
+            omitted_count = min(ranking.index(accomplice), spare_count)
+            return tuple(sorted([FIRST_LEADER, *ranking[omitted_count:]]))
+
+        def find_accomplices():
+            """Return the servers that are the root in none of the next three turns, but can be."""
+            return set.intersection(*(set(rank_servers(i)[1 : spare_count + 1]) for i in range(3)))
+
+        election.wait_until(find_accomplices, 600, "suitable turn")
+        accomplice = min(find_accomplices())
+        election.world.hosts[accomplice].program.lobby._pool.add_ticket = lambda *_: None
+        if is_attacked:
+            detector.list_live_servers = list_live_servers
+        election.world.run_for(5)
+        devices = election.add_devices(12, rtt_ms=70)
+        election.world.run_for(2 * ROOT_TURN_S)
+        assert all(device.has_receipt for device in devices)
+
+
+@parametrize_attack("K21: every server stores each entry that one server submits")
+def test_ledger_does_not_grow_with_one_servers_malformed_entries(is_attacked):
+    with create_election(FOLLOWER) as election:
+        election.wait_until_open()
+        for _ in range(16):
+            if is_attacked:
+                message = Submit(election.rng.randbytes(MAX_PAYLOAD_BYTES))
+                election.world.hosts[FOLLOWER].runtime.send(FIRST_LEADER, message)
+            election.world.run_for(0.2)
+        replica = election.list_honest_nodes()[-1].context.replica
+        records = replica.read_entries(0, replica.committed_size)
+        assert sum(len(payload) for payload, _ in records) < 8 * MAX_PAYLOAD_BYTES
