@@ -4,8 +4,8 @@ import pytest
 
 from ruvera.consensus.messages import Submit
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
-from ruvera.election.entries import ClusterOpened, encode_entry
 from ruvera.crypto.hashing import hash_fields
+from ruvera.election.entries import ClusterOpened, encode_entry
 from ruvera.node.timing import ROOT_TURN_S
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_malicious_servers import FIRST_LEADER, FOLLOWER, create_election
