@@ -7,4 +7,4 @@
 - **Same mistake elsewhere.** One 30 s deadline covered a whole export, so a later miss counted as lost at once. Each subtotal now has its own.
 - **Tests.** `tests/node/test_evidence_repair.py`, `tests/election/test_missing_evidence_timeout.py`. Both reproductions pass.
 - **Cost.** A failed search sends one small request to every server. An export waits 30 s for each run of 2,048 subtotals that has a loss (64 for
-  `/v1/record`), and for each 64 losses.
+  `/v1/record`).

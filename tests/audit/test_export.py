@@ -10,7 +10,7 @@ from aiohttp import web
 
 from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
-from ruvera.client.api import ApiClient, ApiError, UnreachableError
+from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.result import build_result
 from ruvera.errors import InputError
@@ -289,3 +289,19 @@ async def test_export_can_be_repeated_after_a_signal(api, tmp_path, signal_numbe
     await export_record(api.manifest, output_directory)
     assert all(path.is_file() for path in output_directory.iterdir())
     assert verify_record(output_directory).result.counts == (10, 20)
+
+
+async def test_wait_for_missing_evidence_delays_no_other_request(api, tmp_path, monkeypatch):
+    monkeypatch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (3600,))
+    monkeypatch.setattr("ruvera.audit.export._MAX_EVIDENCE_REQUESTS", 1)
+    requested_entries = set()
+
+    async def report_missing_evidence(_client, entry):
+        requested_entries.add(entry)
+        raise MissingEvidenceError(503, "evidence_unreachable", "")
+
+    monkeypatch.setattr(ApiClient, "get_committed_evidence", report_missing_evidence)
+    export = asyncio.create_task(export_record(api.manifest, tmp_path / "record"))
+    await wait_until(lambda: len(requested_entries) == 3)
+    export.cancel()
+    await asyncio.wait([export])

@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _MAX_CLIENT_COUNT = 8
+_MAX_EVIDENCE_REQUESTS = 64
 # The waits for lost evidence overlap among this many consecutive subtotals.
 _MAX_BUFFERED_SUBTOTALS = 2048
 # An export that has begun waits 5 minutes for each part. The first five delays outlast a leader
@@ -100,6 +101,9 @@ class _ApiSource:
         self._clients = cycle(clients)
         self._entries: list[tuple[bytes, bytes]] = []
         self._evidence_timeout = MissingEvidenceTimeout()
+        self._request_slots = asyncio.Semaphore(_MAX_EVIDENCE_REQUESTS)
+        # A subtotal keeps one through an outage, but not while its evidence is missing.
+        self._subtotal_slots = asyncio.Semaphore(_MAX_EVIDENCE_REQUESTS)
 
     async def download_roll(self, manifest: Manifest, directory: Path) -> Roll:
         file_size = compute_roll_file_size(manifest)
@@ -174,15 +178,19 @@ class _ApiSource:
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
         async def request_evidence(client: ApiClient) -> bytes:
             try:
-                return await client.get_committed_evidence(entry)
+                async with self._request_slots:
+                    return await client.get_committed_evidence(entry)
             except MissingEvidenceError:
+                await subtotal_slot.aclose()
                 if self._evidence_timeout.should_retry(entry.subtotal.cluster_id):
                     raise
             self.subtotals_without_evidence.append(entry)
             return b""
 
         try:
-            return await self._fetch_part(request_evidence)
+            async with AsyncExitStack() as subtotal_slot:
+                await subtotal_slot.enter_async_context(self._subtotal_slots)
+                return await self._fetch_part(request_evidence)
         except UnreachableError as error:
             raise UnreachableError(
                 f"evidence of cluster {entry.subtotal.cluster_id.hex()} is unavailable; start one "

@@ -167,11 +167,8 @@ def _select_accepted_entries(
 async def _generate_evidence_lines(
     source: RecordSource, size: int, max_buffered_count: int
 ) -> AsyncGenerator[bytes, None]:
-    fetch_slots = asyncio.Semaphore(_MAX_PENDING_FETCHES)
-
     async def fetch_line(index: int, entry: SubtotalCommitted) -> bytes:
-        async with fetch_slots:
-            evidence = await source.fetch_evidence(entry)
+        evidence = await source.fetch_evidence(entry)
         line = EvidenceLine(index, entry.subtotal.cluster_id.hex(), evidence)
         return _JSON_ENCODER.encode_lines([line])
 
