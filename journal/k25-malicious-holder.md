@@ -7,7 +7,7 @@ gains nothing, and a slow source does not keep a server from asking another. Tes
 
 Three delays remain, none with a loss. A malicious server that a cold start needs can force a recovery by silence, which looks like a crash; only a smaller quorum would help.
 A sole holder can give its commit to one server just as the others vote, which then needs an empty disk. A malicious leader can stop after a recovery that omits an empty server, so the operators must consent again.
-We made no attempt at the last two.
+We made no attempt at the last two. Each of the three has an expected failure.
 
 **K34 and K35, not reproduced.** Servers now fetch the latest commit before any lock, and a lock that contradicts it is discarded or ignored. `test_recovery_simulation.py` crashes leaders in a recovery's first rounds,
 with dropped branches and reused terms. No seed hung or raised `InvariantError`.

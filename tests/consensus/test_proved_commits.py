@@ -1,8 +1,10 @@
 """No timer gives up a commit that a server has proved. All durations are virtual time."""
 
 import pytest
+from msgspec.structs import replace
 
-from ruvera.consensus.messages import Append, FetchReply, LockOffer, PreVoteRequest
+from ruvera.consensus.errors import ForkError
+from ruvera.consensus.messages import Append, FetchReply, LockOffer, PreVoteRequest, ProvedCommit
 from ruvera.election.closing_record import ClosingRecord
 from ruvera.serialization import encode
 from tests.consensus.test_forks import lock_one_follower
@@ -68,7 +70,21 @@ def test_cold_start_fetches_from_holders_behind_a_slow_link(large_payloads, are_
     for index in holders:
         cluster.hosts[index].uplink_bytes_per_s = SLOW_BYTES_PER_S / 2
     cluster.start_servers(cluster.indexes)
-    cluster.wait_until_converged(timeout_s=300)
+    cluster.world.run_until(lambda: all(r.is_ready for r in cluster.list_replicas()), 300)
+    for index in holders:  # The link carries the transfer, but not a leader's heartbeats.
+        cluster.hosts[index].uplink_bytes_per_s = None
+    queue_s = max(host.uplink_free_s for host in cluster.hosts) - cluster.world.now_s
+    cluster.wait_until_converged(timeout_s=max(queue_s, 0) + 10)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="K114: a leader whose uplink is saturated stays leader"
+)
+def test_leader_whose_link_cannot_carry_its_heartbeats_is_replaced():
+    cluster = start_cluster(8)
+    host = cluster.hosts[cluster.find_leader()]
+    host.uplink_bytes_per_s, host.uplink_free_s = SLOW_BYTES_PER_S / 2, cluster.world.now_s + 0.5
+    cluster.world.run_until(lambda: cluster.find_leader() not in (None, host.index), 180)
 
 
 def test_slow_source_does_not_prevent_asking_another(large_payloads):
@@ -222,3 +238,50 @@ def test_transfer_finds_the_one_source_that_still_runs():
     cluster.crash_servers(range(2, 16))
     cluster.world.run_for(5)
     assert cluster.get_replica(0).committed_size == len(cluster.committed)
+
+
+def test_peer_whose_lock_extends_a_commit_supplies_it():
+    """Only a holder that died in its replay has shown the commit, and nobody relays that."""
+    cluster = start_cluster(5)
+    leader, (lagging, *others) = cluster.find_leader(), cluster.list_followers()
+    cluster.crash_servers([lagging])
+    cluster.commit_payloads()
+    commit = ProvedCommit(leader, cluster.get_replica(leader).checkpoint, None)
+    cluster.commit_payloads()
+    cluster.crash_servers(cluster.indexes)
+    cluster.rewrite_messages(LockOffer, lambda _, offer: replace(offer, commit=None))
+    cluster.start_servers([lagging, *others])
+    cluster.world.run_for(1.5)
+    cluster.deliver_message(leader, lagging, LockOffer(None, commit, is_replaying=True))
+    cluster.wait_until_converged(timeout_s=20)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ForkError, reason="K25: a holder can give its commit to one server too late"
+)
+def test_holder_that_serves_one_server_during_the_vote_does_not_halt_it():
+    cluster, victim = lose_disks(), LOST[0]
+    del cluster.committed[-5:]
+    cluster.dropped_branch_servers = {HOLDER, victim}
+    cluster.hosts[victim].wipe_disk()
+    cluster.world.isolate_servers([HOLDER, victim])
+    cluster.recover_servers([*STALE, victim])
+    cluster.world.run_until(lambda: list_recoveries(cluster), 20)
+    cluster.crash_servers([HOLDER])
+    cluster.world.heal_partitions()
+    cluster.wait_until_converged(timeout_s=20)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K25: a leader can force a second consent"
+)
+def test_leader_that_stops_after_omitting_an_empty_server_needs_no_second_consent():
+    cluster = start_cluster(5)
+    cluster.hosts[4].wipe_disk()
+    cluster.world.isolate_servers([4])
+    cluster.recover_servers(cluster.indexes)
+    cluster.world.run_until(lambda: sum(r.is_ready for r in cluster.list_replicas()) == 4, 20)
+    cluster.crash_servers([cluster.find_leader()])
+    cluster.world.heal_partitions()
+    cluster.world.run_for(90)
+    assert all(replica.is_live for replica in cluster.list_replicas())

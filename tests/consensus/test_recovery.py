@@ -129,6 +129,7 @@ def test_empty_disks_alone_cannot_recover(cluster):
     cluster.recover_servers(SURVIVORS)
     cluster.world.run_for(60)
     assert cluster.find_leader() is None
+    assert "consent of a server with data" in cluster.get_replica(0).describe_blocker()
 
 
 def drop_commit():

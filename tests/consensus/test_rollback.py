@@ -244,3 +244,40 @@ def test_cold_start_with_one_empty_disk_needs_no_malicious_server():
     cluster.hosts[0].wipe_disk()
     cluster.start_servers(range(4))
     cluster.wait_until_converged(timeout_s=120)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize("snapshot_count", [3, 4])
+def test_commit_in_one_key_directory_prevents_a_start_without_it(snapshot_count, is_wiped):
+    cluster, backup = stop_cluster_after_backup()
+    backup.restore_servers(range(snapshot_count), with_keys=True)
+    backup.restore_servers(range(snapshot_count, 5))
+    if is_wiped:
+        cluster.hosts[4].wipe_disk()
+    del cluster.committed[backup.size :]
+    cluster.start_servers(cluster.indexes)
+    assert_no_start(cluster, "cold start refused: the key directory of")
+    cluster.recover_servers([0, 1, 2, 3])
+    cluster.wait_until_converged(timeout_s=20)
+    cluster.restart_servers(cluster.indexes)
+    cluster.wait_until_converged()
+    assert len(list_recoveries(cluster)) == 1
+
+
+def test_recorded_commit_that_a_recovery_dropped_prevents_no_full_start():
+    cluster = recover_with_reused_terms()
+    for index in (3, 4):
+        cluster.hosts[index].wipe_disk()
+    cluster.start_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=20)
+
+
+def test_wiped_server_of_the_recovered_ledger_fetches_no_dropped_log():
+    cluster = recover_with_reused_terms()
+    cluster.hosts[3].wipe_disk()
+    cluster.start_servers([3, 4])
+    cluster.world.run_for(12)
+    assert cluster.get_replica(3).committed_size == 0
+    cluster.hosts[4].wipe_disk()
+    cluster.start_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=20)

@@ -1,8 +1,11 @@
 """What a server offers to a peer that has no leader."""
 
+from msgspec.structs import replace
+
 from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import LockOffer, LockRequest, OfferSent, ProvedCommit
+from ruvera.consensus.rollback import read_recorded_commit
 from ruvera.crypto.hashing import hash_fields
 from ruvera.serialization import encode
 
@@ -13,12 +16,15 @@ class OfferSender:
     def __init__(self, context: ReplicaContext) -> None:
         self._context = context
         self._last_offers: dict[int, OfferSent] = {}
+        self._recorded_commit = read_recorded_commit(context)
 
     def handle_lock_request(self, sender: int, request: LockRequest) -> None:
         """Send an offer if `sender` may lack a part of it, or has an outdated one."""
         context, own = self._context, build_lock_request(self._context)
+        lost_commit = None if context.safety.has_data else self._recorded_commit
         has_news = (
             not context.is_running
+            or lost_commit is not None
             or context.missing_entries.commit is not None
             or (own.lock_term, own.lock_size) > (request.lock_term, request.lock_size)
             or own.committed_size > request.committed_size
@@ -27,6 +33,7 @@ class OfferSender:
         if not has_news and not request.offer_digest:
             return
         offer = _build_offer(context) if context.is_running else _build_stored_offer(context)
+        offer = replace(offer, lost_commit=lost_commit)
         digest, last = hash_offer(offer), self._last_offers.get(sender)
         if digest == request.offer_digest:
             self._last_offers.pop(sender, None)

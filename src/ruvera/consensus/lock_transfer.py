@@ -103,7 +103,7 @@ class LockTransfer:
     def describe_blocker(self) -> str | None:
         """Name the holder and the number of the entries that this server waits for, if any."""
         context, target = self._context, self.offers.target
-        if target is None:
+        if target is None or self.offers.is_target_lost:
             return None
         name = context.manifest.servers[target.holder].name
         description = (
@@ -119,6 +119,17 @@ class LockTransfer:
             "`ruvera recover --discard-unavailable-commits`"
         )
 
+    def describe_lost_commit(self) -> str | None:
+        """Name the server and the size of a commit that only its key directory proves, if any."""
+        if (target := self.offers.target) is None or not self.offers.is_target_lost:
+            return None
+        name = self._context.manifest.servers[target.holder].name
+        return (
+            f"cold start refused: the key directory of {name} proves {target.lock.size} "
+            "committed entries, which no reachable server has offered. Start a server that has "
+            "them; if all copies are lost, see `ruvera recover`"
+        )
+
     def start(self) -> None:
         """Resume the wait for the entries that an earlier process lacked."""
         context = self._context
@@ -126,7 +137,7 @@ class LockTransfer:
         for kind in ExcerptKind if context.safety.has_recovery_consent else ():
             if excerpt := load_excerpt(context.closing_store, context.manifest, kind):
                 self._excerpts.append(excerpt)
-        self.offers.select_target()
+        self.offers.start()
 
     def handle_tick(self) -> None:
         """Poll the peers while this server has no leader, or consents to a recovery."""

@@ -350,12 +350,16 @@ class LockRequest(Record, frozen=True, tag="ledger.lock_request"):
 
 
 class LockOffer(Record, frozen=True, tag="ledger.lock_offer"):
-    """The sender serves `lock` and `commit` once it has replayed. It lacks `missing_commit`."""
+    """The sender serves `lock` and `commit` once it has replayed.
+
+    It lacks `missing_commit`, which a peer has offered, and `lost_commit`, which it once had.
+    """
 
     lock: Lock | None
     commit: ProvedCommit | None = None
     missing_commit: ProvedCommit | None = None
     is_replaying: bool = False
+    lost_commit: ProvedCommit | None = None
 
 
 class CommitProofRequest(Record, frozen=True, tag="ledger.commit_proof_request"):

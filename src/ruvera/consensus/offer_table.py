@@ -14,6 +14,7 @@ from ruvera.consensus.branches import (
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.lock_offers import hash_offer
 from ruvera.consensus.messages import Lock, LockOffer, ProvedCommit
+from ruvera.consensus.rollback import read_recorded_commit
 from ruvera.consensus.store import MissingEntries
 from ruvera.errors import VerificationError
 
@@ -45,6 +46,7 @@ class Target(NamedTuple):
 class _Part(Enum):
     COMMIT = auto()
     RELAYED_COMMIT = auto()
+    LOST_COMMIT = auto()
     LOCK = auto()
 
 
@@ -63,6 +65,8 @@ class OfferTable:
     def __init__(self, context: ReplicaContext) -> None:
         # What this server must fetch before it votes in a cold start or a recovery.
         self.target: Target | None = None
+        # Whether only a key directory proves `target`. A consent to a recovery gives that up.
+        self.is_target_lost = False
         self._context = context
         self._verifier = CommitVerifier(context.manifest)
         self._offers: dict[int, tuple[LockOffer, bytes]] = {}
@@ -86,13 +90,20 @@ class OfferTable:
             for peer, (offer, _) in self._offers.items()
         )
 
+    def start(self) -> None:
+        """Select the first target, once the replay has shown whether this server lost data."""
+        context = self._context
+        if not context.safety.has_data and (commit := read_recorded_commit(context)):
+            self._record_commit(context.server_index, _Part.LOST_COMMIT, commit)
+        self.select_target()
+
     def get_offer_digest(self, peer: int) -> bytes:
         """Return the digest of the latest offer of `peer`, or an empty one."""
         return self._offers[peer][1] if peer in self._offers else b""
 
     def add_offer(self, sender: int, offer: LockOffer) -> None:
         """Record `offer`, or raise VerificationError."""
-        lock, commit, relayed = offer.lock, offer.commit, offer.missing_commit
+        lock, commit = offer.lock, offer.commit
         if lock is not None and (item := lock.certificate) is not None:
             prefixes = [(item.size, item.root), (item.next_size, item.next_root)]
             is_named = lock.term == item.term and (lock.size, lock.root) in prefixes
@@ -105,9 +116,11 @@ class OfferTable:
             self._verifier.verify_commit(commit)
             self._record_commit(sender, _Part.COMMIT, commit)
         # Only its holder can complete a commit without recoveries, which may be a dropped one.
-        if relayed is not None and relayed.recoveries is not None:
-            self._verifier.verify_commit(relayed)
-            self._record_commit(sender, _Part.RELAYED_COMMIT, relayed)
+        others = {_Part.RELAYED_COMMIT: offer.missing_commit, _Part.LOST_COMMIT: offer.lost_commit}
+        for part, other in others.items():
+            if other is not None and other.recoveries is not None:
+                self._verifier.verify_commit(other)
+                self._record_commit(sender, part, other)
         self._offers[sender] = offer, hash_offer(offer)
         if lock is not None and not (offer.is_replaying and self._context.safety.is_upgrading):
             self._targets[sender, _Part.LOCK] = Target(sender, lock)
@@ -125,7 +138,14 @@ class OfferTable:
     def select_target(self) -> None:
         """Update `target`, and store the proved entries that this server lacks."""
         context, targets = self._context, self._list_missing_targets()
+        lost = [targets.pop(key) for key in list(targets) if key[1] is _Part.LOST_COMMIT]
         self.target = _select_best(t for key, t in targets.items() if not self._has_expired(key))
+        lost_target = _select_best(lost)
+        self.is_target_lost = lost_target is not None and (
+            self.target is None or _lacks_recovery(self.target, lost_target, context)
+        )
+        if self.is_target_lost:
+            self.target = lost_target
         best = _select_best(item for item in targets.values() if item.commit)
         log = _select_best(item for item in targets.values() if item.lock.certificate is None)
         commit = best.commit if best else None
@@ -138,14 +158,20 @@ class OfferTable:
         return [t for key, t in self._list_missing_targets().items() if self._has_expired(key)]
 
     def list_sources(self, target: Target) -> list[int]:
-        """Return the peers whose latest offer says that they serve `target`."""
-        return [
-            peer
-            for peer, (offer, _) in self._offers.items()
-            if not offer.is_replaying
-            and target.lock.root
-            in (offer.lock and offer.lock.root, offer.commit and offer.commit.checkpoint.root)
-        ]
+        """Return the peers whose latest offer shows that they may hold `target`."""
+        offers = {
+            peer: offer for peer, (offer, _) in self._offers.items() if not offer.is_replaying
+        }
+        locks = {peer: offer.lock for peer, offer in offers.items() if offer.lock is not None}
+        higher = [peer for peer, lock in locks.items() if lock.rank >= target.lock.rank]
+        sources = {peer for peer in higher if locks[peer].term == target.lock.term}
+        sources.update(
+            i
+            for i, o in offers.items()
+            if o.commit and o.commit.checkpoint.root == target.lock.root
+        )
+        # A later term's lock extends every commit, unless a recovery has dropped it.
+        return sorted(sources or (higher if target.commit else ()))
 
     def count_poll(self) -> None:
         """Count one poll against `target`, and against each peer that replays."""
@@ -196,13 +222,22 @@ class OfferTable:
             is_credible = lock.certificate is not None or context.safety.is_upgrading
             return is_credible and lock.rank > own_rank and not self.is_contradicting(target)
 
-        return {key: target for key, target in self._targets.items() if is_missing(target)}
+        ignored_part = _Part.LOST_COMMIT if context.safety.has_recovery_consent else None
+        items = self._targets.items()
+        return {key: item for key, item in items if key[1] is not ignored_part and is_missing(item)}
 
     def _has_expired(self, key: tuple[int, _Part]) -> bool:
         target = self._targets[key]
         poll_count = max(self._stall_counts[key], self._stall_counts[target.lock.root])
         may_expire = not target.is_proved or self._context.safety.may_discard_commits
         return may_expire and poll_count >= MAX_STALLED_POLLS
+
+
+def _lacks_recovery(target: Target, lost: Target, context: ReplicaContext) -> bool:
+    """Return whether `lost` follows a recovery that may have dropped `target`."""
+    commit = target.commit or prove_commit(context.log, context.server_index)
+    history = commit.history if commit else frozenset()
+    return history is not None and history < (lost.branch[1] or frozenset())
 
 
 def _select_best(targets: Iterable[Target]) -> Target | None:

@@ -84,8 +84,13 @@ def describe_slow_quorum(manifest: Manifest, voters: Mapping[int, VoterStatus]) 
     )
 
 
-def describe_missing_quorum(manifest: Manifest, voters: Collection[VoterStatus]) -> str:
-    """Say why the servers that replied have no leader, and what the operator must do."""
+def describe_missing_quorum(
+    manifest: Manifest, voters: Collection[VoterStatus], refusal: str | None = None
+) -> str:
+    """Say why the servers that replied have no leader, and what the operator must do.
+
+    `refusal` is the reason if they are enough for a cold start.
+    """
     server_count = manifest.server_count
     quorum = count_required_signers(manifest, QuorumKind.COLD_START)
     data_count = sum(voter.has_data for voter in voters)
@@ -100,7 +105,16 @@ def describe_missing_quorum(manifest: Manifest, voters: Collection[VoterStatus])
             f"no quorum: {len(voters)} of {server_count} servers are reachable and "
             f"{manifest.quorum} are required; start the others or repair the network"
         )
-    if consent_count := sum(voter.has_recovery_consent for voter in voters):
+    consenting = [voter for voter in voters if voter.has_recovery_consent]
+    if len(consenting) >= manifest.quorum and not any(
+        voter.has_data or voter.has_old_data for voter in consenting
+    ):
+        return (
+            f"recovery needs the consent of a server with data, but all {len(consenting)} that "
+            "consent began with an empty data directory. Run `ruvera recover` also on a server "
+            "that has its ledger, or else on a restored backup of a data directory"
+        )
+    if consent_count := len(consenting):
         return (
             f"recovery needs the consent of {manifest.quorum} servers, one with the most "
             f"advanced log among them; {consent_count} of the {len(voters)} reachable servers "
@@ -130,7 +144,7 @@ def describe_missing_quorum(manifest: Manifest, voters: Collection[VoterStatus])
             "`ruvera recover`"
         )
     if data_count >= quorum or len(voters) == server_count:
-        return (
+        return refusal or (
             f"cold start: {len(voters)} of {server_count} servers are reachable; the ledger "
             f"resumes once all are, or after {COLD_START_DELAY_S:.0f} s. If this lasts for "
             "minutes, a server withholds its vote or its log; see `ruvera recover`"

@@ -298,7 +298,8 @@ class Replica:
         if description := describe_slow_quorum(context.manifest, voters):
             return description
         if not context.has_leader:
-            return describe_missing_quorum(context.manifest, voters.values())
+            refusal = transfer.describe_lost_commit()
+            return describe_missing_quorum(context.manifest, voters.values(), refusal)
         if context.matched_size < self._follower.leader_size:
             return f"catching up: {context.matched_size} of {self._follower.leader_size} entries"
         required_prefix = context.safety.required_prefix

@@ -2,10 +2,20 @@
 
 from math import inf
 
+from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.messages import ProvedCommit
+from ruvera.serialization import Decoder, encode
 
 # A rollback that loses only the commits of this last interval is not detected.
 RECORD_INTERVAL_S = 1.0
+
+
+def read_recorded_commit(context: ReplicaContext) -> ProvedCommit | None:
+    """Return the commit in the key directory, if any."""
+    data = context.closing_store.read_record().commit_proof
+    decoder = Decoder[ProvedCommit](ProvedCommit, "commit_proof in the key directory")
+    return decoder.decode(data) if data else None
 
 
 class CommitRecorder:
@@ -26,12 +36,13 @@ class CommitRecorder:
         if checkpoint.size == self._recorded_size or now_s < self._next_write_s:
             return
         self._recorded_size, self._next_write_s = checkpoint.size, inf
+        proof = encode(prove_commit(context.log, context.server_index))
 
         def finish_write(_is_stored: bool) -> None:
             self._next_write_s = now_s + RECORD_INTERVAL_S
 
         context.store.call_after_next_flush(
             lambda: context.closing_store.update_record_later(
-                lambda record: record.record_commit(checkpoint), finish_write
+                lambda record: record.record_commit(checkpoint, proof), finish_write
             )
         )

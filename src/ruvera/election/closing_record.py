@@ -35,7 +35,7 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     `root` is the only closing root that the server signs. `certificate` commits a ledger in which
     that root is final, and the server signs no log without it. It never votes in a term up to
     `voted_term` again, so no recovery reuses a term. A data directory whose first `committed_size`
-    entries lack `committed_root` has been rolled back.
+    entries lack `committed_root` has been rolled back; `commit_proof` shows that commit to peers.
     """
 
     version: int = CLOSING_RECORD_VERSION
@@ -45,14 +45,16 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     voted_term: Term = 0
     committed_size: Index = 0
     committed_root: Bytes32 = EMPTY_ROOT
+    commit_proof: bytes = b""
 
-    def record_commit(self, checkpoint: Checkpoint) -> "ClosingRecord":
+    def record_commit(self, checkpoint: Checkpoint, proof: bytes) -> "ClosingRecord":
         """Store `checkpoint`'s prefix, and its term, in which this server may have cast no vote."""
         return replace(
             self,
             voted_term=max(self.voted_term, checkpoint.term),
             committed_size=checkpoint.size,
             committed_root=checkpoint.root,
+            commit_proof=proof,
         )
 
     def cast_vote(self, term: int) -> "ClosingRecord | None":
@@ -152,6 +154,7 @@ class FileClosingStore:
             voted_term=stored.voted_term,
             committed_size=stored.committed_size,
             committed_root=stored.committed_root,
+            commit_proof=stored.commit_proof,
         )
 
     def update_record(self, update: RecordUpdate) -> bool:
