@@ -63,6 +63,10 @@ def test_replaced_code_does_not_resume_to_the_receipt_of_the_new_code():
     voter.deliver_frame(network.counted)
     welcome = create_welcome(ledger, receipt=voter.result.receipt)
     assert resume_cast(network, MemoryStateStore(voter.state), welcome) == "wrong_code"
+    store = MemoryStateStore(voter.state)
+    assert [resume_cast(network, store) for _ in range(2)] == ["no_receipt"] * 2
+    voter.state = store.state
+    assert voter.load_device().stored_receipt == network.counted.receipt
 
 
 def test_cast_may_start_while_the_client_closes(network):

@@ -157,7 +157,9 @@ class Device:
 
     @property
     def stored_receipt(self) -> Receipt | None:
-        """The latest receipt in the state. A recovery may have dropped its ballot."""
+        """The latest receipt of this code. A recovery may have dropped its ballot."""
+        if self._state.receipt_code_digest != self._state.code_digest:
+            return None
         return self._state.receipt or self._state.earlier_receipt
 
     @property
@@ -208,9 +210,9 @@ class Device:
             return Step(encode(state), result=build_result(reason, state.receipt))
         has_unfinished_cast = state.attempt is not None or bool(state.encrypted_choice)
         if choice is None and not has_unfinished_cast:
-            if self.stored_receipt is None:
+            if (receipt := state.receipt or state.earlier_receipt) is None:
                 raise InputError("there is no unfinished ballot to resume; give a choice")
-            state.receipt, self.is_casting = self.stored_receipt, True
+            state.receipt, self.is_casting = receipt, True
             return Step(retry_after_s=0.0)
         state.archive_receipt()
         if choice is not None and choice != self._decrypt_choice():
@@ -589,6 +591,7 @@ class Device:
         is_from_this_cast = digest in state.cast_digests
         state.erase_cast()
         state.receipt, state.attempt, self.is_casting = receipt, None, False
+        state.receipt_code_digest = state.code_digest
         state.cast_digests = (digest,) if is_from_this_cast else ()
         self.status = BallotStatus(period, self._closes_at_s, receipt)
         reason = "saved" if is_from_this_cast else "already_voted"

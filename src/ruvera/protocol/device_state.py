@@ -59,6 +59,7 @@ class DeviceState(Struct):
     has allowed a cast. `cast_at_s`, `encrypted_choice` and `cast_digests`, which names the
     commitments made for the choice, exist only during a cast.
     `earlier_receipt` is from before the latest cast, and a recovery may have dropped its ballot.
+    `receipt_code_digest` names the code that obtained the latest receipt.
     """
 
     version: int
@@ -76,6 +77,7 @@ class DeviceState(Struct):
     attempt: Attempt | None = None
     receipt: Receipt | None = None
     earlier_receipt: Receipt | None = None
+    receipt_code_digest: bytes = b""
 
     def archive_receipt(self) -> None:
         """Move `receipt` to `earlier_receipt`, and count its sum once as an exposure."""
@@ -136,6 +138,9 @@ def load_device_state(
     state = decode_device_state(data)
     if (state.manifest_digest, state.voter_index) != (manifest.digest, voter_index):
         raise InputError("device state belongs to another election or voter")
+    # Releases before 0.5.0 stored neither field.
+    state.began_in_time |= "began_in_time" not in fields and state.attempt_count > 0
+    state.receipt_code_digest = state.receipt_code_digest or state.code_digest or cipher.code_digest
     if state.code_digest not in (b"", cipher.code_digest):
         # The code was reissued, so no server accepts the stored join. Its sum may be released.
         state.erase_cast()
@@ -149,7 +154,6 @@ def _migrate_version_1(
     fields: dict[str, Any], manifest: Manifest, cipher: StateCipher
 ) -> dict[str, Any]:
     fields |= {"version": DEVICE_STATE_VERSION, "exposure_count": int(fields["is_exposed"])}
-    fields["began_in_time"] = fields["attempt_count"] > 0
     if fields["choice"] is not None:
         fields["encrypted_choice"] = cipher.encrypt(bytes([fields["choice"]]))
     if fields["attempt"] is None:

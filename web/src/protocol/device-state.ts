@@ -66,7 +66,7 @@ const DeviceState = z.object({
   began_at_s: z.nullable(z.number()),
   cast_at_s: z.nullable(z.number()),
   attempt: z.nullable(Attempt),
-  began_in_time: z._default(z.boolean(), false),
+  began_in_time: z.boolean(),
   cast_id: z._default(z.nullable(z.string()), null),
   receipt_at_s: z._default(z.nullable(z.number()), null),
 });
@@ -101,7 +101,16 @@ const Version1State = z.object({
   ),
 });
 
-const StoredState = z.union([DeviceState, Version1State]);
+/** Releases before 0.5.0 took any join as proof that the voter began in time. */
+const Version2State = z.pipe(
+  z.extend(DeviceState, { began_in_time: z.optional(z.boolean()) }),
+  z.transform((state) => ({
+    ...state,
+    began_in_time: state.began_in_time ?? state.attempt_count > 0,
+  })),
+);
+
+const StoredState = z.union([Version2State, Version1State]);
 const LaterState = z.object({ version: Index.check(z.gt(DEVICE_STATE_VERSION)) });
 
 function isDecodable(schema: z.ZodMiniType, data: Uint8Array): boolean {
@@ -195,7 +204,7 @@ export function minimizeDeviceState(data: Uint8Array): Uint8Array | null {
 
 /** Returns the state `data` with the record of when the voter began in `source`. */
 export function copyBeginTime(source: DeviceState, data: Uint8Array): Uint8Array {
-  const state = decodeMessage(DeviceState, data, "device state");
+  const state = decodeMessage(Version2State, data, "device state");
   state.began_at_s = source.began_at_s;
   state.began_in_time ||= source.began_in_time;
   return encodeDeviceState(state);

@@ -457,3 +457,10 @@ test("a damaged state is replaced by an exposed one, but a later version is refu
   expect(decode(savedState)).toMatchObject({ attempt: null, exposure_count: 2 });
   await expect(loadClient(encode({ version: 3 }))).rejects.toThrow("malformed device state");
 });
+
+test("a join in a state of an earlier release shows a timely beginning", async () => {
+  const fields = decode(getDeviceVector("roster").state) as { began_in_time?: boolean };
+  delete fields.began_in_time;
+  await loadClient(minimizeDeviceState(encode(fields)));
+  expect(decode(savedState)).toMatchObject({ began_in_time: true });
+});
