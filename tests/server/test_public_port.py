@@ -26,7 +26,12 @@ from ruvera.protocol.upgrade import (
     encode_hello_header,
 )
 from ruvera.server import admission, device_socket, public_port, sockets
-from ruvera.server.client_hello import ClientKind
+from ruvera.server.client_hello import (
+    _FETCH_ALPN_LIST,
+    _FIREFOX_EXTENSION,
+    _WEBSOCKET_ALPN_EXTENSION,
+    ClientKind,
+)
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.sockets import AcceptDecision
 from tests.server.support import wait_for_disconnect, wait_until
@@ -471,6 +476,27 @@ def test_admission_limits_handshakes_during_the_replay():
     assert count_admitted_connections(control, descriptor=10) == admission.REPLAY_HANDSHAKES_PER_S
     gateway.should_prioritize_replay = False
     assert count_admitted_connections(control, descriptor=10) == 1000
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K40: Firefox's readers use the devices' handshakes"
+)
+def test_firefox_readers_leave_a_device_its_handshake_in_an_overload():
+    def create_socket(client_hello):
+        return SimpleNamespace(
+            fileno=lambda: 10,
+            recv=lambda *_: client_hello,
+            getsockopt=lambda _level, _option, size: bytes(size),
+        )
+
+    gateway = Mock(should_prioritize_replay=False, get_max_connection_rate=lambda: 5.0)
+    gateway.load.event_loop_lag_s = 0.0
+    control = admission.AdmissionControl(create_fake_runtime(), gateway, 100)
+    control._sample_lag(0.0)
+    for _ in range(1000):
+        control.admit_connection(create_socket(_FETCH_ALPN_LIST + _FIREFOX_EXTENSION))
+    decision = control.admit_connection(create_socket(_WEBSOCKET_ALPN_EXTENSION))
+    assert decision is AcceptDecision.START
 
 
 async def test_upgrade_header_that_is_not_utf_8_logs_no_error(deployment, sessions, caplog):
