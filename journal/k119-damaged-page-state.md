@@ -11,5 +11,3 @@ of a later version is still refused.
 **Test.** "a damaged state is replaced" in `voter.test.ts`, and `test_cast_after_a_damaged_state_states_the_strictest_exposure`.
 
 **Cost.** That member needs 20 unexposed clustermates.
-
-**Open.** If the page's two copies differ and neither has the checksum, its store still reports a storage error.

@@ -3,10 +3,12 @@
 import { bytesToHex, concatBytes, equalBytes } from "../bytes.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import type { Credential } from "../election/credentials.ts";
+import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
 import {
   createDeviceState,
   type DeviceState,
   encodeDeviceState,
+  isDamagedState,
   loadDeviceState,
 } from "../protocol/device-state.ts";
 import { listStateKeys, StateStore, SUM_COUNT_KEY_PREFIX } from "./state-store.ts";
@@ -37,14 +39,14 @@ export class ExposureHistory {
     const otherKeys = (await listStateKeys()).filter(
       (key) => key !== this.stateKey && key.startsWith(bytesToHex(this.manifestDigest)),
     );
-    // Another member's damaged state must not stop this member.
+    // Decoding another member's state throws.
     const otherStates = await Promise.all(
       otherKeys.map((key) => this.#readState(key).catch(() => null)),
     );
     state.exposure_count = Math.max(
       state.exposure_count,
-      record?.[0] ?? 0,
-      ...otherStates.map((item) => (item?.voter_index === state.voter_index ? countSums(item) : 0)),
+      record ? (record[0] ?? MAX_AUTOMATIC_SUM_COUNT) : 0,
+      ...otherStates.map((item) => (item ? countSums(item) : 0)),
     );
     return encodeDeviceState(state);
   }
@@ -61,9 +63,10 @@ export class ExposureHistory {
     await this.#sumCountStore.save(concatBytes(Uint8Array.of(sumCount), digest));
   }
 
+  /** Returns null also for a damaged state, which may be any member's. */
   async #readState(key: string): Promise<DeviceState | null> {
     const data = await new StateStore(key).read();
-    return data && this.#decodeState(data);
+    return data && !isDamagedState(data) ? this.#decodeState(data) : null;
   }
 
   #decodeState(data: Uint8Array): Promise<DeviceState> {

@@ -1,7 +1,7 @@
 /** Durable device state in IndexedDB, which only one tab at a time can write. */
 
 import { type DBSchema, type IDBPDatabase, openDB } from "idb";
-import { equalBytes } from "../bytes.ts";
+import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { sleep } from "./timers.ts";
 
@@ -111,13 +111,13 @@ function computeChecksum(data: Uint8Array): Uint8Array {
   return hashFields("stored-state", data);
 }
 
+/** Returns no bytes if both copies are damaged. */
 function selectIntactCopy({ data, copy = data, checksum }: StoredState): Uint8Array {
   if (equalBytes(data, copy)) return data;
   const intact = [data, copy].find(
     (item) => checksum && equalBytes(computeChecksum(item), checksum),
   );
-  if (!intact) throw new StorageError("both copies of the device state are damaged");
-  return intact;
+  return intact ?? EMPTY_BYTES;
 }
 
 type Operation<T> = (database: IDBPDatabase<Schema>) => Promise<T>;

@@ -122,6 +122,10 @@ function isDecodable(schema: z.ZodMiniType, data: Uint8Array): boolean {
   }
 }
 
+export function isDamagedState(data: Uint8Array): boolean {
+  return !isDecodable(StoredState, data) && !isDecodable(LaterState, data);
+}
+
 /** Returns a random salt and the ciphertext of `plaintext` under the voting code. */
 export async function encryptSecrets(
   { stateSecret }: Credential,
@@ -167,7 +171,7 @@ export async function loadDeviceState(
   manifestDigest: Uint8Array,
   credential: Credential,
 ): Promise<DeviceState> {
-  if (!isDecodable(StoredState, data) && !isDecodable(LaterState, data)) {
+  if (isDamagedState(data)) {
     const state = createDeviceState(manifestDigest, credential.voterIndex);
     return { ...state, exposure_count: MAX_AUTOMATIC_SUM_COUNT };
   }

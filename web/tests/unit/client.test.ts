@@ -4,7 +4,7 @@ import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { Connection } from "../../src/client/connection.ts";
 import { Backoff, ServerRotation, UnreachableError } from "../../src/client/failover.ts";
 import { GatewayLink } from "../../src/client/gateway-link.ts";
-import { StateStore, StorageError, SupersededError } from "../../src/client/state-store.ts";
+import { StateStore, SupersededError } from "../../src/client/state-store.ts";
 import { sleep } from "../../src/client/timers.ts";
 import type { Server } from "../../src/election/manifest.ts";
 import { election, manifest } from "../support/vectors.ts";
@@ -191,8 +191,6 @@ test("StateStore returns the intact copy of a damaged state", async () => {
     database.put("devices", { state: { ...state, ...changes } }, "damaged");
   await damageState({ data: Uint8Array.of(2) });
   expect((await store.claim())?.data).toEqual(Uint8Array.of(1));
-  await damageState({ data: Uint8Array.of(2), copy: Uint8Array.of(3) });
-  await expect(store.claim()).rejects.toThrow(StorageError);
   database.close();
 });
 
@@ -204,8 +202,7 @@ test("ElectionContext never returns a coefficient twice", () => {
   expect(new Set(scalars).size).toBe(120);
 });
 
-// K119: two damaged copies still block the member in this browser.
-test.fails("StateStore returns no bytes if both copies are damaged", async () => {
+test("StateStore returns no bytes if both copies are damaged", async () => {
   const store = new StateStore("destroyed");
   await store.claim();
   const database = await openDB("ruvera");
