@@ -8,6 +8,7 @@ from ruvera.protocol.frames import Roster
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.gateways import restrict_gateways
 from tests.simulation.observers import list_roster_sizes
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.test_lobby_rules import add_steady_traffic, send_hello
@@ -134,3 +135,14 @@ def test_voter_who_changes_its_gateway_at_the_lobby_timeout_is_told_the_reason(e
     socket._session.redirect()
     election.wait_for_devices([device])
     assert device.result.reason == "too_few_voters"
+
+
+def test_cast_whose_first_ticket_was_late_does_not_expire_in_the_hold_for_a_lapse(election):
+    with restrict_gateways(election, []):
+        devices = election.add_devices(1, rtt_ms=70)
+        election.world.run_for(27)
+    election.world.run_for(2)
+    socket = send_hello(election, 100)
+    add_steady_traffic(election, 12, interval_s=19)
+    socket._session.handle_disconnect()
+    wait_for_receipts(election, devices)

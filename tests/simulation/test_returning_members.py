@@ -106,3 +106,13 @@ def test_frame_that_a_peer_calls_a_roster_reaches_no_disk(election):
     election.world.run_for(1)
     values = [item for host in election.world.hosts for item in host.disk.list_values(Table.CACHE)]
     assert share not in b"".join(values)
+
+
+@pytest.mark.parametrize("grace_s", [120])
+def test_companions_in_the_last_seconds_of_the_grace_end_the_wait_for_members(election, network):
+    election.schedule_close(5)
+    devices = election.add_devices(16, rtt_ms=70)
+    network.disconnect_devices(devices[:10], 1000, Certificate)
+    election.world.run_for(5 + 120 - 4.5)
+    companions = election.add_devices(30, rtt_ms=70, clock_offset_s=-200)
+    wait_for_receipts(election, devices[10:] + companions)

@@ -9,7 +9,7 @@ from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import CompanionsWaiting
 from ruvera.node.lobby.traffic import TrafficMeter
-from ruvera.node.timing import ARRIVAL_SPREAD_S, PEER_TIMEOUT_S
+from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 
 # An announcement lasts until the next root makes its first one.
 ANNOUNCEMENT_LIFETIME_S = ARRIVAL_SPREAD_S + 2 * PEER_TIMEOUT_S
@@ -33,14 +33,17 @@ class CompanionWatch:
         age_s = self._context.runtime.get_monotonic_s() - self._received_s
         return age_s < ANNOUNCEMENT_LIFETIME_S or self._traffic.is_heavy()
 
-    def announce_if_due(self, now_s: float, companion_count: int) -> None:
-        """Call it on every tick with the companions that this server has for a stalled cluster."""
+    def announce_if_due(self, now_s: float, companion_count: int, remaining_s: float) -> None:
+        """Call it on every tick with the companions that this server has for a stalled cluster.
+
+        `remaining_s` is the time until the end of the grace.
+        """
         context = self._context
         if companion_count < MIN_SET_SIZE:
             self._due_s = inf
         elif self._due_s == inf:
             # If the companions have just regained their network, so have the absent members.
-            self._due_s = now_s + ARRIVAL_SPREAD_S
+            self._due_s = now_s + min(ARRIVAL_SPREAD_S, remaining_s - DEVICE_TIMEOUT_S)
         elif now_s >= self._due_s and context.replica.leader_index is not None:
             self._due_s = now_s + PEER_TIMEOUT_S
             receivers = {cluster.coordinator for cluster in context.state.open_clusters.values()}

@@ -159,7 +159,9 @@ class Lobby:
             self._runtime.broadcast(self._context.replica.live_servers, TicketsDiscarded())
         self._pool.remove_stale_tickets(now_s)
         self._clusters.check_timers(now_s)
-        self._placement.companions.announce_if_due(now_s, self._count_companions(now_s))
+        self._placement.companions.announce_if_due(
+            now_s, self._count_companions(now_s), self._driver.rule.grace_ends_at_s - now_s
+        )
         if self._pool.expire_penalties(now_s):
             self._record_fault()  # The other members of the failed cluster are about to follow.
         if not self._faults.check_ledger(now_s):

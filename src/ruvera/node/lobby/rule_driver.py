@@ -95,7 +95,9 @@ class RuleDriver:
         is_voter_expected = (
             now_s < self.faults.reconnection_end_s or self.lapses.has_absent_voters()
         )
-        if is_voter_expected and age_s < self._compute_expiry_age_s(age_s) - ROSTER_TIMEOUT_S:
+        # The gateway's timeout follows the stated age, whether or not it is explained.
+        stated_s = now_s - voters[0].cast_s if voters else 0.0
+        if is_voter_expected and stated_s < self._compute_expiry_age_s(stated_s) - ROSTER_TIMEOUT_S:
             return
         if overdue_count := self.rule.count_overdue_voters(len(voters), age_s):
             if overdue_count == len(voters):
