@@ -62,7 +62,7 @@ def run_simulation(
 
     The exit status is 1 if a promise was broken, a server exited by itself, or a connected honest
     voter who cast in time is uncounted for any cause but too few voters, exposure, a lost majority
-    or a late driver.
+    or a late driver. The record of the run must confirm that cause.
     """
     if election_directory is not None:
         if server_count or faults_path or close_s or grace_s or roll_size:

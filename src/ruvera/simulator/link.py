@@ -44,6 +44,7 @@ class DeviceLink:
         self.byte_count = 0
         # The Unix time of the first frame with each tag.
         self.frame_times_s: dict[str, float] = {}
+        self.last_exclusion_s = 0.0
         self._connector = connector
         self._remaining_frame_count = (
             None
@@ -69,6 +70,8 @@ class DeviceLink:
         self.byte_count += len(frame)
         tag = _decode_tagged_frame(frame).tag
         self.frame_times_s.setdefault(tag, time.time())
+        if tag == "excluded":
+            self.last_exclusion_s = time.time()
         if self._remaining_frame_count is not None and tag not in _CONTROL_TAGS:
             self._remaining_frame_count -= 1
 

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
+from ruvera.election.exposure import compute_exposure_weight
 from ruvera.simulator.checker import PROMISED_ANSWER_TIME_S, StoredBallot
 from ruvera.simulator.history import DeviceHistory, ServerResult
 
@@ -31,13 +32,21 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     frame_count: int
     byte_count: int
     is_started_after_grace: bool = False
+    last_exclusion_s: float = 0.0
+    exposure_count: int = 0
 
 
 class UncountedCast(msgspec.Struct, array_like=True):
-    """A connected honest device that cast before the closing time and has no receipt."""
+    """A connected honest device that cast before the closing time and has no receipt.
+
+    `joined_s` is the time of its cast, or of the end of its last cluster.
+    """
 
     finish_s: float
     reason: str
+    voter_index: int = 0
+    joined_s: float = 0.0
+    exposure_count: int = 0
 
 
 class WorkerUsage(msgspec.Struct, tag=True):
@@ -82,6 +91,7 @@ class DeviceReport(msgspec.Struct, kw_only=True):
     """What a set of devices measured.
 
     `latencies_ms` is keyed by the second of the cast, and `receipt_counts` by that of the receipt.
+    `unexposed_receipt_counts` is keyed like `latencies_ms`.
     Each histogram maps milliseconds to a number of devices.
     """
 
@@ -97,6 +107,7 @@ class DeviceReport(msgspec.Struct, kw_only=True):
     worker_usages: list[WorkerUsage]
     slow_latency_histogram: dict[int, int] = msgspec.field(default_factory=dict)
     uncounted_casts: list[UncountedCast] = msgspec.field(default_factory=list)
+    unexposed_receipt_counts: dict[int, int] = msgspec.field(default_factory=dict)
 
 
 def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsage]) -> DeviceReport:
@@ -106,6 +117,7 @@ def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsag
         item for item in records if item.history.behavior == "honest" and not item.history.vanished
     ]
     connected = [record.history for record in connected_records]
+    counted_records = [item for item in connected_records if item.history.outcome == "receipt"]
     latencies_ms = defaultdict(list)
     for record in connected_records:
         latencies_ms[int(record.history.cast_s)].append(_compute_latency_ms(record))
@@ -121,6 +133,9 @@ def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsag
             "bytes": sum(record.byte_count for record in records),
             "open_devices": sum(not record.is_cold for record in records),
             "connected_receipts": sum(history.cluster_id is not None for history in connected),
+            "companions": sum(
+                compute_exposure_weight(item.exposure_count) for item in records if item.ballot
+            ),
         },
         outcomes=dict(Counter(history.outcome for history in histories)),
         reasons=dict(Counter(history.reason for history in histories)),
@@ -141,10 +156,16 @@ def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsag
         uncounted_casts=[
             UncountedCast(
                 item.history.finish_s,
-                DRIVER_LATE if item.is_started_after_grace else item.history.reason,
+                _get_reason(item),
+                item.history.voter_index,
+                max(item.history.cast_s + item.lateness_s, item.last_exclusion_s),
+                item.exposure_count,
             )
             for item in filter(_is_uncounted, connected_records)
         ],
+        unexposed_receipt_counts=dict(
+            Counter(int(item.history.cast_s) for item in counted_records if not item.exposure_count)
+        ),
     )
 
 
@@ -173,6 +194,7 @@ def merge_device_reports(reports: Sequence[DeviceReport]) -> DeviceReport:
         worker_usages=[usage for report in reports for usage in report.worker_usages],
         slow_latency_histogram=add_counts(report.slow_latency_histogram for report in reports),
         uncounted_casts=[cast for report in reports for cast in report.uncounted_casts],
+        unexposed_receipt_counts=add_counts(item.unexposed_receipt_counts for item in reports),
     )
 
 
@@ -182,6 +204,11 @@ def add_counts(mappings: Iterable[dict[KeyT, int]]) -> dict[KeyT, int]:
     for mapping in mappings:
         total.update(mapping)
     return dict(total)
+
+
+def _get_reason(record: DeviceRecord) -> str:
+    is_late = record.is_started_after_grace and record.history.outcome == "closed"
+    return DRIVER_LATE if is_late else record.history.reason
 
 
 def _is_uncounted(record: DeviceRecord) -> bool:

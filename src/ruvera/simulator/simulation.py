@@ -184,7 +184,12 @@ class Simulation:
         ]
         devices = build_device_report(pool.records, pool.usages)
         summary = write_summary(
-            directory, devices, observation.report, violations, injector.injected_faults
+            directory,
+            devices,
+            observation.report,
+            violations,
+            injector.injected_faults,
+            cluster.manifest.quorum,
         )
         return SimulationResult(cluster.manifest, results, summary)
 

@@ -64,6 +64,7 @@ def write_summary(
     servers: ServerReport | None,
     violations: Sequence[Violation],
     faults: Sequence[InjectedFault] = (),
+    quorum: int | None = None,
 ) -> Summary:
     """Write summary.json and latency_series.csv. `servers` is None in a run of devices alone."""
     receipt_count = devices.outcomes.get("receipt", 0)
@@ -73,7 +74,7 @@ def write_summary(
         "server_cpu_ms_per_ballot": None,
         "server_max_rss_mb": None,
         **(_summarize_servers(servers, devices, receipt_count) if servers else {}),
-        "uncounted_by_cause": count_causes(devices.uncounted_casts, servers),
+        "uncounted_by_cause": count_causes(devices, servers, faults, quorum),
         "faults": faults,
         "broken_promises": sorted({violation.promise for violation in violations}),
         "violations": limit_violations(violations),
