@@ -61,6 +61,7 @@ class SimulatedDevice:
     has_vanished: bool = False
     return_s: float | None = None
     finish_s: float | None = None
+    cast_intervals_s: list[tuple[float, float]] = field(default_factory=list)  # of answered casts
 
     @property
     def has_receipt(self) -> bool:
@@ -123,6 +124,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.devices: list[SimulatedDevice] = []
         self.sockets: list[DeviceSocket] = []
         self.fault_names: list[str] = []
+        self.fault_intervals_s: list[tuple[float, float]] = []
         self.timely_voter_counts: Counter[str] = Counter()  # by outcome, once there is a result
         self.unreachable_servers: set[int] = set()  # for devices only
         self.close_s: float = VOTING_PERIOD_S
@@ -360,7 +362,9 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                 if row.reading_s and device.return_s is None:
                     await client.open()
                     await asyncio.sleep(row.arrival_s - world.now_s)
+                start_s = world.now_s
                 device.result = await client.cast(choice)
+                device.cast_intervals_s.append((start_s, world.now_s))
                 self.outcomes.record_result(row.voter_index, device.store, device.result)
             except DeviceVanishedError:
                 device.has_vanished, device.return_s = True, None

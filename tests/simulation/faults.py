@@ -48,6 +48,7 @@ class FaultInjector:
         self._reverts: list[Revert] = []
         self._trigger_type: type[Record] | None = None
         self._generation = 0
+        self._start_s = 0.0
         self._mean_gap_s = self._coordinator_fault_probability = 0.0
         self._seen_requests: set[tuple[int, bytes, bytes]] = set()
         self._actions: list[Callable[[list[Host]], Revert]] = []
@@ -55,6 +56,7 @@ class FaultInjector:
 
     def start_faults(self, mean_gap_s: float) -> None:
         """Start a period of faults of a random subset of the kinds (swarm testing)."""
+        self._start_s = self._world.now_s
         actions = self._list_actions()
         self._actions = self._rng.sample(actions, self._rng.randint(2, len(actions)))
         self._mean_gap_s = mean_gap_s
@@ -64,6 +66,7 @@ class FaultInjector:
     def heal_faults(self) -> None:
         """Revert every active fault and inject no more."""
         logger.info("healing all faults")
+        self._election.fault_intervals_s.append((self._start_s, self._world.now_s))
         self._generation += 1
         self._coordinator_fault_probability = 0
         self._trigger_type = None

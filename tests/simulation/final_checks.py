@@ -1,6 +1,7 @@
 """The checks at the end of every simulated election."""
 
 from collections import Counter, defaultdict
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -8,10 +9,11 @@ from ruvera.election.entries import ClusterAborted, ClusterOpened, GraceEnded, S
 from ruvera.node.evidence.store import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
 from ruvera.runtime import Table
-from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE, check_history
+from ruvera.simulator.checker import check_history
 from ruvera.simulator.device_runner import extract_ballot
 from ruvera.simulator.history import DeviceHistory, ServerResult, StoredSubtotal
 from tests.simulation.election import SimulatedDevice, SimulatedElection
+from tests.simulation.excuses import UNEXPLAINED_CAUSES, Excuses
 from tests.simulation.violations import ViolationError
 
 RESULT_TIMEOUT_S = 60
@@ -19,6 +21,8 @@ EVIDENCE_REPAIR_TIMEOUT_S = 120
 # The largest error of a clock that counts as correct.
 MAX_CLOCK_ERROR_S = 2.0
 MAX_CLOCK_RATE = 1.02
+# The threat model lets a client believe one gateway for this long after its deal.
+PROMISED_RECENT_RECEIPT_S = 15
 
 
 def wait_for_receipts(
@@ -33,10 +37,7 @@ def wait_for_receipts(
 
 
 def classify_timely_voters(election: SimulatedElection) -> dict[int, str]:
-    """Return for each honest, connected voter who cast in time "counted", or the cause of a loss.
-
-    "unexplained" means that enough unexposed voters for a cluster are uncounted.
-    """
+    """Return for each honest, connected voter who cast in time "counted", or why it is not."""
     state = election.get_state()
     voters = {
         device.row.voter_index
@@ -46,23 +47,15 @@ def classify_timely_voters(election: SimulatedElection) -> dict[int, str]:
         and device.row.arrival_s < election.close_s
     }
     lost_voters = {voter for voter in voters if state.get_receipt_index(voter) is None}
-    unexposed_voters = lost_voters.difference(election.list_exposed_voters())
-    cause = "too_few_voters" if len(unexposed_voters) < PROMISED_MIN_SET_SIZE else "unexplained"
-    return (
-        dict.fromkeys(sorted(voters), "counted")
-        | dict.fromkeys(lost_voters, "exposure")
-        | dict.fromkeys(unexposed_voters, cause)
-    )
+    causes = Excuses(election).classify_voters(lost_voters)
+    return dict.fromkeys(sorted(voters), "counted") | causes
 
 
 def count_lost_voters(election: SimulatedElection) -> Counter[str]:
-    """Count by cause the timely voters who are not in the result.
-
-    The only permitted causes are that fewer than ten were left, or fewer than ten unexposed ones.
-    """
+    """Count by cause the timely voters who are not in the result. Each needs a proved excuse."""
     causes = classify_timely_voters(election)
-    if voters := [voter for voter, cause in causes.items() if cause == "unexplained"]:
-        raise ViolationError("liveness", f"timely voters {voters} are not counted")
+    if voters := {voter: cause for voter, cause in causes.items() if cause in UNEXPLAINED_CAUSES}:
+        raise ViolationError("liveness", f"timely voters are not counted: {voters}")
     return Counter(cause for cause in causes.values() if cause != "counted")
 
 
@@ -102,11 +95,10 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
         election.schedule_close()
     results = _wait_for_results(election, election.manifest.grace_s + timeout_s)
     election.wait_for_devices(election.devices)
-    exempt_voters = list_voters_at_risk(election)
-    election.outcomes.check_denials(election.ledger.subtotals, exempt_voters)
+    election.outcomes.check_denials(election.ledger.subtotals, partial(_is_reversible, election))
     histories = [_build_history(index, device) for index, device in enumerate(election.devices)]
     violations = check_history(
-        [_erase_outcome(item) if item.voter_index in exempt_voters else item for item in histories],
+        [_erase_dropped_receipt(election, item) for item in histories],
         [_build_stored_subtotal(entry) for entry in election.ledger.subtotals],
         results,
         election.close_s - MAX_CLOCK_ERROR_S,
@@ -134,9 +126,29 @@ def list_voters_at_risk(election: SimulatedElection) -> set[int]:
     }
 
 
-def _erase_outcome(history: DeviceHistory) -> DeviceHistory:
-    is_final = history.outcome in ("receipt", "already_voted", "closed")
-    return replace(history, outcome="vote_again") if is_final else history
+def _is_reversible(election: SimulatedElection, cluster_id: bytes, outcome_s: float) -> bool:
+    """Return whether a recovery may have dropped the end of `cluster_id` after `outcome_s`."""
+    dealt_s = _find_first_deal_s(election, cluster_id)
+    return any(
+        max(dealt_s, outcome_s - PROMISED_RECENT_RECEIPT_S) < recovery.end_s
+        for recovery in election.ledger.recoveries
+        if cluster_id not in recovery.kept_clusters
+    )
+
+
+def _find_first_deal_s(election: SimulatedElection, cluster_id: bytes) -> float:
+    deals = election.outcomes.deals
+    return min((deal.time_s for deal in deals if deal.cluster_id == cluster_id), default=0)
+
+
+def _erase_dropped_receipt(election: SimulatedElection, history: DeviceHistory) -> DeviceHistory:
+    if history.cluster_id is None:
+        return history
+    cluster_id = bytes.fromhex(history.cluster_id)
+    is_dropped = _is_reversible(election, cluster_id, history.finish_s) and all(
+        entry.subtotal.cluster_id != cluster_id for entry in election.ledger.subtotals
+    )
+    return replace(history, outcome="vote_again") if is_dropped else history
 
 
 def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> None:
@@ -144,11 +156,14 @@ def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> Non
     key = (entry.subtotal.cluster_id, entry.subtotal.draft_digest, entry.completion_digest)
     hosts = [host for host in election.list_honest_hosts() if host.index in entry.holders]
     has_copy = any(read_evidence(host.disk, *key).is_complete for host in hosts)
-    dealt_s = min(
-        (deal.time_s for deal in election.outcomes.deals if deal.cluster_id == key[0]), default=0
+    dealt_s = _find_first_deal_s(election, key[0])
+    attesters = {item.server_index for item in entry.attestations}
+    # Only an attester must have stored its copy before the commit.
+    is_destroyed = not has_copy and all(
+        host.disk_replaced_s > dealt_s for host in hosts if host.index in attesters
     )
-    if not has_copy and any(dealt_s < item.end_s for item in election.ledger.recoveries):
-        return  # The loss that requires a recovery may include every copy.
+    if is_destroyed and any(dealt_s < item.end_s for item in election.ledger.recoveries):
+        return
     election.wait_until(
         lambda: all(read_evidence(host.disk, *key).is_complete for host in hosts),
         EVIDENCE_REPAIR_TIMEOUT_S,

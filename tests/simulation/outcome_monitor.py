@@ -1,7 +1,7 @@
 """Judges every outcome that a voter was told, not only each device's last one."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from ruvera.client.state_store import StateStore
@@ -28,8 +28,8 @@ class OutcomeMonitor:
         self.deals: list[Deal] = []
         self._world = world
         self._dealt_clusters: defaultdict[int, set[bytes]] = defaultdict(set)
-        # By voter index and cluster ID: the reason with which the voter was told "not saved".
-        self._denials: dict[tuple[int, bytes], str] = {}
+        # By voter index and cluster ID: why and when the voter was told "not saved".
+        self._denials: dict[tuple[int, bytes], tuple[str, float]] = {}
 
     def check_frame(self, socket: DeviceSocket, frame: Frame) -> None:
         """Record each deal."""
@@ -42,13 +42,16 @@ class OutcomeMonitor:
         """Record that "not saved" denies each ballot that the device has dealt so far."""
         if "not saved" in result.message:
             for cluster_id in self._dealt_clusters[id(store)]:
-                self._denials.setdefault((voter_index, cluster_id), result.reason)
+                self._denials.setdefault(
+                    (voter_index, cluster_id), (result.reason, self._world.now_s)
+                )
 
     def check_denials(
-        self, entries: Iterable[SubtotalCommitted], exempt_voters: Collection[int]
+        self, entries: Iterable[SubtotalCommitted], is_reversible: Callable[[bytes, float], bool]
     ) -> None:
-        """Require that none of the denied ballots is in `entries`."""
+        """Require that `entries` has no denied ballot, unless its denial `is_reversible`."""
         for subtotal in (entry.subtotal for entry in entries):
-            for voter in sorted(set(subtotal.voter_indexes).difference(exempt_voters)):
-                if reason := self._denials.get((voter, subtotal.cluster_id)):
+            for voter in subtotal.voter_indexes:
+                reason, time_s = self._denials.get((voter, subtotal.cluster_id), ("", 0))
+                if reason and not is_reversible(subtotal.cluster_id, time_s):
                     raise ViolationError("outcome", f"counted voter {voter} was told {reason!r}")

@@ -7,16 +7,13 @@ from ruvera.consensus.messages import PreVoteRequest
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.serialization import Record
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
+from tests.simulation.excuses import list_reported_dealers
 from tests.simulation.faults import FaultInjector, Revert
 from tests.simulation.final_checks import finish_election
 from tests.simulation.ledger_monitor import PROMISED_HOLDER_COUNT
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.operators import Operators
-from tests.simulation.random_election import (
-    LATE_BURST_SIZE,
-    add_mixed_devices,
-    list_reported_dealers,
-)
+from tests.simulation.random_election import LATE_BURST_SIZE, add_mixed_devices
 from tests.simulation.world import Host
 from tests.support.malicious_server import ALL_ATTACKS, ServerAttack
 

@@ -5,6 +5,7 @@ from ruvera.node.timing import QUIET_PERIOD_S
 from ruvera.protocol.device import CAST_TIMEOUT_S
 from tests.simulation import misbehaviors
 from tests.simulation.election import SimulatedDevice, SimulatedElection
+from tests.simulation.excuses import Excuses, list_reported_dealers
 from tests.simulation.faults import FaultInjector
 from tests.simulation.final_checks import count_lost_voters, finish_election, wait_for_receipts
 from tests.simulation.violations import ViolationError
@@ -112,16 +113,6 @@ def _serve_remaining_voters(election: SimulatedElection) -> None:
     wait_for_receipts(election, devices)
 
 
-def list_reported_dealers(election: SimulatedElection) -> set[int]:
-    """Return the voters whose penalty for invalid shares also applies to their honest devices."""
-    return {
-        device.row.voter_index
-        for device in election.devices
-        if device.row.behavior == "bad_shares"
-        and election.get_state().get_report_count(device.row.voter_index)
-    }
-
-
 def _is_refusal_required(
     election: SimulatedElection, device: SimulatedDevice, first_burst_s: float
 ) -> bool:
@@ -137,7 +128,7 @@ def _is_refusal_required(
         return sum(voter in cluster.deals for cluster in clusters if cluster) >= 2
     if reason != "too_few_voters" and not _has_timed_out_after_outage(election, device):
         return False
-    exposed_voters = election.list_exposed_voters()
+    exposed_voters = list(filter(Excuses(election).count_exposures, election.list_exposed_voters()))
     # This omits one burst, which the lobby may keep as its reserve.
     burst_count = (device.finish_s - first_burst_s) // LATE_BURST_INTERVAL_S
     return voter in exposed_voters and len(exposed_voters) > EXPOSED_VOTERS_PER_BURST * burst_count
@@ -149,7 +140,10 @@ def _has_timed_out_after_outage(election: SimulatedElection, device: SimulatedDe
         return False
     state, voter = election.get_state(), device.row.voter_index
     cast_at_s = election.world.wall_time_origin_s + device.finish_s - CAST_TIMEOUT_S
-    if not any(outage.ended_at_s + QUIET_PERIOD_S > cast_at_s for outage in state.outages):
+    if not any(
+        started_at_s - CAST_TIMEOUT_S < cast_at_s < ended_at_s + QUIET_PERIOD_S
+        for started_at_s, ended_at_s in state.outages
+    ):
         return False
     ended_clusters = {
         (entry.subtotal if isinstance(entry, SubtotalCommitted) else entry).cluster_id

@@ -20,9 +20,9 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from ruvera.consensus import log
-from tests.simulation import random_attacks, random_election
+from tests.simulation import random_attacks, random_election, sparse_election
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import list_voters_at_risk
+from tests.simulation.final_checks import count_lost_voters, list_voters_at_risk
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
@@ -31,6 +31,7 @@ from tests.simulation.tracing import enable_tracing
 ALL_BUGS = PLANTED_BUGS | PLANTED_TRUST_BUGS
 # The other seeds have malicious servers or duplicate processes.
 HONEST_SEED_INTERVAL = 12
+SCENARIOS = {"attacks": random_attacks, "honest": random_election, "sparse": sparse_election}
 PROGRESS_INTERVAL = 100
 # No seed reaches the product's snapshot interval, so every second block of seeds uses this one.
 SHORT_SNAPSHOT_INTERVAL_ENTRIES = 4
@@ -46,10 +47,16 @@ class SeedReport(NamedTuple):
     statistics: Counter[str]
 
 
-def run_seed(seed: int, planted_bug: str | None = None, is_traced: bool = False) -> SeedReport:
+def run_seed(
+    seed: int,
+    planted_bug: str | None = None,
+    is_traced: bool = False,
+    scenario_name: str | None = None,
+    is_strict: bool = False,
+) -> SeedReport:
     """Run the election of `seed`. Any exception, of the product or of a check, is a failure."""
     failure, start_s = None, time.process_time()
-    scenario = random_attacks if seed % HONEST_SEED_INTERVAL else random_election
+    scenario = SCENARIOS[scenario_name or ("attacks" if seed % HONEST_SEED_INTERVAL else "honest")]
     has_snapshots = seed // SNAPSHOT_BLOCK_SEED_COUNT % 2 == 1
     with (
         patch.object(log, "SNAPSHOT_INTERVAL_ENTRIES", SHORT_SNAPSHOT_INTERVAL_ENTRIES)
@@ -62,6 +69,8 @@ def run_seed(seed: int, planted_bug: str | None = None, is_traced: bool = False)
             enable_tracing(election)
         try:
             scenario.run_election(election)
+            if is_strict:
+                count_lost_voters(election)
         except Exception as error:
             failure = f"at {election.world.now_s:.2f} s: {type(error).__name__}: {error}"
             if is_traced:
@@ -104,12 +113,20 @@ def main() -> int:
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--planted-bug", choices=ALL_BUGS, help="run with this bug patched in")
     parser.add_argument("--trace", action="store_true", help="log faults, entries and frames")
+    parser.add_argument("--scenario", choices=SCENARIOS, help="run only this kind of election")
+    parser.add_argument("--strict", action="store_true", help="fail if an attack costs a vote")
     options = parser.parse_args()
     if min(options.seed_count, options.processes) < 1:
         parser.error("--seed-count and --processes must be at least 1")
     logging.getLogger().addHandler(logging.NullHandler())
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
-    run = partial(run_seed, planted_bug=options.planted_bug, is_traced=options.trace)
+    run = partial(
+        run_seed,
+        planted_bug=options.planted_bug,
+        is_traced=options.trace,
+        scenario_name=options.scenario,
+        is_strict=options.strict,
+    )
     totals: Counter[str] = Counter()
     failure_count = checksum = 0
     with ProcessPoolExecutor(options.processes) as executor:

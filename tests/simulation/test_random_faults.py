@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.simulation import sparse_election
 from tests.simulation.random_election import create_election, run_election
 from tests.simulation.run import run_seed
 
@@ -17,6 +18,13 @@ def test_promises_hold_under_random_faults(seed: int) -> None:
         run_election(election)
         assert election.fault_names
         assert sum(election.get_state().counts) >= 22
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_promises_hold_without_further_voters(seed: int) -> None:
+    with sparse_election.create_election(seed) as election:
+        sparse_election.run_election(election)
+        assert election.fault_names and election.timely_voter_counts
 
 
 def test_seed_reproduces_in_a_process_with_another_hash_seed() -> None:

@@ -238,7 +238,7 @@ class TrustMonitor(LedgerMonitor):
             case AcknowledgementBatch(term, (item,)) if item.server == sender and item.signature:
                 leader = term % self._manifest.server_count
                 voters = {leader, *self._malicious_servers, *self._voters_by_term[term]}
-                if len(voters) < self._majority:
+                if len(voters) < self._manifest.quorum:
                     raise ViolationError("authority", f"only {voters} elected leader {leader}")
         if host is self._world.hosts[sender]:
             super()._check_message(sender, receiver, message)

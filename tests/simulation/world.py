@@ -241,6 +241,7 @@ class Host(Generic[ProgramT]):
         self.clock_offset_s = 0.0  # error of the wall clock; may change at any time
         self.clock_rate = 1.0  # rate of the monotonic clock; change it only while stopped
         self.extra_fsync_s = 0.0
+        self.disk_replaced_s = 0.0
         self.uplink_bytes_per_s: float | None = None  # shared by all links, in one queue
         self.uplink_free_s = 0.0
         self.runtime: SimulatedRuntime | None = None
@@ -294,6 +295,7 @@ class Host(Generic[ProgramT]):
         """Crash and roll the disk back to `snapshot`, from `disk.create_snapshot()`."""
         self.crash()
         self._lost_disks.append(self.disk)
+        self.disk_replaced_s = self.world.now_s
         self.disk = snapshot.create_snapshot()
 
 

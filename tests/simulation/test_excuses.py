@@ -1,0 +1,87 @@
+"""The final checks excuse a lost voter, receipt or copy only with evidence."""
+
+import pytest
+
+from ruvera.node.lobby.lobby import Lobby
+from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.protocol.frames import Release
+from tests.simulation.device_network import DeviceNetwork
+from tests.simulation.final_checks import count_lost_voters, finish_election, wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.operators import Operators
+from tests.simulation.test_unavoidable_losses import add_voters
+from tests.simulation.violations import ViolationError
+
+pytestmark = pytest.mark.parametrize("grace_s", [60])
+
+
+def withhold_tickets(election, voter_count):
+    """Return new devices whose gateway, server 2, submits no ticket."""
+    election.world.message_filters.append(
+        lambda sender, _, message: sender != 2 or not isinstance(message, SubmitTickets)
+    )
+    return add_voters(election, voter_count, region=2)
+
+
+def recover_disks_from_before_the_receipts(election):
+    """Return the devices whose receipts the recovery has dropped."""
+    election.wait_until_open()
+    snapshots = {host: host.disk.create_snapshot() for host in election.world.hosts}
+    devices = election.add_devices(12, rtt_ms=70)
+    wait_for_receipts(election, devices)
+    for host, snapshot in snapshots.items():
+        host.restore_disk(snapshot)
+    Operators(election).recover_ledger()
+    election.wait_until(lambda: not election.ledger.is_recovering, 120, "recovery")
+    return devices
+
+
+def test_nine_voters_are_too_few(election):
+    election.schedule_close(5)
+    add_voters(election, 9)
+    election.world.run_for(5)
+    finish_election(election)
+    assert count_lost_voters(election) == {"too_few_voters": 9}
+
+
+def test_ten_unseated_voters_have_no_excuse(election, monkeypatch):
+    monkeypatch.setattr(Lobby, "_seat_voters", lambda *_: None)
+    add_voters(election, 10)
+    election.world.run_for(30)
+    with pytest.raises(ViolationError, match="unseated"):
+        count_lost_voters(election)
+
+
+def test_voter_who_waited_while_the_last_cluster_formed_has_no_excuse(election):
+    election.schedule_close(5)
+    withhold_tickets(election, 1)
+    wait_for_receipts(election, add_voters(election, 15, region=1))
+    finish_election(election)
+    with pytest.raises(ViolationError, match="0: 'passed_over'"):
+        count_lost_voters(election)
+
+
+def test_exposure_without_a_deal_is_no_excuse(election, monkeypatch):
+    add_voters(election, 1)
+    election.world.run_for(1)
+    monkeypatch.setattr(election, "list_exposed_voters", lambda: [0])
+    with pytest.raises(ViolationError, match="falsely_exposed"):
+        count_lost_voters(election)
+
+
+def test_survivors_of_a_stalled_cluster_are_excused_without_companions(election, monkeypatch):
+    election.schedule_close(5)
+    network = DeviceNetwork(election, monkeypatch)
+    network.disconnect_devices(add_voters(election, 20)[:9], 1000, Release)
+    election.world.run_for(400)
+    assert count_lost_voters(election) == {"exposure": 20}
+
+
+def test_recovery_excuses_only_the_receipts_from_before_it(grace_s):
+    with MaliciousElection(0, 5, [], [], grace_s) as election:
+        devices = recover_disks_from_before_the_receipts(election)
+        wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
+        finish_election(election, 120)
+        devices[0].finish_s = election.world.now_s
+        with pytest.raises(ViolationError, match="no subtotal holds the voter"):
+            finish_election(election)
