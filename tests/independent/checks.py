@@ -253,6 +253,27 @@ def list_uncounted_voters(history, record):
     return {cast.voter_index for cast in casts if cast.is_entitled} - counted_voters
 
 
+def list_unexcused_voters(history, record):
+    """Return the uncounted voters who were not exposed by a deal, and had nine to join."""
+    aborts = record.list_accepted("cluster_aborted")
+    exposing_clusters = {entry.fields[0] for entry in aborts if not entry.is_dissolved}
+    join_times_s = {}
+    for voter in list_uncounted_voters(history, record):
+        casts = [cast for cast in history.casts if cast.voter_index == voter]
+        frames = [frame for cast in casts for frame in cast.frames]
+        if not any(item.tag == "deal" and item.cluster_id in exposing_clusters for item in frames):
+            exclusion_times_s = (item.time_s for item in frames if item.tag == "excluded")
+            join_times_s[voter] = max([casts[0].cast_s, *exclusion_times_s])
+    if len(join_times_s) >= MIN_SET_SIZE:
+        return sorted(join_times_s)
+    deal_times_s = {entry.fields[0][0]: inf for entry in record.list_accepted("subtotal_committed")}
+    for frame in (frame for cast in history.casts for frame in cast.frames):
+        if frame.tag == "deal" and frame.cluster_id in deal_times_s:
+            deal_times_s[frame.cluster_id] = min(frame.time_s, deal_times_s[frame.cluster_id])
+    last_join_s = max(deal_times_s.values(), default=0) - COMMIT_SLACK_S
+    return sorted(voter for voter, joined_s in join_times_s.items() if joined_s < last_join_s)
+
+
 def check_timely_voters(history, record):
     """Whoever began in time is counted, unless exposed or among the last nine.
 
@@ -261,6 +282,8 @@ def check_timely_voters(history, record):
     clusters = {
         entry.fields[0]: entry.fields[2] for entry in record.list_accepted("cluster_opened")
     }
+    if not history.malicious_servers and (voters := list_unexcused_voters(history, record)):
+        yield f"voters {voters} could have joined a cluster"
     voters = list_uncounted_voters(history, record)
     if len(voters) > MAX_UNCOUNTED_SHARE * (len(voters) + len(record.ballots)):
         yield f"{len(voters)} timely voters are uncounted, and {len(record.ballots)} are counted"

@@ -5,6 +5,7 @@ import json
 import shutil
 import time
 from base64 import b64encode
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -346,6 +347,17 @@ def list_stored_evidence(election):
     return set().union(*(server.list_evidence_clusters() for server in election.servers))
 
 
+def expect_evidence_in_three_regions(election):
+    copies = {
+        (cluster_id, election.manifest.servers[server.index].region)
+        for server in election.servers
+        for cluster_id in server.list_evidence_clusters()
+    }
+    for cluster_id, region_count in Counter(cluster_id for cluster_id, _ in copies).items():
+        failure = f"the evidence of cluster {cluster_id.hex()} is in {region_count} regions"
+        election.expect_condition(region_count >= 3, failure)
+
+
 @register_scenario(server_count=8, close_s=30, grace_s=30)
 async def recover_old_disks_after_result(election):
     """A quorum that has kept its keys consents to a log from the middle of the vote."""
@@ -356,6 +368,7 @@ async def recover_old_disks_after_result(election):
         await election.wait_for_json(server, "/v1/result")
     await election.kill_all_servers()
     stored_evidence = list_stored_evidence(election)
+    expect_evidence_in_three_regions(election)
     for server in restored:
         shutil.rmtree(server.data_directory)
         server.data_directory.with_suffix(".backup").rename(server.data_directory)

@@ -90,6 +90,8 @@ def generate_corruptions(history):
     yield "catch_up", "reported 0", add_response("/v1/status", ballot_count=0)
     yield "catch_up", "denied", add_response(f"/v1/receipts/{cast.voter_index}", status=404)
     refused = [replace(cast, voter_index=index, receipt=None) for index in range(50)]
+    early_cast = replace(refused[0], cast_s=cast.cast_s - 60, frames=[])
+    yield "timely_voters", "could have joined", replace(history, casts=[*history.casts, early_cast])
     yield "timely_voters", "not counted", replace(history, casts=history.casts + refused[:10])
     yield "timely_voters", "uncounted", replace(history, casts=history.casts + refused)
     yield "deadline", "late", add_cast(began_s=end_s)

@@ -4,6 +4,7 @@ import pytest
 
 from ruvera.protocol.frames import RetryAfter
 from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.test_excuses import recover_disks_from_before_the_receipts, withhold_tickets
