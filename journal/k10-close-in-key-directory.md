@@ -10,9 +10,12 @@ No safety rule changed. `ruvera recover` says beforehand whether that suffices.
 
 The report suggested signing any log with the same closing root. We did not build that: such a log has an open grace, so one more cluster or amendment would give receipts that can never be counted.
 
+**A regression.** The first version kept nothing after the close. A model reviewer ran the independent check, in which intact servers return after such a recovery. It had dropped their decryption shares, so they exited
+with the only evidence. The key directory now also keeps every commit after the close.
+
 **What remains.** If every log ends before the stored entries, subtotals under the signed root are gone. Decrypting a smaller total would reveal their sum, and the signed total could not be verified, so there is no result.
 Nor is there one without `Q` key directories.
 
 **Tests.** `tests/node/test_recovered_close.py`. The random simulation no longer excuses a missing result after a recovery.
 
-**Cost.** Up to 8 MiB in the key directory, written twice in an election, off the event loop.
+**Cost.** Up to 12 MiB in the key directory, written off the event loop at the opening, at the close and at each later commit.

@@ -78,5 +78,5 @@ def test_largest_excerpt_is_stored_beside_the_record(tmp_path):
     store, data = FileClosingStore(tmp_path, bytes(32)), bytes(MAX_EXCERPT_BYTES + 2**20)
     store.register_election()
     store.write_excerpt(ExcerptKind.CLOSE, data)
-    assert [store.read_excerpt(kind) for kind in ExcerptKind] == [None, data]
+    assert [store.read_excerpt(kind) for kind in ExcerptKind] == [None, data, None]
     assert store.read_record() == ClosingRecord()

@@ -113,3 +113,12 @@ def test_recovery_from_logs_before_the_opening_keeps_the_election_key():
         host.crash()
     recover_servers(ceremony, ceremony.hosts[:QUORUM], stale_count=QUORUM)
     assert ceremony.wait_for_leader().state.election_key == election_key
+
+
+def test_intact_servers_rejoin_a_ledger_that_was_recovered_after_the_result(ceremony):
+    hosts = list_signers_first(ceremony)
+    recover_servers(ceremony, hosts[:QUORUM], stale_count=QUORUM)
+    for host in hosts[QUORUM:]:
+        host.start()
+    ceremony.world.run_for(20)
+    assert all(host.program.state.recoveries for host in hosts)

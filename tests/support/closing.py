@@ -17,7 +17,7 @@ class MemoryClosingStore:
 
     def read_excerpt(self, kind: ExcerptKind) -> bytes | None:
         """A backup whose record predates an excerpt lacks that excerpt too."""
-        is_kept = self.record.certificate if kind is ExcerptKind.CLOSE else self.record.voted_term
+        is_kept = self.record.voted_term if kind is ExcerptKind.OPENING else self.record.certificate
         return self.excerpts.get(kind) if is_kept else None
 
     def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:

@@ -50,10 +50,12 @@ class Excerpt(Record, frozen=True):
         )
 
 
-def build_excerpt(log: Log, checkpoint: Checkpoint, required_size: int) -> Excerpt:
-    """Return as many of the last entries under `checkpoint` as the limits allow."""
+def build_excerpt(
+    log: Log, checkpoint: Checkpoint, required_size: int, min_index: int = 0
+) -> Excerpt:
+    """Return the last entries under `checkpoint` from `min_index` on, within the limits."""
     size = checkpoint.size
-    records = log.read_records(max(size - MAX_EXCERPT_ENTRIES, 0), size)
+    records = log.read_records(max(size - MAX_EXCERPT_ENTRIES, min_index), size)
     byte_counts = accumulate(len(item.payload) + len(item.verdict) for item in reversed(records))
     record_count = sum(byte_count <= MAX_EXCERPT_BYTES for byte_count in byte_counts)
     proof = log.tree.prove_slice(size - record_count, size, size)

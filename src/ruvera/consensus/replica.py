@@ -272,6 +272,7 @@ class Replica:
     def save_excerpt(self, kind: ExcerptKind, required_size: int) -> None:
         """Keep the last commits in the key directory, for logs of under `required_size` entries."""
         context, log = self._context, self._context.log
+        self._commit_recorder.load_close()
         stored = load_excerpt(context.closing_store, context.manifest, kind)
         is_stored = stored and log.has_prefix(stored.checkpoint.size, stored.checkpoint.root)
         if log.checkpoint is not None and not is_stored:

@@ -4,7 +4,9 @@ from math import inf
 
 from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.excerpts import build_excerpt
 from ruvera.consensus.messages import ProvedCommit
+from ruvera.election.closing_record import ExcerptKind
 from ruvera.serialization import Decoder, encode
 
 # A rollback that loses only the commits of this last interval is not detected.
@@ -25,6 +27,11 @@ class CommitRecorder:
         self._context = context
         self._recorded_size = 0
         self._next_write_s = -inf
+        self.load_close()
+
+    def load_close(self) -> None:
+        """If this server has signed a close, keep each later commit, so no recovery drops it."""
+        self._close = self._context.closing_store.read_record().certificate
 
     def handle_tick(self) -> None:
         """Record the latest commit, once the data directory durably holds its entries."""
@@ -33,10 +40,14 @@ class CommitRecorder:
         # Until this process has rejoined, its commits may be older than the recorded one.
         if not context.is_ready or checkpoint is None:
             return
-        if checkpoint.size == self._recorded_size or now_s < self._next_write_s:
+        is_due = self._next_write_s < inf if self._close else now_s >= self._next_write_s
+        if checkpoint.size == self._recorded_size or not is_due:
             return
         self._recorded_size, self._next_write_s = checkpoint.size, inf
         proof = encode(prove_commit(context.log, context.server_index))
+        if self._close is not None and checkpoint.size > self._close.size:
+            excerpt = build_excerpt(context.log, checkpoint, checkpoint.size, self._close.size)
+            context.closing_store.write_excerpt_later(ExcerptKind.RESULT, encode(excerpt))
 
         def finish_write(_is_stored: bool) -> None:
             self._next_write_s = now_s + RECORD_INTERVAL_S

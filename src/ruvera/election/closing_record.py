@@ -88,6 +88,7 @@ class ExcerptKind(StrEnum):
 
     OPENING = "opening"
     CLOSE = "close"
+    RESULT = "result"  # The commits after the close.
 
 
 class ExcerptSource(Protocol):
