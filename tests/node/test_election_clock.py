@@ -353,14 +353,50 @@ def test_repeated_outages_delay_the_close_by_a_bounded_time():
     assert compute_extension_deadline_s(1000, outages[:10]) == 1000
 
 
-def test_step_of_all_clocks_counts_within_four_fast_turns(monkeypatch):
-    monkeypatch.setattr("ruvera.node.lifecycle.majority_time.FAST_TURN_S", turn_s := 4)
-    ceremony = Ceremony(16, open_s=OPEN_S, close_s=3600, grace_s=3600)
+@pytest.fixture
+def fast_turn_s(monkeypatch):
+    """Make the fast turn of 16 servers shorter than their regular one, as that of 200 is."""
+    monkeypatch.setattr("ruvera.node.lifecycle.majority_time.FAST_TURN_S", 4)
+    return 4
+
+
+def step_clocks(hosts, clock_offset_s):
+    for host in hosts:
+        host.clock_offset_s = clock_offset_s
+
+
+@pytest.mark.parametrize("server_count", [16])
+def test_step_of_all_clocks_ends_admission_within_one_fast_turn(
+    ceremony, server_count, fast_turn_s
+):
     ceremony.run_until_time(OPEN_S)
-    for host in ceremony.hosts:
-        host.clock_offset_s = 3600
-    ceremony.world.run_for(LASTING_READING_COUNT * turn_s + 2)
-    assert ceremony.list_entries(GraceStarted)
+    step_clocks(ceremony.hosts, 3600)
+    ceremony.world.run_for(fast_turn_s + 2)
+    assert all(server.clock.has_grace_expired() for server in ceremony.world.list_programs())
+    ceremony.run_until_time(OPEN_S + LASTING_READING_COUNT * server_count + 2)
+    assert ceremony.list_entries(GraceEnded)
+
+
+@pytest.mark.parametrize("server_count", [16])
+@pytest.mark.parametrize("wrong_count", [9, 16])
+@pytest.mark.parametrize("start_s", [OPEN_S, CLOSE_S + 2])
+def test_clocks_that_are_wrong_for_under_three_regular_turns_do_not_close(
+    ceremony, server_count, fast_turn_s, wrong_count, start_s
+):
+    ceremony.run_until_time(start_s)
+    step_clocks(ceremony.hosts[:wrong_count], 3600)
+    ceremony.world.run_for(3 * server_count - 1)
+    step_clocks(ceremony.hosts, 0)
+    check_transition(ceremony, GRACE_END_S, Period.GRACE, Period.CLOSED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K38: a step may be a brief error")
+@pytest.mark.parametrize("server_count", [16])
+def test_step_of_all_clocks_closes_within_four_fast_turns(ceremony, fast_turn_s):
+    ceremony.run_until_time(OPEN_S)
+    step_clocks(ceremony.hosts, 3600)
+    ceremony.world.run_for(LASTING_READING_COUNT * fast_turn_s + 2)
+    assert ceremony.list_entries(GraceEnded)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K38: a minority may be wrong too")

@@ -1,7 +1,7 @@
 """The Unix time of a majority of the servers, so that a minority's wrong clocks have no effect."""
 
 from collections import defaultdict, deque
-from math import ceil, inf
+from math import inf
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -19,8 +19,8 @@ MAX_ROUND_TRIP_S = 2 * timing.PEER_TIMEOUT_S
 LASTING_READING_COUNT = 4
 # After a start, every peer is read at each poll. One that falls silent counts after this time.
 MIN_READING_AGE_S = (LASTING_READING_COUNT - 1) * POLL_INTERVAL_S
-# The longest turn of the poll after clocks have stepped. A shorter one would let a brief error of a
-# majority close the election.
+# After clocks have stepped, additional polls read all of them within this time. They move only the
+# median, so that they do not shorten how long a majority's error must last to close the election.
 FAST_TURN_S = 20.0
 
 MAX_UNIX_TIME_S = 2**40
@@ -73,9 +73,11 @@ class MajorityTime:
         self._max_offsets_s: dict[int, float] = {}
         self._min_offsets_s: dict[int, float] = {}
         self._median_offset_s = 0.0
-        self._polled_server = context.runtime.server_index
+        self._poll_index = context.runtime.server_index
         self._stepped_servers: set[int] = set()
         self._fast_poll_until_s = -inf
+        # By server, `sent_at_s` of the last additional poll.
+        self._fast_poll_times_s: dict[int, float] = {}
         self._read_own_clock()
         context.runtime.subscribe(TimeRequest, self._handle_request)
         context.runtime.subscribe(TimeReply, self._handle_reply)
@@ -124,11 +126,17 @@ class MajorityTime:
             context.liveness.probe_server(server)
         servers = context.replica.live_servers or range(server_count)
         receivers = {item for item in servers if len(self._readings[item]) < LASTING_READING_COUNT}
-        is_fast = self._runtime.get_monotonic_s() < self._fast_poll_until_s
-        for _ in range(ceil(server_count * POLL_INTERVAL_S / FAST_TURN_S) if is_fast else 1):
-            self._polled_server = (self._polled_server + 1) % server_count
-            receivers.add(self._polled_server)
-        self._runtime.broadcast(sorted(receivers), TimeRequest(self._runtime.get_monotonic_s()))
+        self._poll_index += 1
+        receivers.add(self._poll_index % server_count)
+        now_s, turn_poll_count = (
+            self._runtime.get_monotonic_s(),
+            round(FAST_TURN_S / POLL_INTERVAL_S),
+        )
+        if now_s < self._fast_poll_until_s and turn_poll_count < server_count:
+            indexes = range(self._poll_index % turn_poll_count, server_count, turn_poll_count)
+            self._fast_poll_times_s.update(dict.fromkeys(set(indexes) - receivers, now_s))
+            receivers.update(indexes)
+        self._runtime.broadcast(sorted(receivers), TimeRequest(now_s))
 
     def _read_own_clock(self) -> None:
         offset_s = self._runtime.get_wall_time_s() - self._runtime.get_monotonic_s()
@@ -141,8 +149,13 @@ class MajorityTime:
         now_s, readings = self._runtime.get_monotonic_s(), self._readings[sender]
         # The server that routes a reply can repeat it.
         is_new = not readings or reply.sent_at_s > readings[-1].sent_at_s
-        if is_new and 0 <= now_s - reply.sent_at_s <= MAX_ROUND_TRIP_S:
-            self._record_reading(sender, _Reading(reply.sent_at_s, now_s, reply.wall_time_s))
+        if not (is_new and 0 <= now_s - reply.sent_at_s <= MAX_ROUND_TRIP_S):
+            return
+        reading = _Reading(reply.sent_at_s, now_s, reply.wall_time_s)
+        if reply.sent_at_s == self._fast_poll_times_s.get(sender):
+            self._update_median(sender, reading.max_offset_s)
+        else:
+            self._record_reading(sender, reading)
 
     def _record_reading(self, server: int, reading: _Reading) -> None:
         readings = self._readings[server]
