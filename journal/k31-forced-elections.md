@@ -8,7 +8,8 @@ Test: `test_claims_of_several_servers_share_one_limit`. The cost: under attack, 
 **Fixed: reporting a real downtime in parts deposed honest leaders.** A leader now answers only for pauses that lie after its first.
 Test: `test_follower_that_reports_an_old_downtime_in_parts_deposes_no_leader`.
 
-**Open.**
+**Fixed: after one honest preemption, `f` followers deposed the leader.** The simulation showed it with five servers. One preempted honest coordinator made the followers' own preemptions count in every later interval.
+Each failed interval now needs one more preemption outside the `f` most preempted coordinators, so deposing takes five without a successful interval between them.
+Test: `test_one_honest_preemption_does_not_let_a_follower_depose_the_leader`. The cost: in nine simulated runs with 5 to 21 servers and few voters, a leader that preempts every cluster stayed 20 s longer in one (280 s), and equally long in the others.
 
-- Claims still force some elections, which the same leader wins. An honest server that voted for a failed candidate has no proof of its term, and ignoring it would exclude it for good. The first test has this expected failure.
-- Deposing a leader after one honest preemption is known only from reading. It was neither reproduced nor changed.
+**Open.** Claims still force some elections, which the same leader wins. An honest server that voted for a failed candidate has no proof of its term, and ignoring it would exclude it for good. The first test has this expected failure.

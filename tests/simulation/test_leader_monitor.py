@@ -115,3 +115,20 @@ def test_follower_that_has_its_own_openings_preempted_deposes_no_leader(is_forge
             context.replica.submit(entries.encode_entry(sign_entry(context, opening)))
             election.world.run_for(1)
             assert election.find_leader() == leader
+
+
+def test_one_honest_preemption_does_not_let_a_follower_depose_the_leader():
+    follower, honest_coordinator = 3, 2
+    with MaliciousElection(0, 5, [follower], ()) as election:
+        election.wait_until_open()
+        leader = election.find_leader()
+        for voter in range(round(DEPOSITION_TIMEOUT_S / 2)):
+            coordinator = follower if voter else honest_coordinator
+            context = election.world.hosts[coordinator].program.context
+            cluster_id = election.rng.randbytes(32)
+            context.runtime.send(leader, AdoptionRequest(cluster_id, voter))
+            election.world.run_for(1)
+            opening = entries.ClusterOpened(cluster_id, coordinator, (), ())
+            context.replica.submit(entries.encode_entry(sign_entry(context, opening)))
+            election.world.run_for(1)
+            assert election.find_leader() == leader

@@ -31,8 +31,8 @@ class LeaderMonitor:
         # For each recently adopted cluster without an opening, the interval of its adoption.
         self._adoptions: dict[bytes, int] = {}
         self._preempted_clusters: set[bytes] = set()
-        # For each leader, the coordinators that it has preempted since a successful interval.
-        self._preempted_coordinators = defaultdict[int | None, set[int]](set)
+        # For each leader, the coordinator of each cluster preempted since a successful interval.
+        self._preempted_coordinators = defaultdict[int | None, dict[bytes, int]](dict)
         self._subtotal_count = self._abort_count = 0
         self._failed_interval_counts: Counter[int | None] = Counter()
         self._outages: list[Outage] = []
@@ -58,7 +58,8 @@ class LeaderMonitor:
         elif isinstance(entry, ClusterOpened) and verdict.rejection == Rejection.DUPLICATE:
             if entry.cluster_id in self._adoptions:
                 self._preempted_clusters.add(entry.cluster_id)
-                self._preempted_coordinators[self._context.state.leader].add(entry.coordinator)
+                coordinators = self._preempted_coordinators[self._context.state.leader]
+                coordinators[entry.cluster_id] = entry.coordinator
                 self._takeovers.record_takeover(entry)
             elif (
                 self._first_coordinators.get(entry.cluster_id, entry.coordinator)
@@ -112,6 +113,15 @@ class LeaderMonitor:
         is_excessive = pause_s > 0 and total_s >= MAX_PAUSE_S
         return f"further outages paused the grace for {total_s:.0f} s" if is_excessive else None
 
+    def _count_honest_preemptions(self) -> int:
+        """Return a lower bound of the honest coordinators' clusters that the leader has preempted.
+
+        A malicious coordinator can request the adoption that preempts its own opening.
+        """
+        state = self._context.state
+        counts = Counter(self._preempted_coordinators[state.leader].values())
+        return sum(sorted(counts.values(), reverse=True)[state.manifest.fault_limit :])
+
     def _check_clusters(self) -> str | None:
         """Detect a leader that invents clusters, seizes them, or replaces no coordinator."""
         state, index = self._context.state, self._interval_index
@@ -122,8 +132,8 @@ class LeaderMonitor:
             for key, item in state.open_clusters.items()
         )
         failure_count = stalled_count + state.abort_count - self._abort_count
-        # A malicious coordinator can request the adoption that preempts its own opening.
-        if len(self._preempted_coordinators[state.leader]) > state.manifest.fault_limit:
+        # Each failed interval needs a preemption of its own, so that one cannot support them all.
+        if self._count_honest_preemptions() > self._failed_interval_counts[state.leader]:
             failure_count += len(self._preempted_clusters)
         success_count = len(state.subtotal_indexes) - self._subtotal_count
         self._open_clusters = {
