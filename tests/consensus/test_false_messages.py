@@ -347,6 +347,18 @@ def test_claims_of_a_later_term_cause_ever_fewer_elections():
     assert cluster.find_leader() == leader and cluster.get_replica(leader).term < 1000
 
 
+def test_interval_between_reelections_shrinks_while_no_later_term_is_claimed(monkeypatch):
+    monkeypatch.setattr("ruvera.consensus.view_change.MAX_REELECTION_INTERVAL_S", 16.0)
+    cluster = start_cluster(5)
+    leader, follower = cluster.find_leader(), cluster.list_followers()[0]
+    replica = cluster.get_replica(follower)
+    for delay_s in [*6 * [40], 0]:
+        cluster.world.run_for(delay_s)
+        # A vote for a candidate that then fails has this effect.
+        replica._context.enter_term(replica.term + 1)
+        cluster.world.run_until(lambda: replica.leader_index == leader and replica.is_live, 5)
+
+
 def test_claims_of_several_servers_do_not_exhaust_the_votes_for_the_leader():
     cluster = start_cluster(21)
     leader, liars = cluster.find_leader(), cluster.list_followers()[:4]

@@ -304,3 +304,17 @@ def test_close_succeeds_in_a_ring_of_one_way_cuts():
     for index in range(6):
         ceremony.world.block_links([index], [(index + 1) % 6])
     ceremony.world.run_until(lambda: (6, 4) in ceremony.get_distinct_counts(), timeout_s=90)
+
+
+def test_server_with_a_hung_key_directory_neither_signs_nor_decrypts(ceremony):
+    """A write on the event loop would bypass `schedule_write`, and block a real server."""
+    leader = ceremony.list_hosts_from_leader()[0].index
+    store, pending_writes = ceremony.closing_stores[leader], []
+    store.schedule_write = pending_writes.append
+    ceremony.count_ballots(range(10), 4)
+    ceremony.world.run_until(lambda: None not in ceremony.get_distinct_counts(), 120)
+    assert store.record.root is None and store.record.decrypted_root is None
+    [closing_entry] = ceremony.list_entries(ElectionClosed)
+    assert leader not in {statement.server_index for statement in closing_entry.statements}
+    assert leader not in {entry.server for entry in ceremony.list_entries(DecryptionShared)}
+    assert len(pending_writes) == 3  # One commit, the root, and the decrypted root.

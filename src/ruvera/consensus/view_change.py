@@ -33,7 +33,8 @@ RANK_STEP_S = 0.3
 # Bounds how long a candidate that cannot win, for example behind a one-way partition, keeps
 # others from trying.
 MAX_DEFERRAL_S = 3.0
-# The interval between two elections that unproved terms cause doubles up to this.
+# The interval between two elections that unproved terms cause doubles up to this. It halves in each
+# period of this length without a demand, which keeps the long-term rate at one for each period.
 MAX_REELECTION_INTERVAL_S = 256.0
 # Only the voters that a cold start shows may sign it, so it waits for more than its quorum.
 SPARE_VOTE_WAIT_S = 0.3
@@ -118,7 +119,9 @@ class ViewChange:
         if now_s < earliest_s or not self._policy.has_vote_budget(self._context.server_index):
             return False
         self._reelection_requesters.add(sender)
-        self._next_reelection_s = now_s + (interval_s := self._reelection_interval_s)
+        idle_period_count = max(now_s - self._next_reelection_s, 0.0) / MAX_REELECTION_INTERVAL_S
+        interval_s = max(self._reelection_interval_s * 0.5**idle_period_count, REPLY_TIMEOUT_S)
+        self._next_reelection_s = now_s + interval_s
         self._reelection_interval_s = min(2 * interval_s, MAX_REELECTION_INTERVAL_S)
         return True
 

@@ -1,6 +1,7 @@
 """This server's statements on the start and end of the grace, and on the closing root."""
 
 from collections.abc import Iterator
+from functools import partial
 from math import ceil
 
 from ruvera.count_format import format_count
@@ -32,8 +33,9 @@ class Closing:
         self._clock = clock
         self._exchange = exchange
         self._store = store
-        # Whether the key directory allows the closing root, once it has been asked.
+        # Whether the key directory allows the closing root, once it has answered.
         self._is_root_allowed: bool | None = None
+        self._is_write_started = False
         exchange.add_source(self._list_drafts)
         context.machine.subscribe_commits(self._handle_commit)
 
@@ -58,6 +60,11 @@ class Closing:
             )
         if state.open_clusters:
             return f"closing waits for {format_count(len(state.open_clusters), 'open cluster')}"
+        if self._is_write_started and self._is_root_allowed is None:
+            return (
+                "this server is writing the closing root to its key directory; if this lasts, "
+                "check that volume"
+            )
         if self._is_root_allowed is False:
             return (
                 "this server has signed another closing root than that of its ledger, so committed "
@@ -83,19 +90,25 @@ class Closing:
             yield StatementDraft(ElectionClosed(root=root), self._record_root(root))
 
     def _record_root(self, root: bytes) -> bool:
-        """Return whether the key directory holds the final `root`, after trying to store it."""
+        """Return whether the key directory holds the final `root`, and start its write once."""
         manifest, certificate = self._context.manifest, self._context.replica.checkpoint
         if (
-            self._is_root_allowed is None
+            not self._is_write_started
             and certificate
             and is_valid_checkpoint(manifest, certificate)
         ):
-            self._is_root_allowed = self._store.update_record(
-                lambda record: record.sign_root(root, certificate)
+            self._is_write_started = True
+            self._store.update_record_later(
+                lambda record: record.sign_root(root, certificate),
+                partial(self._finish_write, certificate.size),
             )
-            if self._is_root_allowed:
-                self._context.replica.save_excerpt(ExcerptKind.CLOSE, certificate.size)
         return bool(self._is_root_allowed)
+
+    def _finish_write(self, committed_size: int, is_stored: bool) -> None:
+        self._is_root_allowed = is_stored
+        if is_stored:
+            self._context.replica.save_excerpt(ExcerptKind.CLOSE, committed_size)
+            self._handle_commit()
 
     def _handle_commit(self) -> None:
         state = self._context.state

@@ -40,6 +40,8 @@ class Decryption:
         self._submitter = RetryingSubmitter(context)
         self._payload: bytes | None = None
         self._refusal: str | None = None
+        # Whether the key directory allows the decryption of each root, or None during the write.
+        self._write_results: dict[bytes, bool | None] = {}
         context.machine.subscribe(self._handle_entry, ElectionClosed)
 
     def describe_blocker(self) -> str | None:
@@ -71,7 +73,10 @@ class Decryption:
         if not context.replica.is_ready:
             return
         try:
-            self._payload = self._payload or encode_entry(self._create_share())
+            if self._payload is None:
+                if (share := self._create_share()) is None:
+                    return
+                self._payload = encode_entry(share)
         except VerificationError as error:
             refusal = f"this server withholds its share: {error}"
             if refusal != self._refusal:
@@ -81,14 +86,24 @@ class Decryption:
             self._refusal = None
             self._submitter.submit_if_due(self._payload)
 
-    def _create_share(self) -> DecryptionShared:
+    def _create_share(self) -> DecryptionShared | None:
+        """Return this server's share, or None until the key directory durably holds its root."""
         context, runtime = self._context, self._context.runtime
         key_share = self._key_generation.get_key_share()
         if key_share is None:
             raise VerificationError("it has no valid key share")
         root = context.state.compute_closing_root()
-        self._verify_close(root)
-        if not self._store.update_record(lambda record: record.decrypt_root(root)):
+        if root not in self._write_results:
+            self._verify_close(root)
+            self._write_results[root] = None
+            self._store.update_record_later(
+                lambda record: record.decrypt_root(root),
+                lambda is_stored: self._write_results.update({root: is_stored}),
+            )
+        if self._write_results[root] is None:
+            self._refusal = "this server is writing to its key directory"
+            return None
+        if not self._write_results[root]:
             raise VerificationError("it has released a share of another total")
         proof_context = compute_key_context(context.manifest.digest, runtime.server_index)
         total = context.state.encrypted_total.get_ciphertexts()
