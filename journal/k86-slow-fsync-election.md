@@ -16,4 +16,4 @@ Doubling the timeout was not built: a malicious candidate's failed elections wou
 **Tests.** `test_quorum_with_slow_disks_elects_a_leader`, `test_status_names_a_hung_key_directory_that_the_election_needs`, `tests/server/test_closing_store.py`.
 On real processes, receipts resumed 11 s after the crash, instead of not in 90 s (one run).
 
-**Cost.** The peer protocol is version 5. The two writes at close still block the event loop, once each.
+**Cost.** The peer protocol is version 5.

@@ -12,4 +12,4 @@ My first version also kept a hung disk live for 8 s of every term; a server must
 
 **Tests.** `test_ledger_stays_live_without_interruption_on_a_slow_disk`, `test_hung_disk_keeps_a_leader_for_a_bounded_time`.
 
-**Cost.** An outage from a hung disk is noticed, and pauses the grace, after 8 s instead of 1.5 s.
+**Cost.** A hung disk was noticed after 8 s instead of 1.5 s, which shortened the grace. [K134](k134-disk-stalls.md) corrects that.

@@ -77,6 +77,10 @@ class DeleteRange(Record, frozen=True):
 class Storage(Protocol):
     """An ordered key-value store. A read is only guaranteed to see writes that are durable."""
 
+    @property
+    def commit_count(self) -> int:
+        """The number of transactions that this process has made durable."""
+
     def get(self, table: Table, key: bytes) -> bytes | None:
         """Return the value of `key`, or None."""
 

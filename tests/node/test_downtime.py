@@ -3,10 +3,11 @@
 import pytest
 
 from ruvera.consensus.recovery import record_recovery_consent
-from ruvera.election.entries import DowntimeReported
+from ruvera.election.entries import ClusterOpened, DowntimeReported, encode_entry
 from ruvera.ledger.outages import Outage
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.witnesses import find_downtime_start_s
+from ruvera.node.submission import sign_entry
 from tests.node.ceremony import Ceremony
 from tests.simulation.world import START_WALL_TIME_S
 
@@ -159,3 +160,60 @@ def test_servers_that_boot_with_wrong_clocks_report_the_true_downtime(clock_offs
     assert list_outages(ceremony) == [pytest.approx([50, 92], abs=4)]
     reports = ceremony.list_entries(DowntimeReported)
     assert all(report.ended_at_ms / 1000 < START_WALL_TIME_S + 96 for report in reports)
+
+
+def run_with_submissions(ceremony, duration_s):
+    """Submit an opening without voters every 0.2 s, so that the ledger writes."""
+    context = ceremony.hosts[0].program.context
+    for _ in range(round(duration_s / 0.2)):
+        opening = ClusterOpened(ceremony.rng.randbytes(32), 0, (), ())
+        context.replica.submit(encode_entry(sign_entry(context, opening)))
+        ceremony.world.run_for(0.2)
+
+
+def stall_disks(ceremony, hosts, duration_s):
+    end_s = ceremony.world.now_s + duration_s
+    for _ in range(round(duration_s / 0.2)):
+        for host in hosts:
+            host.extra_fsync_s = end_s - ceremony.world.now_s
+        run_with_submissions(ceremony, 0.2)
+    for host in hosts:
+        host.extra_fsync_s = 0.0
+
+
+@pytest.mark.parametrize("stalled_ranks", [(0, 1), (1, 2), (0, 1, 2, 3, 4)])
+@pytest.mark.parametrize("stall_s", [5, 7, 10])
+def test_disk_stalls_that_prevent_commits_pause_the_grace(stall_s, stalled_ranks):
+    ceremony = Ceremony(5, open_s=10, close_s=20, grace_s=45)
+    ceremony.run_until_time(21)
+    hosts = ceremony.list_hosts_from_leader()
+    for _ in range(3):
+        stall_disks(ceremony, [hosts[rank] for rank in stalled_ranks], stall_s)
+        run_with_submissions(ceremony, 2)
+    ceremony.world.run_for(10)
+    state = ceremony.wait_for_leader().state
+    pause_s = state.compute_grace_end_s() - state.closes_at_s - 45
+    # As after a crash, the first 1.5 s of each stall pass before a server counts as failed.
+    assert 3 * (stall_s - 2) <= pause_s <= 3 * (stall_s + 1)
+
+
+@pytest.mark.parametrize("stalled_rank", [0, 1])
+def test_stall_of_a_disk_that_the_quorum_does_not_need_is_no_outage(stalled_rank):
+    ceremony = Ceremony(5, open_s=10, close_s=20, grace_s=45)
+    ceremony.run_until_time(21)
+    stall_disks(ceremony, [ceremony.list_hosts_from_leader()[stalled_rank]], 10)
+    ceremony.world.run_for(10)
+    assert list_outages(ceremony) == []
+
+
+@pytest.mark.parametrize("slow_ranks", [(0, 1), (1, 2), (0, 1, 2, 3, 4)])
+@pytest.mark.parametrize("fsync_s", [1.7, 2.5, 3.0])
+def test_slow_disks_that_complete_their_writes_are_no_outage(fsync_s, slow_ranks):
+    ceremony = Ceremony(5, open_s=10, close_s=20, grace_s=300)
+    ceremony.run_until_time(21)
+    hosts = ceremony.list_hosts_from_leader()
+    for rank in slow_ranks:
+        hosts[rank].extra_fsync_s = fsync_s
+    run_with_submissions(ceremony, 60)
+    ceremony.world.run_for(20)
+    assert list_outages(ceremony) == []

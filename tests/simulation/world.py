@@ -104,6 +104,7 @@ class SimulatedStorage:
         self._disk = disk
         self._unsynced: deque[tuple[tuple[Put | DeleteRange, ...], Callable[[], None] | None]]
         self._unsynced = deque()
+        self.commit_count = 0
 
     def get(self, table: Table, key: bytes) -> bytes | None:
         return self._disk.get(table, key)
@@ -132,6 +133,7 @@ class SimulatedStorage:
         self._runtime.schedule(duration_s, self._finish_fsync, len(self._unsynced))
 
     def _finish_fsync(self, write_count: int) -> None:
+        self.commit_count += 1
         for _ in range(write_count):
             operations, on_durable = self._unsynced.popleft()
             self._disk.write(operations)

@@ -90,6 +90,7 @@ class ReplicaContext:
         self.matched_size = 0
         self.live_servers: tuple[int, ...] = ()
         self.lagging_servers: tuple[int, ...] = ()
+        self.is_quorum_stalled = False
         # The time on `clock` of the last Append, of any term, that this server sent or accepted.
         self.last_append_s = -inf
         # The same event on the runtime's clock, which includes this process's pauses.
@@ -306,7 +307,8 @@ class ReplicaContext:
 
     def _announce_pending_write(self) -> None:
         if self.has_leader:
-            self.runtime.send(self.term_owner, WritePending(self.term, self.nonce, self.is_ready))
+            is_ready = self.is_ready and not self.disk_monitor.is_stalled
+            self.runtime.send(self.term_owner, WritePending(self.term, self.nonce, is_ready))
 
     def _write_probe(self) -> None:
         self.store.write_metadata(self._metadata)

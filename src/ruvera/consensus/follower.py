@@ -77,6 +77,7 @@ class Follower:
                 len(append.payloads), PEAK_DECAY_FACTOR * context.peak_round_entry_count
             )
             context.lagging_servers = append.lagging_servers
+            context.is_quorum_stalled = append.is_quorum_stalled
         self.leader_size = max(self.leader_size, append.size)
         self.leader_committed_size = max(self.leader_committed_size, append.committed_size)
         self._buffer[append.previous_size, append.size, append.round_number] = item

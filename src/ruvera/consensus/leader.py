@@ -161,6 +161,7 @@ class Leader:
         previous_live_servers = context.live_servers
         context.live_servers = self._detector.list_live_servers(now_s)
         context.lagging_servers = self._detector.list_lagging_servers(context.live_servers, now_s)
+        context.is_quorum_stalled = self._detector.is_quorum_stalled(context.live_servers, now_s)
         silent_servers = self._detector.list_silent_servers(now_s, self._round_duration_s)
         self._silent_servers = frozenset(silent_servers)
         is_idle = self._round_timer_s == inf
@@ -394,5 +395,6 @@ class Leader:
             certificate=certificate,
             endorsements=endorsements,
             passive_servers=passive_servers,
+            is_quorum_stalled=context.is_quorum_stalled,
         )
         return sign_append(context.manifest, context.signing_key, append)

@@ -50,7 +50,7 @@ class FailureDetector:
         # Until a server acknowledges, it is neither among the fastest nor lagging.
         self._lag_s = [CONGESTED_LAG_S] * server_count
         self._slow_disk_servers: set[int] = set()
-        # The expiry of each server's last announcement of a pending write, and if it is caught up.
+        # The expiry of each server's last announcement of a pending write, and its `is_ready`.
         self._pending_writes: dict[int, tuple[float, bool]] = {}
         self._acknowledging_servers: set[int] = set()
         for server in context.live_servers:
@@ -102,6 +102,11 @@ class FailureDetector:
         servers += [i for i in self.list_writing_servers(now_s) if self._pending_writes[i][1]]
         return tuple(sorted(set(servers)))
 
+    def is_quorum_stalled(self, live_servers: Collection[int], now_s: float) -> bool:
+        """Return whether `live_servers` are a quorum only with others that wait for an fsync."""
+        running_servers = self.list_writing_servers(now_s).union(live_servers)
+        return len(live_servers) < self._context.manifest.quorum <= len(running_servers)
+
     def list_lagging_servers(self, live_servers: Collection[int], now_s: float) -> tuple[int, ...]:
         """Return the servers with a slow disk, and the live ones that acknowledge late."""
         oldest_s = now_s - SLOW_DISK_TIMEOUT_S
@@ -140,11 +145,13 @@ class FailureDetector:
         contacts.update(i for i, time_s in enumerate(self._last_contact_s) if time_s > oldest_s)
         if self._context.server_index not in contacts:
             return False  # The leader's own disk has stalled, so it is not live for its duties.
+        # A server that is live only by its pending write may have stalled together with this one.
         live_servers = self._context.live_servers
+        responsive_count = sum(now_s < self._live_until_s[server] for server in live_servers)
         if (
             self._context.disk_monitor.is_slow
             and self._context.server_index not in live_servers
-            and len(live_servers) >= self._context.manifest.quorum
+            and responsive_count >= self._context.manifest.quorum
         ):
             return False
         # Another leader may have the links that this one lacks.

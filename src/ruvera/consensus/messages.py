@@ -167,7 +167,8 @@ class Append(Record, frozen=True, tag="ledger.append"):
 
     A `round_number` above 0 asks for a signature that prepares `size` and commits what
     `certificate` has prepared. `passive_servers` judge this round, but write and acknowledge it
-    only together with a later one.
+    only together with a later one. `is_quorum_stalled` says that `live_servers` are no quorum only
+    because of servers that wait for their disks.
     """
 
     term: Term
@@ -183,6 +184,7 @@ class Append(Record, frozen=True, tag="ledger.append"):
     certificate: Checkpoint | None = None
     endorsements: bytes | None = None
     passive_servers: tuple[Index, ...] = ()
+    is_quorum_stalled: bool = False
     signature: bytes = b""
 
     @property
@@ -241,7 +243,10 @@ class AcknowledgementBatch(Record, frozen=True, tag="ledger.acknowledge"):
 
 
 class WritePending(Record, frozen=True, tag="ledger.write_pending"):
-    """Tells the leader of `term` that the sender runs, and that its next reply waits for fsync."""
+    """Tells the leader of `term` that the sender runs, and that its next reply waits for fsync.
+
+    `is_ready` says that the sender is caught up, and that its disk has not stalled.
+    """
 
     term: Term
     nonce: Nonce

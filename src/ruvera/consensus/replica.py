@@ -167,6 +167,11 @@ class Replica:
         )
 
     @property
+    def is_quorum_stalled(self) -> bool:
+        """Whether the last leader reported that stalled disks leave too few servers live."""
+        return self._context.is_quorum_stalled
+
+    @property
     def is_lagging(self) -> bool:
         """Whether the leader reports that this server's acknowledgements arrive late."""
         return self._context.server_index in self._context.lagging_servers

@@ -109,6 +109,11 @@ class LedgerStore:
         self._unissued_callbacks: list[Callable[[], None]] = []
 
     @property
+    def commit_count(self) -> int:
+        """The number of durable transactions, including those without rows of the ledger."""
+        return self._storage.commit_count
+
+    @property
     def pending_callback_count(self) -> int:
         """The number of callbacks that wait for an fsync."""
         return len(self._callbacks)

@@ -94,11 +94,14 @@ class GroupCommitStorage:
 class BlockingStorage(Database):
     """Storage for commands that have no event loop."""
 
+    commit_count = 0
+
     def write(
         self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
     ) -> None:
         self.stage(operations)
         self.commit()
+        self.commit_count += 1
         if on_durable is not None:
             on_durable()
 

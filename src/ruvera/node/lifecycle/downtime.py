@@ -2,6 +2,7 @@
 
 from math import inf
 
+from ruvera.consensus.disk_monitor import STALL_TIMEOUT_S
 from ruvera.election.entries import (
     DowntimeReported,
     Entry,
@@ -21,6 +22,8 @@ from ruvera.runtime import Put, Table, call_periodically
 TICK_INTERVAL_S = timing.PEER_TIMEOUT_S / 5
 # A change of leader is shorter, and costs no reports.
 MIN_DOWNTIME_S = 2 * timing.PEER_TIMEOUT_S
+# A stalled disk is detected this much later than a crash, and its downtime is backdated by it.
+STALL_DETECTION_DELAY_S = STALL_TIMEOUT_S - timing.FAILURE_DETECTION_S
 # A machine that boots with a wrong clock usually corrects it within this time.
 CLOCK_AGREEMENT_TIMEOUT_S = 120.0
 # The value is a big-endian Unix time in seconds. The suffix is its format version.
@@ -48,7 +51,7 @@ class DowntimeReporter:
         # The majority's time minus the monotonic time, and the period that it last skipped.
         self._time_offset_s = inf
         self._skipped_period: Outage | None = None
-        self._is_reported = self._is_absence_resolved = False
+        self._is_reported = self._is_absence_resolved = self._is_failure_recorded = False
         context.machine.subscribe(self._handle_entry, DowntimeReported)
         context.machine.subscribe_commits(self._handle_commit)
 
@@ -106,6 +109,10 @@ class DowntimeReporter:
     def _handle_tick(self) -> None:
         if self._context.replica.is_live:
             self._record_live_ledger()
+        elif self._live_monotonic_s is not None and not self._is_failure_recorded:
+            self._is_failure_recorded = True
+            if self._context.replica.is_quorum_stalled:
+                self._live_monotonic_s -= STALL_DETECTION_DELAY_S
 
     def _find_frozen_period(self) -> Outage | None:
         """Return the others' downtime in a period that this server's monotonic clock skipped.
@@ -144,6 +151,7 @@ class DowntimeReporter:
             self._downtime, self._is_reported = downtime, False
             self._return_monotonic_s = context.runtime.get_monotonic_s()
         self._live_monotonic_s = context.runtime.get_monotonic_s()
+        self._is_failure_recorded = False
         if not self._is_absence_resolved:
             self._resolve_absence()
             return
