@@ -2,6 +2,7 @@
 
 - **Found by** model reviews of 0.4.0. We reproduced one kind on the ledger's rules: a coordinator reserves 50 voters and counts 10, sixteen times, and is not suspended.
 - **Cause.** Only an abort raises a score, and only those of the lobby and the first coordinator.
+- **Tried and undone.** A score of 1 for a cluster with surplus reservations. A ledger of ten clusters with one dropout each then replayed to 76 ballots instead of 190.
 - **Considered, not built.** The scores decide the verdict `suspended`, so any new score changes the verdicts of stored ledgers, and needs a new entry version. Surplus reservations also look like dropouts, so voters could have
   honest servers suspended. Dropped tickets and rosters leave no entry to score.
 - **Open.** `test_coordinator_that_keeps_reserving_surplus_voters_is_suspended` in `tests/ledger/test_suspension_rules.py` is expected to fail.
