@@ -47,7 +47,14 @@ def classify_timely_voters(election: SimulatedElection) -> dict[int, str]:
         and device.row.arrival_s < election.close_s
     }
     lost_voters = {voter for voter in voters if state.get_receipt_index(voter) is None}
-    causes = Excuses(election).classify_voters(lost_voters)
+    histories = (_build_history(0, item) for item in election.devices if item.has_receipt)
+    dropped_voters = {
+        item.voter_index
+        for item in histories
+        if item.voter_index in lost_voters and _is_receipt_dropped(election, item)
+    }
+    causes = Excuses(election).classify_voters(lost_voters - dropped_voters)
+    causes |= dict.fromkeys(dropped_voters, "dropped_receipt")
     return dict.fromkeys(sorted(voters), "counted") | causes
 
 
@@ -141,13 +148,17 @@ def _find_first_deal_s(election: SimulatedElection, cluster_id: bytes) -> float:
     return min((deal.time_s for deal in deals if deal.cluster_id == cluster_id), default=0)
 
 
-def _erase_dropped_receipt(election: SimulatedElection, history: DeviceHistory) -> DeviceHistory:
+def _is_receipt_dropped(election: SimulatedElection, history: DeviceHistory) -> bool:
     if history.cluster_id is None:
-        return history
+        return False
     cluster_id = bytes.fromhex(history.cluster_id)
-    is_dropped = _is_reversible(election, cluster_id, history.finish_s) and all(
+    return _is_reversible(election, cluster_id, history.finish_s) and all(
         entry.subtotal.cluster_id != cluster_id for entry in election.ledger.subtotals
     )
+
+
+def _erase_dropped_receipt(election: SimulatedElection, history: DeviceHistory) -> DeviceHistory:
+    is_dropped = _is_receipt_dropped(election, history)
     return replace(history, outcome="vote_again") if is_dropped else history
 
 

@@ -9,7 +9,7 @@ from ruvera.serialization import Record
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.excuses import list_reported_dealers
 from tests.simulation.faults import FaultInjector, Revert
-from tests.simulation.final_checks import finish_election
+from tests.simulation.final_checks import count_lost_voters, finish_election
 from tests.simulation.ledger_monitor import PROMISED_HOLDER_COUNT
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.operators import Operators
@@ -138,6 +138,8 @@ def run_election(election: MaliciousElection) -> None:
         world.run_for(max(election.close_s + 2 * GRACE_S - world.now_s, 0))
         heal_fork()
     finish_election(election, PROGRESS_TIMEOUT_S)
+    if not election.malicious_servers:
+        count_lost_voters(election)
     election.ledger.check_certificates(election.coalition.archive.branches)
     if rng.random() < 0.1 and operators.has_backups:
         # The key directories restore the close. The monitor permits only one total.

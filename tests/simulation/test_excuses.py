@@ -82,6 +82,7 @@ def test_recovery_excuses_only_the_receipts_from_before_it(grace_s):
         devices = recover_disks_from_before_the_receipts(election)
         wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
         finish_election(election, 120)
+        assert count_lost_voters(election) == {"dropped_receipt": 12}
         devices[0].finish_s = election.world.now_s
         with pytest.raises(ViolationError, match="no subtotal holds the voter"):
             finish_election(election)
