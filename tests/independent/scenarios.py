@@ -365,7 +365,8 @@ async def recover_old_disks_after_result(election):
     restored = followers[:5]
     await asyncio.gather(*(server.back_up_disk() for server in restored))
     for server in election.servers:
-        await election.wait_for_json(server, "/v1/result")
+        result = await election.wait_for_json(server, "/v1/result")
+    size = (await election.wait_for_json(leader, "/v1/checkpoint"))["size"]
     await election.kill_all_servers()
     stored_evidence = list_stored_evidence(election)
     expect_evidence_in_three_regions(election)
@@ -376,11 +377,14 @@ async def recover_old_disks_after_result(election):
         cluster_id: [server.index for server in restored]
         for cluster_id in stored_evidence - list_stored_evidence(election)
     }
+    election.history.faults.append((time.time(), "recover"))
     await recover_servers(election, restored)
     await asyncio.sleep(30)
     for server in restored:
-        checkpoint = await election.fetch_json(server, "/v1/checkpoint")
-        election.expect_condition(not checkpoint, f"server {server.index} serves an old log")
+        checkpoint = await election.wait_for_json(server, "/v1/checkpoint")
+        counts = (await election.wait_for_json(server, "/v1/result"))["counts"]
+        is_complete = checkpoint["size"] > size and counts == result["counts"]
+        election.expect_condition(is_complete, f"server {server.index} serves an old log")
     await election.start_servers([leader, *followers[5:]])
 
 
