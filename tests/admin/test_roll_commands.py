@@ -87,6 +87,7 @@ def test_unquoted_comma_before_an_empty_last_cell_is_refused(run_command, ending
         "name,email,country\nAnn,a@example.org,ID\nBo,b@example.org,SE\n",
         "Email,office@example.org\nmember_id,email\n1,a@example.org\n2,b@example.org\n",
         "Sorted by,Email\n\nmember_id,name,email\n1,Ann,a@example.org\n2,Bo,b@example.org\n",
+        "name,email,country,contact\nAnn,a@example.org,ID,Email\nBo,b@example.org,SE,Post\n",
         '"Members of 2030\nmember_id,email\n1,a@example.org\n2,b@example.org\n',
         "member_id,email,office@example.org\n1,a@example.org\n2,b@example.org\n",
         "member_id,email\n1,a@example.org,\n2,b@example.org,\n",

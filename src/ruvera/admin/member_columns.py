@@ -90,10 +90,11 @@ def read_columns(
 def _find_unambiguous_header(
     lines: list[str], chosen_names: Mapping[str, str]
 ) -> tuple[Header, Iterator[str]] | None:
-    """Find a record that names the ID and another field, as neither a title nor a member does."""
+    """Find a record that names the ID and another field, as no title does."""
     with suppress(InputError):
         header, data_lines = find_header(iter(lines), tuple(_SPELLINGS), _SPELLINGS, chosen_names)
-        if sum(column in _SPELLINGS for column in header.columns) > 1:
+        may_be_member = header.first_line_number > 1 and any(map(is_email_address, header.cells))
+        if sum(column in _SPELLINGS for column in header.columns) > 1 and not may_be_member:
             return header, data_lines
     return None
 
