@@ -50,8 +50,8 @@ async def cast_ballots(manifest, key, credentials, ballots_per_s):
         return time.monotonic() - start_s if result.receipt else 300.0
 
     tasks = [asyncio.create_task(cast_ballot(index)) for index in range(len(credentials))]
-    # The last voters only complete the clusters of the others.
-    return await asyncio.gather(*tasks[:-50])
+    # The last voters only complete the clusters of the others, which stall if they are cancelled.
+    return (await asyncio.gather(*tasks))[:-50]
 
 
 async def fetch_body(reader, writer, path):
