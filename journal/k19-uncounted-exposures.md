@@ -6,15 +6,15 @@
 | --- | --- | --- | --- |
 | A new device after two sums | The ledger's count was capped at one. The third sum had 12 companions, not 20. | Fixed: no cap | `test_new_device_after_two_sums_gets_twenty_companions` |
 | The page after a replaced code | Each code has its own state. | Fixed: a state inherits the sums of the member's other states | `web/tests/browser/exposure.test.ts` |
-| The page after a recovery | A receipt deleted the state, and its count. | Fixed: the count stays, under a hash of the code | The same |
+| The page after a recovery | A receipt deleted the state, and its count. | Fixed: the count stays, under a hash of the voter index | The same |
 | A new device, beyond the coordinator's budget | The ledger ignores the abort. | Open | `test_each_aborted_cluster_of_one_coordinator_exposes_its_voters` |
 | A new device after a recovery | The record of the sum is lost. | Open | `test_second_devices_get_companions_after_a_recovery_dropped_their_sum` |
 
 ## Costs
 
 - Two invented clusters again make a voter need 20 companions, within the budget. A malicious coordinator could already cause that by stalling two real ones.
-- A browser keeps one opaque row for each member who got a receipt in it. It shows how many did, and with the code, that this member did. A code that is replaced after a
-  recovery dropped its ballot does not find that row, and so acts as a new device.
+- A browser keeps one row for each member who got a receipt in it, which shows their roll indexes. We first keyed the row by the code to hide those. A model tester
+  showed that a code that is reissued after a recovery then states no exposure. Who voted is public, so the ballot's secrecy comes first.
 
 ## Why the rest is open
 

@@ -65,6 +65,9 @@ class Controller(ElectionController):
         await self.commit_amendment(kind, {"voter_index": voter_index, "public_key": public_key})
         return format_code(credential)
 
+    async def generate_code(self, voter_index: int) -> str:
+        return format_code(derive_credential(1, voter_index))
+
     async def kill_server(self, server_index: int) -> None:
         await self.cluster.servers[server_index].kill()
 

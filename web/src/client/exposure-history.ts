@@ -17,7 +17,7 @@ const MAX_STORED_SUM_COUNT = 255;
 
 /** Each code has its own state, here under `stateKey`, and a receipt deletes that state. */
 export class ExposureHistory {
-  /** Holds a count and a digest of the last receipt. Only the code links it to a member. */
+  /** Holds a count and a digest of the last receipt, for all of the member's codes. */
   readonly #sumCountStore: StateStore;
 
   constructor(
@@ -25,7 +25,7 @@ export class ExposureHistory {
     private readonly credential: Credential,
     private readonly stateKey: string,
   ) {
-    const tag = hashFields("sum-count-key", credential.stateSecret, manifestDigest);
+    const tag = hashFields("sum-count-key", credential.voterIndex, manifestDigest);
     this.#sumCountStore = new StateStore(SUM_COUNT_KEY_PREFIX + bytesToHex(tag));
   }
 
@@ -56,7 +56,7 @@ export class ExposureHistory {
     const state = await this.#readState(this.stateKey);
     if (!state?.receipt) return;
     const { payload } = state.receipt.entry;
-    const digest = hashFields("sum-count-receipt", this.credential.stateSecret, payload);
+    const digest = hashFields("sum-count-receipt", payload);
     const record = await this.#sumCountStore.claim();
     if (record && equalBytes(record.data.subarray(1), digest)) return;
     const sumCount = Math.min(countSums(state), MAX_STORED_SUM_COUNT);

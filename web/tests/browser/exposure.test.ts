@@ -48,12 +48,14 @@ test("a receipt's sum counts once if the member votes again, as after a recovery
     await waitForHeading(page, "Enter your voting code");
     if (heading === "Your ballot is saved") await page.goto(voter.link);
   }
-  // No server reports the receipt to this tab.
-  const tab = await page.context().newPage();
-  await prependWorkerSource(tab, "WebSocket = class { close() {} };");
-  await tab.goto(voter.link);
-  await waitForHeading(tab, QUESTION);
-  expect(await readStoredStates(tab)).toEqual([
-    expect.objectContaining({ exposure_count: 1, receipt: null }),
-  ]);
+  // No server reports the receipt to these tabs, or refuses the new code.
+  const newCode = await election.callController<string>("generate_code", voter.index);
+  for (const code of [newCode, voter.code]) {
+    const tab = await page.context().newPage();
+    await prependWorkerSource(tab, "WebSocket = class { close() {} };");
+    await tab.goto(`${election.siteUrl}#code=${code}`);
+    await waitForHeading(tab, QUESTION);
+    const states = (await readStoredStates(tab)) as { exposure_count: number }[];
+    expect(new Set(states.map((item) => item.exposure_count))).toEqual(new Set([1]));
+  }
 });

@@ -36,7 +36,7 @@ test("a damaged state under another code exposes nobody else", async () => {
 
 test("a damaged sum count yields the strictest exposure count", async () => {
   await getExposureCount(); // Creates the database.
-  const tag = hashFields("sum-count-key", credential.stateSecret, manifest.digest);
+  const tag = hashFields("sum-count-key", credential.voterIndex, manifest.digest);
   const state = { data: Uint8Array.of(0), copy: Uint8Array.of(1) };
   const database = await openDB("ruvera");
   await database.put("devices", { state }, SUM_COUNT_KEY_PREFIX + bytesToHex(tag));
