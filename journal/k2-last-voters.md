@@ -16,3 +16,8 @@ condition in `SeatingRule.record_ticket`, and the tester's script counted 50 of 
 instead of 5 s, in any election of a few minutes, and the same loss occurs with a burst that is a little earlier.
 
 Both are expected failures of `test_five_voters_after_a_pause_in_the_traffic_are_counted`.
+
+## The sweeps
+
+We ran all 15 patterns of `benchmarks/lobby_sweep.py`, with 121 seeds each, at 2123dab and at af386cc. Both stranded the same numbers in the same seeds:
+36 voters in 7 runs at 6 casts a minute, and 2 in one run of bursts at 20. The manual's earlier "0 of 121" at 6 a minute described reverted code.

@@ -23,4 +23,7 @@ These seeds have a grace of 30 s, which is one turn of the root. We ran 136 atta
 | cd32b01 | 108 voters in 4 seeds | None, and 5 exposed |
 
 So the short grace explains today's cases in this small sample. We did not trace each voter, nor why the short grace lost more of them than before.
-The 300 seeds at 45f97ae, which still had [K124](k124-deal-timeout.md), lost 397 in 19 seeds. We did not repeat the runs on real processes.
+The 300 seeds at 45f97ae, which still had [K124](k124-deal-timeout.md), lost 397 in 19 seeds.
+
+One run of the independent check with a forging follower was traced. The root seated 177 voters at once, leaving no reserve, and those sets omitted five
+voters of the malicious gateway. They then had nobody to join.
