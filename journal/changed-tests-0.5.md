@@ -61,17 +61,19 @@ No promise P1 to P8 changed. Three sentences say less:
 - `ledger.md`: the wait for a proved commit has no timeout, as above.
 - `lobby-and-close.md`: a recurring short fault extends the hold only once.
 
-## The changes from d9fadde to 8425f5e
+## The changes from d9fadde to 578c24f
 
 | Test | Verdict |
 | --- | --- |
 | `recover_old_disks_after_result` | As strict. It required that the restored quorum serves nothing, which is now a fixed hang. It requires a longer ledger and the same counts, and the intact servers must still rejoin. It was changed only after the bug that it had found was fixed. |
 | `test_invented_aborts_count_as_at_most_one_exposure` | Reversed, for secrecy: a second device now gets the ledger's whole count. Two invented aborts can therefore make a voter need 20 companions, not 4. |
-| `readStoredStates` in the browser tests | Weaker: it skips the new count of sums, which stays after a receipt. `docs/voter-page.md` states that. |
+| `readStoredStates` in the browser tests | Weaker: it skips the new count of sums, which stays after a receipt. `docs/voter-page.md` promises less too: a cleared browser now shows which roll indexes voted in it. |
 | The damaged page state | Its case moved to two new tests, which require the strictest exposure count. |
 | `test_cold_start_fetches_from_holders_behind_a_slow_link`, new in 0.5.0 | **Eased after it failed:** the link recovers once the transfer is done. The removed requirement is an expected failure beside it. The old form passes at 9fabea7. |
 | `test_step_of_all_clocks_counts_within_four_fast_turns`, new in 0.5.0 | Weaker, so that a brief error of the clocks cannot close an election. The old limit is an expected failure. |
 | `test_released_cluster_is_aborted_so_that_the_officer_can_restore_amendments`, new in 0.5.0 | The abort now needs a blocked amendment, and must come within 25 s, not 175 s. |
+
+`docs/performance.md` now reports 7 of 121 runs with a lost voter at 6 casts a minute, not 0. [0.4.0 has the same](k2-last-voters.md#the-sweeps).
 
 The reviewer's own changes, for K43 to K49, narrow excuses and add cases. Nobody else has checked them. They add one excuse, for a
 dropped receipt, which can occur only in seeds that required no excuse before.

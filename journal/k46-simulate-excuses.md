@@ -6,7 +6,7 @@ Any reason became `lost_majority` while no leader existed, so servers that hung 
 **Fix.** Each uncounted cast needs the evidence that `docs/simulation.md` lists, from the devices' own records and the injected faults.
 `driver_late` already was a device's own measurement, and now excuses only `closed`.
 
-**Tests.** `tests/simulator/test_uncounted.py`.
+**Tests.** `tests/simulator/test_uncounted.py`. On 0.4.0, three cases fail at their assertion; the other five need the new fields.
 
 **Open.** The checker sees only what devices and the public API show. It cannot see a ballot or a partial result in a server's memory, so its
 checks of P2 and P5 stay shallow, and no test of it can show that. The deterministic simulation checks both at every event.

@@ -11,6 +11,7 @@ or if a counted cluster formed over 10 s after the voter joined. `--strict` appl
 - With a forging follower, five voters of that gateway were uncounted. The last 177 voters were seated at once, and these five were left out of their sets. Even the strict rule
   excuses them, since no cluster followed.
 - `recover_old_disks_after_result` failed, which was a new bug of this release, K138: the three intact servers exited as forked.
+  Its [replacement](changed-tests-0.5.md) passed at 8819ccc, after the fix.
 
 **Open.** No scenario has a recovery that drops receipts; only the simulation and the model testers' scripts do. Malicious servers
 [still cost votes](k43-attack-seeds.md), so `--strict` is not the default.

@@ -2,7 +2,7 @@
 
 It was in our records. This is a gap in the evidence, so no test can show it.
 
-**Run during the fixes of 0.5.0**, with the [stricter checks](k45-proved-excuses.md): 120 honest seeds, 110 sparse ones, 80 attack seeds
+**Run during the fixes of 0.5.0**, with the [stricter checks](k45-proved-excuses.md): 120 honest seeds, 210 sparse ones, 80 attack seeds
 with `--strict`, and 89 attack seeds without a malicious server. None broke a safety check. Six of the 80
 [lost voters](k43-attack-seeds.md). Repeating part of the [independent check](k49-independent-check.md) found one new bug.
 
