@@ -10,3 +10,4 @@ cluster were lost.
 **Test.** `test_companions_in_the_last_seconds_of_the_grace_end_the_wait_for_members`.
 
 **Cost.** The abort still takes a moment, and the root waits for no cluster in the last 2.5 s. By reading, companions who arrive in about the last 3 s are counted alone, unlike in 0.4.0.
+A test with 2 s is expected to fail.

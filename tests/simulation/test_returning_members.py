@@ -99,6 +99,18 @@ def test_outage_that_ends_while_the_members_dissolve_does_not_split_them(electio
     assert election.list_exposed_voters() == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K137: the abort comes too late")
+@pytest.mark.parametrize("grace_s", [120])
+def test_companions_in_the_last_two_seconds_of_the_grace_join_the_survivors(election, network):
+    election.schedule_close(5)
+    devices = election.add_devices(16, rtt_ms=70)
+    network.disconnect_devices(devices[:10], 1000, Certificate)
+    election.world.run_for(5 + 120 - 2)
+    wait_for_receipts(election, election.add_devices(30, rtt_ms=70, clock_offset_s=-200))
+    election.wait_for_devices(devices[10:])
+    assert all(device.has_receipt for device in devices[10:])
+
+
 def test_frame_that_a_peer_calls_a_roster_reaches_no_disk(election):
     share = election.rng.randbytes(64)
     request = ForwardRequest(bytes(32), (), encode(["roster", share]), is_roster=True)
