@@ -9,6 +9,7 @@ import pytest
 from ruvera.election.entries import (
     ClusterOpened,
     Entry,
+    SubtotalCommitted,
     Version3Entry,
 )
 from ruvera.ledger.state import ElectionState
@@ -132,19 +133,27 @@ def test_attack_succeeds_only_without_its_rule(name):
 
 
 @patch.multiple(malicious_server, MESSAGE_INTERVAL_S=0.02, ENTRY_INTERVAL_S=0.1)
-def test_every_message_and_entry_type_is_forged():
+@pytest.mark.parametrize("requires_receipts", [False, True])
+def test_every_message_and_entry_type_is_forged(requires_receipts):
     with create_election(FOLLOWER, Attack.FORGE, Attack.REPLAY) as election:
-        election.add_devices(24)
+        devices = election.add_devices(24)
         election.world.run_for(20)
+        if requires_receipts:
+            wait_for_receipts(election, devices)
         finish_election(election, timeout_s=300)
         forged_types = {key for attack, key in election.coalition.counts if attack is Attack.FORGE}
         forged_tags = {item.__struct_config__.tag for item in forged_types}
         assert forged_tags >= election.world.hosts[2].runtime._handlers.keys()
         assert forged_types.issuperset(get_args(Entry))
 
+        expected_types = set(get_args(Version3Entry))
+        if not requires_receipts and not election.ledger.subtotals:
+            # A malicious coordinator of the only cluster can stall it for longer than GRACE_S.
+            expected_types.remove(SubtotalCommitted)
+
         def has_rejected_every_type():
             rejected = {type(item[1]) for item in election.ledger.entries if item[2].rejection}
-            return rejected >= set(get_args(Version3Entry))
+            return rejected >= expected_types
 
         # Only a replay, which is chosen at random, gets a subtotal past an honest leader.
         election.wait_until(has_rejected_every_type, 60, "a rejected entry of every type")
