@@ -75,5 +75,6 @@ No promise P1 to P8 changed. Three sentences say less:
 
 `docs/performance.md` now reports 7 of 121 runs with a lost voter at 6 casts a minute, not 0. [0.4.0 has the same](k2-last-voters.md#the-sweeps).
 
-The reviewer's own changes, for K43 to K49, narrow excuses and add cases. Nobody else has checked them. They add one excuse, for a
+The reviewer's own changes, for K43 to K49, narrow excuses and add cases. They add one excuse, for a
 dropped receipt, which can occur only in seeds that required no excuse before.
+A second model read them, and found one check weaker: a recovery excused a voter by a clustermate's deal. It needs the voter's own again.

@@ -22,3 +22,6 @@
   The fix is the signed roster of version 2's `RosterRecorded`, which needs a new entry version. At 2,000,000 members the budget is 20,000 voters for each coordinator.
 - **A recovery.** If every disk that knew the sum is gone, the servers and the new device are in the same state as if the voter had never cast. Treating everyone as exposed leaves no companions.
 - **The second sum itself.** Survivors cannot tell a crashed coordinator from one that has their releases. The brief requires that they can vote again, so some sets must overlap an unpublished sum.
+
+A model tester showed the cost of removing the cap on real processes, with honest servers. A member who missed two rosters whose clusters were both aborted
+needs 20 companions without ever having dealt, and stayed uncounted beside 15 last voters. 0.4.0 counted that member. This widens K1, and we keep it for secrecy.

@@ -133,10 +133,12 @@ def list_voters_at_risk(election: SimulatedElection) -> set[int]:
     }
 
 
-def _is_reversible(election: SimulatedElection, cluster_id: bytes, outcome_s: float) -> bool:
+def _is_reversible(
+    election: SimulatedElection, voter: int, cluster_id: bytes, outcome_s: float
+) -> bool:
     """Return whether a recovery may have dropped the end of `cluster_id` after `outcome_s`."""
     dealt_s = _find_first_deal_s(election, cluster_id)
-    return any(
+    return voter in list_voters_at_risk(election) and any(
         max(dealt_s, outcome_s - PROMISED_RECENT_RECEIPT_S) < recovery.end_s
         for recovery in election.ledger.recoveries
         if cluster_id not in recovery.kept_clusters
@@ -152,7 +154,7 @@ def _is_receipt_dropped(election: SimulatedElection, history: DeviceHistory) -> 
     if history.cluster_id is None:
         return False
     cluster_id = bytes.fromhex(history.cluster_id)
-    return _is_reversible(election, cluster_id, history.finish_s) and all(
+    return _is_reversible(election, history.voter_index, cluster_id, history.finish_s) and all(
         entry.subtotal.cluster_id != cluster_id for entry in election.ledger.subtotals
     )
 

@@ -47,11 +47,13 @@ class OutcomeMonitor:
                 )
 
     def check_denials(
-        self, entries: Iterable[SubtotalCommitted], is_reversible: Callable[[bytes, float], bool]
+        self,
+        entries: Iterable[SubtotalCommitted],
+        is_reversible: Callable[[int, bytes, float], bool],
     ) -> None:
         """Require that `entries` has no denied ballot, unless its denial `is_reversible`."""
         for subtotal in (entry.subtotal for entry in entries):
             for voter in subtotal.voter_indexes:
                 reason, time_s = self._denials.get((voter, subtotal.cluster_id), ("", 0))
-                if reason and not is_reversible(subtotal.cluster_id, time_s):
+                if reason and not is_reversible(voter, subtotal.cluster_id, time_s):
                     raise ViolationError("outcome", f"counted voter {voter} was told {reason!r}")
