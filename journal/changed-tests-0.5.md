@@ -78,3 +78,7 @@ No promise P1 to P8 changed. Three sentences say less:
 The reviewer's own changes, for K43 to K49, narrow excuses and add cases. They add one excuse, for a
 dropped receipt, which can occur only in seeds that required no excuse before.
 A second model read them, and found one check weaker: a recovery excused a voter by a clustermate's deal. It needs the voter's own again.
+
+`test_every_message_and_entry_type_is_forged` failed after d6df5c6 shifted its seed: the malicious server coordinated the only cluster, so no subtotal existed to replay.
+A model that did not write the change read it. The old workload no longer requires a rejected subtotal if none committed, which is weaker alone. A second case waits for
+every receipt, and keeps all the old assertions.
