@@ -6,15 +6,20 @@
 
 **Fix.** A stored receipt needs `f + 1` gateways again. A receipt file and a reloaded receipt screen are compared with the servers, the
 record or `final/`; a denial is asked twice, since it may be 1 s old. If nothing answers, they say what they did not check. The time for
-which a client trusts its own deal or look-up fell from 285 s to 15 s. A server without a quorum marks its receipts with `Ruvera-No-Quorum`,
-and ends no new cast with one. Checks ignore marked receipts, and look-ups use them last.
+which a client trusts its own deal or look-up fell from 285 s to 15 s.
 
-**Open.** Servers that hold the ballot and run on, cut off from the recovered ones, still send it to a cast that has dealt, and to a look-up
-that reaches no server with a quorum. A client cannot tell that from an outage, in which receipts must be served.
+**Cut-off holders.** Our first fix only marked the receipts of a server without a quorum by a header. Seated devices, look-ups that reached no other server, and all clients of 0.4.0 still
+accepted them. Such a server cannot tell an outage from a recovery, so until the close it now sends no receipt, and the header is gone. Two more paths had the same mistake:
+
+- Between the end of the grace and the close, a Welcome needed no quorum. It carried the receipt, or the refusal `closed`.
+- A paused leader that resumed listed its old followers as live for 1.5 s. After 5 s without a round, a server now waits 3 s before it trusts a round of the same term, or one that it read after its own pause.
+
+A malicious leader of the dropped term can still tell a cut-off server that it is live.
 
 **Test.** `tests/client/test_receipt_command.py`, `test_interrupted_casts.py`,
-`test_receipt_of_a_server_without_a_quorum_is_the_last_resort`, `tests/simulation/test_held_casts.py`, and "a reloaded receipt and a receipt
+`test_server_without_a_quorum_neither_confirms_nor_denies_a_ballot`, `tests/simulation/test_held_casts.py`, and "a reloaded receipt and a receipt
 file" in `pages.test.ts`.
 
 **Cost.** `--resume` needs servers. `receipt FILE` sends the voter index to them, and waits up to 30 s on a network that drops packets. A
 round of over 15 s costs `1.5 f` more connections, as does a repeated cast over 15 s after its look-up.
+No receipt can be fetched during an outage. A counted voter whose receipt an outage delays beyond 285 s gets `no_receipt`, and the receipt afterwards.

@@ -149,7 +149,7 @@ class ScriptedElection:
             raise ApiError(409, rejection, rejection)
         return {}
 
-    async def _get_receipt(self, voter_index, _requires_quorum=False):
+    async def _get_receipt(self, voter_index):
         if voter_index >= self.log.index_count:
             raise ApiError(404, "not_on_roll", f"voter {voter_index} is outside the roll")
         return self.ledger.state.get_receipt_index(voter_index)

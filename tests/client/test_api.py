@@ -23,7 +23,6 @@ from ruvera.election.result import build_result
 from ruvera.errors import InputError
 from ruvera.server.api_types import (
     MANIFEST_HEADER,
-    NO_QUORUM_HEADER,
     ErrorResponse,
     LedgerEntry,
     LedgerPage,
@@ -234,16 +233,3 @@ def future_certificates(monkeypatch):
 
 async def test_pinned_certificate_is_valid_by_any_clock(future_certificates, ledger):
     await (await open_websocket(ledger.manifest.servers[0])).close()
-
-
-async def test_receipt_of_a_server_without_a_quorum_is_the_last_resort(ledger, responses):
-    ledger.count_ballots(range(10))
-    receipt = create_receipt(ledger, 3)
-    stale_response = (200, receipt, (NO_QUORUM_HEADER, "1"))
-    async with ApiClient(ledger.manifest) as api:
-        responses[:] = [stale_response, stale_response, (404, ErrorResponse("no_receipt", ""))]
-        assert await api.get_receipt(3) is None
-        responses[:] = [stale_response] * 7
-        assert await api.get_receipt(3) == receipt
-        with pytest.raises(UnreachableError, match="quorum"):
-            await api.get_receipt(3, requires_quorum=True)

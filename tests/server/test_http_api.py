@@ -185,16 +185,14 @@ async def test_election_from_cast_to_verified_record(deployment, tmp_path, monke
 
 
 @pytest.mark.parametrize("server_count", [3])
-async def test_server_without_a_quorum_serves_receipts_but_denies_none(deployment):
+async def test_server_without_a_quorum_neither_confirms_nor_denies_a_ballot(deployment):
     await cast_ballots(deployment)
     await deployment.wait_for_status("/v1/receipts/0")
     await deployment.stop_server(1)
     await deployment.stop_server(2)
     assert (await deployment.wait_for_status("/readyz", status=503)).error == (503, "no_quorum")
-    assert (await deployment.send_request("/v1/receipts/0")).status == 200
-    assert (await deployment.send_request("/v1/roll/0")).status == 200
-    async with deployment.session.get(deployment.build_url("/v1/receipts/0", 0)) as response:
-        assert response.headers["Ruvera-No-Quorum"] == "1"
+    assert (await deployment.send_request("/v1/receipts/0")).error == (503, "no_quorum")
+    assert (await deployment.send_request("/v1/roll/0")).error == (503, "no_quorum")
     assert (await deployment.send_request("/v1/receipts/29")).error == (503, "no_quorum")
     assert (await deployment.send_request("/v1/roll/30")).error == (503, "no_quorum")
     assert not (await deployment.send_request("/v1/status")).document["has_quorum"]

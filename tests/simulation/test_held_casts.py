@@ -1,13 +1,12 @@
 """Counted voters' casts on a gateway that restarts, or that has no quorum."""
 
-import pytest
 from msgspec.structs import replace
 
 from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from ruvera.protocol.frames import Counted
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.gateways import RawDevice
+from tests.simulation.gateways import RawDevice, create_open
 
 
 def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):
@@ -48,11 +47,6 @@ def test_gateway_without_a_quorum_ends_no_new_cast_with_its_receipt():
         wait_for_receipts(election, devices)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="K8: a server that is cut off from a recovery sends its receipt to a seated device",
-)
 def test_gateway_without_a_quorum_sends_a_seated_device_no_receipt():
     with SimulatedElection(0, 3) as election:
         election.wait_until_open()
@@ -64,3 +58,45 @@ def test_gateway_without_a_quorum_sends_a_seated_device_no_receipt():
         device = RawDevice(election, 1, replace(election.create_hello(0), cluster_id=bytes(32)))
         election.world.run_for(2)
         assert not any(isinstance(frame, Counted) for frame in device.received)
+
+
+def request_receipts(election, server):
+    """Return a page and a seated device of voter 0, both connected to `server`."""
+    frames = create_open(election, 0), replace(election.create_hello(0), cluster_id=bytes(32))
+    return [RawDevice(election, server, frame) for frame in frames]
+
+
+def test_gateway_without_a_quorum_sends_no_receipt_between_the_grace_and_the_close(monkeypatch):
+    monkeypatch.setattr("ruvera.node.lifecycle.closing.Closing._record_root", lambda *_: False)
+    with SimulatedElection(0, 3, grace_s=10) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24))
+        election.schedule_close()
+        election.world.run_until(lambda: election.get_state().grace_ended_index, 120)
+        election.world.run_for(2)
+        for index in (0, 2):
+            election.crash_server(index)
+        election.world.run_for(5)
+        devices = request_receipts(election, 1)
+        election.world.run_for(2)
+        assert all(device.is_redirected and len(device.received) == 1 for device in devices)
+
+
+def test_leader_that_resumes_without_its_quorum_makes_no_receipt_current():
+    with SimulatedElection(0, 5) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24))
+        election.world.run_for(2)
+        leader = election.get_state().leader
+        follower, *others = (index for index in range(5) if index != leader)
+        election.world.hosts[leader].pause()
+        for index in others:
+            election.crash_server(index)
+        election.world.run_for(30)
+        election.world.hosts[leader].resume()
+        devices = []
+        for _ in range(20):
+            election.world.run_for(0.2)
+            devices += request_receipts(election, leader) + request_receipts(election, follower)
+        election.world.run_for(2)
+        assert all(device.is_redirected and len(device.received) == 1 for device in devices)

@@ -44,10 +44,9 @@ class LedgerSource(Protocol):
 class _ServerLedger:
     """The LedgerSource of a running election."""
 
-    def __init__(self, manifest: Manifest, server_index: int | None, requires_quorum: bool) -> None:
+    def __init__(self, manifest: Manifest, server_index: int | None) -> None:
         self._manifest = manifest
         self._server_index = server_index
-        self._requires_quorum = requires_quorum
 
     def get_amendments(self) -> AmendmentLog:
         log = AmendmentLog(self._manifest)
@@ -59,7 +58,7 @@ class _ServerLedger:
 
     def get_receipts(self, voter_indexes: Sequence[int]) -> list[Receipt | None]:
         async def fetch_receipts(api: ApiClient) -> list[Receipt | None]:
-            return [await api.get_receipt(index, self._requires_quorum) for index in voter_indexes]
+            return [await api.get_receipt(index) for index in voter_indexes]
 
         return self._query_servers(fetch_receipts)
 
@@ -76,17 +75,11 @@ class _ServerLedger:
 
 
 def open_ledger_source(
-    manifest: Manifest,
-    record_path: Path | None = None,
-    server_index: int | None = None,
-    requires_quorum: bool = False,
+    manifest: Manifest, record_path: Path | None = None, server_index: int | None = None
 ) -> LedgerSource:
-    """Return a source that stays open until the running command ends.
-
-    `requires_quorum` is passed to `ApiClient.get_receipt`.
-    """
+    """Return a source that stays open until the running command ends."""
     if record_path is None:
-        return _ServerLedger(manifest, server_index, requires_quorum)
+        return _ServerLedger(manifest, server_index)
     if server_index is not None:
         raise click.UsageError("--record and --server are mutually exclusive")
     # The verifier's imports would slow down every look-up during the vote.

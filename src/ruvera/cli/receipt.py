@@ -88,9 +88,7 @@ def show_receipt(
     A file is verified offline. The servers, if they answer, or --record then say whether its ballot
     is in the count. With both a file and a voter or code, the file must be that voter's receipt.
     """
-    source = open_ledger_source(
-        manifest, record_path, server_index, requires_quorum=receipt_file is not None
-    )
+    source = open_ledger_source(manifest, record_path, server_index)
     credential = None
     if voter_index is None and (code is not None or receipt_file is None):
         credential = parse_code(prompt_code() if code is None else code)

@@ -31,7 +31,6 @@ from ruvera.protocol.evidence import decode_evidence
 from ruvera.server.api_types import (
     MANIFEST_HEADER,
     MAX_PAGE_LIMIT,
-    NO_QUORUM_HEADER,
     ErrorResponse,
     LedgerEntry,
     LedgerPage,
@@ -54,7 +53,6 @@ MAX_RESPONSE_BYTES = 64 * 2**20
 # No line of a record is longer.
 MAX_EVIDENCE_BYTES = 4 * 2**20
 _MAX_ERROR_BYTES = 2**16
-_QUORUM_SEARCH_TIMEOUT_S = 5.0
 _STATUS_PATH = "/v1/status"
 # A query with a small response reaches 255 servers within DEFAULT_TIMEOUT_S.
 _QUERY_BATCH_FACTOR = 2
@@ -81,7 +79,6 @@ class _Request:
     body: bytes | None = None
     byte_range: str | None = None
     max_bytes: int | None = None
-    requires_quorum: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -119,7 +116,6 @@ class ApiClient:
         self.required_agreement_count = min(manifest.fault_limit + 1, len(self._servers))
         self._manifest = manifest
         self._timeout_s = timeout_s
-        self._no_quorum_count = 0
 
     async def __aenter__(self) -> Self:
         timeout = aiohttp.ClientTimeout(sock_read=self._timeout_s)
@@ -206,12 +202,8 @@ class ApiClient:
             raise
         return public_key == credential.derive_signing_key().public_key
 
-    async def get_receipt(self, voter_index: int, requires_quorum: bool = False) -> Receipt | None:
-        """Return the verified receipt of `voter_index`, or None if the servers have none.
-
-        Servers without a quorum may have missed a recovery. Their receipt is returned only if no
-        others answer, and never with `requires_quorum`.
-        """
+    async def get_receipt(self, voter_index: int) -> Receipt | None:
+        """Return the verified receipt of `voter_index`, or None if the servers have none."""
 
         def check_receipt(receipt: Receipt) -> None:
             if receipt.voter_index != voter_index:
@@ -223,23 +215,13 @@ class ApiClient:
             is_agreed = entries.count(entries[-1]) >= self.required_agreement_count
             return receipts[-1] if is_agreed else None
 
-        async def fetch_receipt(requires_quorum: bool) -> Receipt | None:
-            path = f"/v1/receipts/{voter_index}"
-            try:
-                return await self.fetch_agreed_value(
-                    path, Receipt, check_receipt, find_agreed_receipt, requires_quorum
-                )
-            except ApiError as error:
-                if error.code == "no_receipt":
-                    return None
-                raise
-
-        no_quorum_count = self._no_quorum_count
-        receipt = await fetch_receipt(requires_quorum)
-        if receipt and not requires_quorum and self._no_quorum_count > no_quorum_count:
-            with suppress(UnreachableError, TimeoutError):
-                return await asyncio.wait_for(fetch_receipt(True), _QUORUM_SEARCH_TIMEOUT_S)
-        return receipt
+        path = f"/v1/receipts/{voter_index}"
+        try:
+            return await self.fetch_agreed_value(path, Receipt, check_receipt, find_agreed_receipt)
+        except ApiError as error:
+            if error.code == "no_receipt":
+                return None
+            raise
 
     async def get_result(self) -> ElectionResult:
         """Return the result. Raises ApiError before decryption. Only the record proves counts."""
@@ -353,7 +335,6 @@ class ApiClient:
         body_type: type[T],
         check_body: Callable[[T], None],
         find_agreed_value: Callable[[list[T]], V | None],
-        requires_quorum: bool = False,
     ) -> V:
         """Query one more server until `find_agreed_value` returns a value for the bodies so far.
 
@@ -365,9 +346,7 @@ class ApiClient:
             check_body(body)
             return body
 
-        request = partial(
-            self._request_value, _Request(path, requires_quorum=requires_quorum), parse_body
-        )
+        request = partial(self._request_value, _Request(path), parse_body)
         bodies: list[T] = []
         responders = _Responders()
         while True:
@@ -464,11 +443,6 @@ class ApiClient:
                 else f"its response with status {status} lacks the header {MANIFEST_HEADER}; "
                 "it may run a release before 0.5.0"
             )
-        if NO_QUORUM_HEADER in response.headers:
-            self._no_quorum_count += 1
-            if request.requires_quorum:
-                response.close()
-                raise ConnectionError("it has no contact with a quorum")
         if status == (HTTPStatus.PARTIAL_CONTENT if request.byte_range else HTTPStatus.OK):
             return response
         body = _decode_json(await _read_body(response, _MAX_ERROR_BYTES), ErrorResponse)

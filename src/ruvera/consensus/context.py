@@ -20,6 +20,7 @@ from ruvera.consensus.messages import (
     Vote,
     WritePending,
 )
+from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.rejoin import compute_rejoin_digest
 from ruvera.consensus.safety import Prefix, Safety
 from ruvera.consensus.store import LedgerStore, Metadata, MissingEntries
@@ -32,6 +33,11 @@ from ruvera.election.manifest import Manifest
 from ruvera.runtime import Runtime, Storage
 
 logger = logging.getLogger(__name__)
+
+# A recovery takes COLD_START_DELAY_S, so none fits into a shorter gap between two rounds.
+MAX_CONTACT_GAP_S = COLD_START_DELAY_S / 2
+# A paused leader lists its old followers as live for 1.5 s, and they believe a round for 1.5 s.
+STALE_REPORT_DURATION_S = 3.0
 
 
 class ReplicaContext:
@@ -95,6 +101,9 @@ class ReplicaContext:
         self.last_append_s = -inf
         # The same event on the runtime's clock, which includes this process's pauses.
         self.last_append_monotonic_s = -inf
+        self._last_append_term: int | None = None
+        # Until this time on `clock`, `live_servers` may date from before a recovery.
+        self.stale_reports_expire_at_s = -inf
         self.has_leader = False
         # The number of entries in the latest batch, or 0 once all are committed.
         self.batch_entry_count = 0
@@ -205,9 +214,16 @@ class ReplicaContext:
 
     def record_leader_contact(self) -> None:
         """Record that this server sent or accepted an Append of the current term."""
-        self.has_leader = True
-        self.last_append_s = self.clock.get_time_s()
-        self.last_append_monotonic_s = self.runtime.get_monotonic_s()
+        now_s, monotonic_s = self.clock.get_time_s(), self.runtime.get_monotonic_s()
+        if self._last_append_term is not None:
+            gap_s = monotonic_s - self.last_append_monotonic_s
+            if self.term != self._last_append_term:
+                # A new leader's round is old only if it waited while this process was paused.
+                gap_s -= now_s - self.last_append_s
+            if gap_s > MAX_CONTACT_GAP_S:
+                self.stale_reports_expire_at_s = now_s + STALE_REPORT_DURATION_S
+        self.has_leader, self._last_append_term = True, self.term
+        self.last_append_s, self.last_append_monotonic_s = now_s, monotonic_s
 
     def suspect_leader(self, reason: str) -> None:
         """Stop following the owner of the current term, and refuse it votes, for a while."""

@@ -167,6 +167,12 @@ class Replica:
         )
 
     @property
+    def is_on_live_branch(self) -> bool:
+        """Whether this server is live by a report that cannot predate a recovery."""
+        context = self._context
+        return self.is_live and context.clock.get_time_s() >= context.stale_reports_expire_at_s
+
+    @property
     def is_quorum_stalled(self) -> bool:
         """Whether the last leader reported that stalled disks leave too few servers live."""
         return self._context.is_quorum_stalled

@@ -20,12 +20,12 @@ from ruvera.page.site import INDEX_FILE, build_site
 from ruvera.page.translation import Translation
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, decode_hello_header
-from ruvera.server.api_types import MANIFEST_HEADER, NO_QUORUM_HEADER
+from ruvera.server.api_types import MANIFEST_HEADER
 
 _HOST = "127.0.0.1"
 _UPSTREAM_TIMEOUT_S = 30.0
 _SHUTDOWN_TIMEOUT_S = 0.2
-_RELAYED_HEADERS = ("Content-Type", "Content-Disposition", MANIFEST_HEADER, NO_QUORUM_HEADER)
+_RELAYED_HEADERS = ("Content-Type", "Content-Disposition", MANIFEST_HEADER)
 _PAGE_HEADERS = {
     "Cache-Control": "no-store",
     # A browser ignores this directive in the page's own policy.

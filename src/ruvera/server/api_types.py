@@ -9,8 +9,6 @@ from ruvera.election.result import ElectionResult
 
 # A certificate may serve several elections, so each response has the hexadecimal manifest digest.
 MANIFEST_HEADER = "Ruvera-Manifest"
-# Marks the receipt of a server without a quorum, which would not know of a recovery.
-NO_QUORUM_HEADER = "Ruvera-No-Quorum"
 DEFAULT_PAGE_LIMIT = 100
 MAX_PAGE_LIMIT = 1000
 MIN_REFRESH_INTERVAL_S = 5.0

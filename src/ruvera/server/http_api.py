@@ -19,14 +19,13 @@ from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
-from ruvera.node.gateway.receipts import are_receipts_current
+from ruvera.node.gateway.receipts import are_commits_current
 from ruvera.node.node import TallyNode
 from ruvera.server import views
 from ruvera.server.api_types import (
     CERTIFICATE_BLOCKER_CODES,
     DEFAULT_PAGE_LIMIT,
     MAX_PAGE_LIMIT,
-    NO_QUORUM_HEADER,
     ResultResponse,
     RollMembership,
 )
@@ -146,9 +145,7 @@ class _Handlers:
 
     async def get_roll_membership(self, request: web.Request) -> web.Response:
         index = await self._parse_voter_index(request)
-        # A server that is behind could miss an amendment. The key of a counted voter is final.
-        if self._node.context.state.get_receipt_index(index) is None:
-            await self._reader.fetch_voter_state()
+        await self._wait_until_voter_is_current(index)
         electorate = self._node.context.electorate
         try:
             key = electorate.get_public_key(index)
@@ -194,13 +191,9 @@ class _Handlers:
 
     async def get_receipt(self, request: web.Request) -> web.Response:
         voter_index = await self._parse_voter_index(request)
-        if self._node.context.state.get_receipt_index(voter_index) is None:
-            await self._reader.fetch_voter_state()
+        await self._wait_until_voter_is_current(voter_index)
         if receipt := self._node.build_receipt(voter_index):
-            response = build_json_response(msgspec.Raw(encode_receipt(receipt)))
-            if not are_receipts_current(self._node.context):
-                response.headers[NO_QUORUM_HEADER] = "1"
-            return response
+            return build_json_response(msgspec.Raw(encode_receipt(receipt)))
         raise ApiError(404, "no_receipt", f"no ballot is stored for voter {voter_index}")
 
     async def get_result(self, _: web.Request) -> web.Response:
@@ -253,6 +246,13 @@ class _Handlers:
             message = "there is no result until the election is closed and its total is decrypted"
             raise self._reader.build_error(409, "not_available", message)
         return counts
+
+    async def _wait_until_voter_is_current(self, voter_index: int) -> None:
+        """Only a recovery changes the key or the receipt of a counted voter."""
+        context = self._node.context
+        is_counted = context.state.get_receipt_index(voter_index) is not None
+        if not (is_counted and are_commits_current(context)):
+            await self._reader.fetch_voter_state()
 
     async def _parse_voter_index(self, request: web.Request) -> int:
         voter_index = parse_integer("voter_index", request.match_info["voter_index"])

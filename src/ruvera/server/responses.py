@@ -7,7 +7,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from ruvera.errors import RuveraError
-from ruvera.server.api_types import MANIFEST_HEADER, NO_QUORUM_HEADER, ErrorResponse
+from ruvera.server.api_types import MANIFEST_HEADER, ErrorResponse
 
 MAX_INDEX = 2**31 - 1
 RETRY_AFTER_S = 1
@@ -67,7 +67,7 @@ async def add_common_headers(
     """Name the election, and allow any origin: all data is public, and pages have another host."""
     response.headers[MANIFEST_HEADER] = manifest_digest.hex()
     response.headers["Access-Control-Allow-Origin"] = "*"
-    response.headers["Access-Control-Expose-Headers"] = f"{MANIFEST_HEADER}, {NO_QUORUM_HEADER}"
+    response.headers["Access-Control-Expose-Headers"] = MANIFEST_HEADER
     response.headers["Cache-Control"] = "no-store"
     response.headers["X-Content-Type-Options"] = "nosniff"
     response.headers["Server"] = "ruvera"

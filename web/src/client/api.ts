@@ -8,7 +8,6 @@ import { decodeJson } from "../serialization.ts";
 
 const ErrorResponse = z.object({ error: z.string(), message: z.string() });
 const MANIFEST_HEADER = "Ruvera-Manifest";
-const NO_QUORUM_HEADER = "Ruvera-No-Quorum";
 const ABSENCE_CODES = ["not_available", "no_receipt", "not_on_roll"];
 
 /** A server has refused a request, for example because it is busy. */
@@ -35,10 +34,6 @@ export async function fetchResource<T>(
   const text = await response.text();
   if (manifestDigest && response.headers.get(MANIFEST_HEADER) !== bytesToHex(manifestDigest)) {
     throw new VerificationError(`server ${server.name} runs an election with another manifest`);
-  }
-  // Such a server would not know of a recovery that has dropped its receipt.
-  if (response.headers.has(NO_QUORUM_HEADER)) {
-    throw new ApiError(`server ${server.name} has no contact with a quorum`);
   }
   if (response.ok) return decodeJson(schema, text, `response to ${path}`);
   const { error, message } = decodeJson(ErrorResponse, text, `error response to ${path}`);

@@ -51,7 +51,8 @@ test.for([4, null])("the answer %s of another election's servers is ignored", as
 });
 
 test("a server without a quorum confirms no receipt", async () => {
-  vi.stubGlobal("fetch", () => Response.json({}, { headers: { "Ruvera-No-Quorum": "1" } }));
+  const body = { error: "no_quorum", message: "no quorum" };
+  vi.stubGlobal("fetch", () => Response.json(body, { status: 503 }));
   const signal = new AbortController().signal;
   await expect(
     fetchResource(getItem(servers, 0), "/v1/receipts/0", z.unknown(), signal),

@@ -9,6 +9,7 @@ from ruvera.errors import VerificationError
 from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.receipts import are_commits_current
 from ruvera.node.gateway.session import Session
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.protocol.digests import compute_ballot_digest, compute_gateway_digest
@@ -66,7 +67,7 @@ def end_on_refusal(context: NodeContext, session: Session, voter_index: int) -> 
 
 def are_amendments_final(context: NodeContext, clock: ElectionClock) -> bool:
     """Return whether no later entry can grant a code or extend the voting period."""
-    return context.replica.is_ready and clock.period is Period.CLOSED
+    return are_commits_current(context) and clock.period is Period.CLOSED
 
 
 def _verify_election(context: NodeContext, frame: Open | Hello) -> None:
@@ -134,7 +135,7 @@ def verify_open(context: NodeContext, clock: ElectionClock, frame: Open) -> None
         return
     # Without GraceStarted, it would let a newcomer cast after the closing time.
     is_unproven = clock.period is Period.GRACE and context.state.grace_started_index is None
-    if is_unproven or not context.replica.is_live:
+    if is_unproven or not context.replica.is_on_live_branch:
         raise UndecidedError
     if may_welcome_refuse(context, clock, frame):
         _verify_amendments_are_complete(context)

@@ -19,7 +19,7 @@ from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.dissolve_outbox import DissolveOutbox
 from ruvera.node.gateway.idle_sessions import IdleSessions
 from ruvera.node.gateway.load_control import LoadControl
-from ruvera.node.gateway.receipts import build_receipts
+from ruvera.node.gateway.receipts import are_commits_current, build_receipts
 from ruvera.node.gateway.session import Connection, Session
 from ruvera.node.gateway.session_state import State
 from ruvera.node.gateway.session_table import SessionTable
@@ -234,13 +234,13 @@ class Gateway:
 
     def _finish_casts(self, voter_index: int, frame: frames.Counted | frames.Refused) -> None:
         for cast in list(self._sessions.casts_by_voter.get(voter_index, ())):
-            if self._context.replica.is_ready:
+            if are_commits_current(self._context):
                 cast.session.finish(frame)
             else:
                 cast.session.redirect()  # A cast may be held while this server catches up.
 
     def _check_health(self) -> None:
-        if self._idle and self._context.replica.is_live:
+        if self._idle and self._context.replica.is_on_live_branch:
             self._idle.send_updates()
         if not self._availability.is_available():
             self._redirect_sessions(self._runtime.get_monotonic_s())

@@ -20,6 +20,9 @@ def build_receipt(context: NodeContext, voter_index: int) -> Receipt | None:
     return None if index is None else build_receipts(context, index, [voter_index])[0]
 
 
-def are_receipts_current(context: NodeContext) -> bool:
-    """Return False if the other servers may have dropped this one's receipts in a recovery."""
-    return context.replica.is_live or context.state.closed_index is not None
+def are_commits_current(context: NodeContext) -> bool:
+    """Return False if the other servers may have dropped this one's commits in a recovery."""
+    replica = context.replica
+    return replica.is_on_live_branch or (
+        replica.is_ready and context.state.closed_index is not None
+    )
