@@ -5,6 +5,7 @@
   field now comes first, and a record may start at any line.
 - **Failed attempt.** That alone made the member `Eva,eva@example.org,ID,Email` the header, as a second model tester showed. Only line 1 may now have an address.
 - **Shifted rows.** A value under an unnamed last column is an error if most rows have none. A sparse unnamed column of notes now needs a name.
-- **No fix.** If rows omit a *named* last column, `2,Berg, Eva,active` is also a valid row with the status `Eva` and a note. The import's summary lists that status.
-- **Tests.** `test_header_is_the_first_record_that_is_no_data` and `test_row_that_shifts_into_a_last_column_that_others_omit_is_refused` in
-  `tests/admin/test_roll_commands.py`. The latter's second case is expected to fail.
+- **Named last column.** If rows omit it, `2,Berg, Eva,active` has no surplus cell. It is refused if a value that `--eligible` states stands to the right of its column,
+  and none of the shortest rows has the column's value. Refusing every list with rows of unequal length would refuse ordinary files of spreadsheets.
+- **No fix.** If the only condition is an empty cell, `2,Berg, Eva` under `member_id,name,removed by` equals a valid row byte for byte. The summary lists `Eva` as not eligible.
+- **Tests.** `test_header_is_the_first_record_that_is_no_data` and the three on shifted rows in `tests/admin/test_roll_commands.py`, of which one is expected to fail.

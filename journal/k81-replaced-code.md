@@ -7,3 +7,6 @@
 - **Rejected.** A random first code with a short nonce that other computers search for: it repeats a code with the probability that makes the search affordable.
 - **Test.** `tests/admin/test_restoration.py` and `test_one_code_per_member.py`.
 - **Cost.** The ledger cannot tell a restored revocation or removal from a new one. If one computer restores it, another's later reissue or addition of that member is therefore listed, and must be repeated. Resuming first on the computer with the latest amendment avoids that. The history has version 2.
+- **No fix for the remainder.** Signatures are deterministic, so the first computer's restored revocation equals, byte for byte, one that an officer without a history makes
+  after the recovery. The second computer then has the same files and the same ledger in both cases, and in the second its reissue must not be restored. It lists the reissue in both.
+  For the same reason, a history of 0.4.0, which names no recoveries, treats each withdrawal after the first recovery as possibly later.

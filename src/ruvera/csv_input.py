@@ -79,7 +79,7 @@ def find_header(
     first_lines, candidates = list(islice(lines, MAX_HEADER_LINE_NUMBER)), []
     for delimiter in _DELIMITERS:
         for record in _read_records(first_lines, delimiter):
-            if _find_cells(record.cells, key_pattern) and not any(map(is_data_cell, record.cells)):
+            if find_cells(record.cells, key_pattern) and not any(map(is_data_cell, record.cells)):
                 candidates.append(record)
                 break
     if not candidates:
@@ -122,7 +122,7 @@ def _name_columns(line_number: int, cells: list[str], patterns: dict[str, list[s
     names_by_index: dict[int, str] = {}
     for name, alternatives in patterns.items():
         for pattern in alternatives:
-            indexes = [item for item in _find_cells(cells, pattern) if item not in names_by_index]
+            indexes = [item for item in find_cells(cells, pattern) if item not in names_by_index]
             if len(indexes) > 1:
                 raise InputError(
                     f"line {line_number}: the column {name} is duplicated: "
@@ -138,7 +138,8 @@ def _name_columns(line_number: int, cells: list[str], patterns: dict[str, list[s
     ]
 
 
-def _find_cells(cells: list[str], pattern: str) -> list[int]:
+def find_cells(cells: list[str], pattern: str) -> list[int]:
+    """Return the indexes of the `cells` that match `pattern` in lower case, without punctuation."""
     return [
         index for index, cell in enumerate(cells) if re.fullmatch(pattern, _normalize_name(cell))
     ]

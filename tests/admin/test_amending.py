@@ -309,3 +309,28 @@ def test_file_of_amendments_keeps_its_mode_and_its_symbolic_link(election):
     path.symlink_to(target_path)
     assert election.get_code("amend reissue A1") in target_path.read_text()
     assert path.is_symlink() and target_path.stat().st_mode & 0o777 == 0o640
+
+
+def test_copy_that_lacks_a_second_addition_does_not_call_the_member_removed(election):
+    election.run_command("amend remove A1")
+    assert "member removed" in election.run_command("helpdesk lookup A1", 0, SECOND).stdout
+    election.run_command("amend add A1")
+    election.run_command("amend remove A2")
+    assert "voted: unknown" in election.run_command("helpdesk lookup A1", 0, SECOND).stdout
+    assert "member removed" in election.run_command("helpdesk lookup A2", 0, SECOND).stdout
+
+
+def test_addition_of_a_similar_member_is_repeated_without_the_override(election):
+    code = election.get_code("amend add A01 --allow-similar")
+    assert "without --allow-similar" in election.run_command("amend add N2", 1, SECOND).stderr
+    assert election.get_code("amend add A01", SECOND) == code
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOTSUP, errno.EINVAL])
+def test_file_system_without_groups_allows_amendments(election, monkeypatch, error_number):
+    def fail_chown(*_arguments):
+        raise OSError(error_number, os.strerror(error_number))
+
+    monkeypatch.setattr("os.chown", fail_chown)
+    election.run_command("amend reissue A1 A2")
+    assert AMENDMENTS_PATH.stat().st_mode & 0o777 == 0o600

@@ -12,6 +12,7 @@ from ruvera.admin.officer_key import load_officer_key
 from ruvera.election.identity import find_server_index, load_identity
 from ruvera.election.manifest import MajorityRule, Rules, load_manifest
 from ruvera.election.result import build_result
+from tests.admin.scripted_election import FIRST
 from tests.end_to_end.commands import run_ruvera
 
 CREATE_COMMAND = (
@@ -325,3 +326,15 @@ def test_keys_are_generated_in_the_root_of_an_empty_volume(run_command):
     command = "keys generate --name a --host a.example.org --keys volume"
     run_command(command)
     assert "is not empty" in run_command(command, 1).stderr
+
+
+def test_second_election_on_an_amended_roll_is_refused(run_command, election):
+    command = CREATE_COMMAND.replace("--election election", f"--election {FIRST}/next")
+    shutil.copytree("roll", f"{FIRST}/next")
+    election.run_command("amend extend 2100-01-01T12:00Z --yes")
+    run_command(command)
+    Path(FIRST, "next/manifest.json").unlink()
+    election.run_command("amend reissue A1")
+    assert "revoked codes would work again" in run_command(command, 1).stderr
+    shutil.copytree("election", f"{FIRST}/next", dirs_exist_ok=True)
+    run_command(command)

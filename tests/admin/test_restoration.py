@@ -5,8 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from ruvera.election.amendments import AmendmentKind
 from ruvera.election.credentials import read_voter_index
-from tests.admin.scripted_election import FIRST, SECOND
+from tests.admin.scripted_election import FIRST, SECOND, KilledError
+from tests.support.amendments import append_amendment
 
 EVA = "--name 'Eva Berg' --email eva@example.org"
 EXTEND_COMMAND = "amend extend 2100-01-01T12:00Z --yes"
@@ -190,3 +192,26 @@ def test_reissue_is_restored_after_another_computer_has_restored_the_revocation(
     for computer in (FIRST, SECOND):
         election.restore_history(computer)
     assert election.is_working(code)
+
+
+def test_extension_that_is_signed_again_outlasts_the_deletion_of_its_first_file(election):
+    decided_paths = []
+
+    def commit_revocation(_amendment):
+        decided_paths.extend(Path(FIRST).glob("amendments-*-*.pending"))
+        append_amendment(election.ledger, AmendmentKind.REVOKE, voter_index=0)
+
+    def delete_files_and_kill(amendment):
+        # The command that revoked has read these files before the extension was signed again.
+        for path in decided_paths:
+            path.unlink(missing_ok=True)
+        election.ledger.append_entry(amendment)
+        raise KilledError
+
+    election.submission_hooks = [commit_revocation, delete_files_and_kill]
+    with pytest.raises(KilledError):
+        election.run_command(EXTEND_COMMAND)
+    closes_at_s = election.log.closes_at_s
+    election.recover_ledger(0)
+    election.run_command("amend resume --yes")
+    assert decided_paths and election.log.closes_at_s == closes_at_s

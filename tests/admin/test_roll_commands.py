@@ -339,19 +339,41 @@ def test_terminated_import_leaves_no_codes_and_can_be_repeated(run_command, monk
     run_command(IMPORT_COMMAND)
 
 
-@pytest.mark.parametrize(
-    "last_column",
-    [
-        "",
-        pytest.param(
-            "note",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K128: the shifted row is a valid one"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("last_column", ["", "note"])
 def test_row_that_shifts_into_a_last_column_that_others_omit_is_refused(run_command, last_column):
     rows = "1,Ann,active\n2,Berg, Eva,active\n3,Cy,active\n"
     write_members(f"member_id,name,status,{last_column}\n{rows}")
     assert "line 3: " in run_command(f"{IMPORT_COMMAND} --eligible status=active", 1).stderr
+
+
+@pytest.mark.parametrize("condition", ["status=active", "status!=left"])
+def test_omitted_last_cells_do_not_change_who_is_eligible(run_command, condition):
+    rows = "1,active\n2,left,active\n3,left\n4,active,left\n5,active,\n"
+    write_members(f"member_id,status,former status\n{rows}")
+    run_command(f"{IMPORT_COMMAND} --eligible {condition}")
+    assert [row["member_id"] for row in read_codes()] == ["1", "4", "5"]
+
+
+@pytest.mark.parametrize("header", ["member_id,name,city", "Medlemsnummer,Person,Ort"])
+def test_title_that_names_the_id_does_not_silently_become_the_header(run_command, header):
+    write_members(f"Sorted by,ID,\n{header}\n1,Ann,Lund\n2,Bo,Ume\n")
+    assert "line 2: [header]" in run_command(f"{IMPORT_COMMAND} --eligible all", 1).stderr
+
+
+def test_member_with_a_cell_that_names_the_id_is_no_second_header(run_command):
+    write_members("ID,state\n1,ID\n2,WA\n")
+    run_command(f"{IMPORT_COMMAND} --eligible all")
+    assert len(read_codes()) == 2
+
+
+def test_shifted_row_does_not_escape_an_exclusion(run_command):
+    write_members("member_id,name,status,note\n1,Ann,active\n2,Berg, Eva,left\n3,Cy,left\n")
+    assert "line 3: 'left'" in run_command(f"{IMPORT_COMMAND} --eligible status!=left", 1).stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K128: the shifted row is a valid one"
+)
+def test_row_that_shifts_into_a_column_that_must_be_empty_is_refused(run_command):
+    write_members("member_id,name,removed by\n1,Ann\n2,Berg, Eva\n3,Cy,Bo\n")
+    run_command(f"{IMPORT_COMMAND} --eligible 'removed by='", 1)

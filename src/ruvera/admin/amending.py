@@ -64,11 +64,12 @@ class Amender:
                 history = log.get_history(staged_row.voter_index)
                 if history[-1].kind is AmendmentKind.ADD:
                     return history[-1]
-            checked_member = new_member.check_new_member(
-                codes, log, member, other_cells, allows_similar=allows_similar
-            )
             # Another computer or an interrupted command may have added the member without a row.
-            if credential := self._recognize_addition(log, member.member_id):
+            credential = self._recognize_addition(log, member.member_id)
+            checked_member = new_member.check_new_member(
+                codes, log, member, other_cells, allows_similar=allows_similar or bool(credential)
+            )
+            if credential:
                 self._stage_row(checked_member, other_cells, credential)
                 return log.get_history(credential.voter_index)[-1]
             if not allows_similar:

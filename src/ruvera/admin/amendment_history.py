@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from ruvera.admin.staged_file import PENDING_SUFFIX, StagedFile
 from ruvera.election import files
-from ruvera.election.amendments import Amended
+from ruvera.election.amendments import Amended, AmendmentKind
 from ruvera.election.manifest import Manifest
+from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
 from ruvera.server.officer_api_types import PastRecovery
 
@@ -34,6 +35,7 @@ class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     superseded: list[Amended] = []
     recovery_ids: list[Bytes32] = []
     former_indexes: dict[bytes, int] = {}
+    roll_root: bytes = b""
 
     def count_survivors(self, recoveries: Sequence[PastRecovery]) -> int | None:
         """Return how many amendments outlasted the new ones of `recoveries`, if any is new."""
@@ -79,6 +81,22 @@ class AmendmentHistory(StagedFile):
     def read_pending_document(self) -> HistoryDocument | None:
         """Return what an interrupted command has staged. Its amendment is the last."""
         return _read_document(self.pending_path) if self.pending_path.exists() else None
+
+
+def check_roll_is_unamended(directory: Path, manifest: Manifest) -> None:
+    """Raise InputError if another election's history in `directory` amends `manifest`'s roll."""
+    for path in sorted(directory.glob(f"amendments-{'[0-9a-f]' * 16}.json")):
+        document = _read_document(path)
+        if (
+            path != AmendmentHistory(directory, manifest).path
+            and document.roll_root == manifest.roll_root
+            and any(item.kind is not AmendmentKind.EXTEND for item in document.amendments)
+        ):
+            raise InputError(
+                f"{path} shows that another election has amended this roll, so its replaced and "
+                "revoked codes would work again, and its new codes would not. Import the member "
+                "list again, into a new election directory and a new codes file"
+            )
 
 
 def _read_document(path: Path) -> HistoryDocument:

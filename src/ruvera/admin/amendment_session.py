@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Protocol
@@ -85,7 +86,7 @@ class AmendmentSession:
     @contextmanager
     def open_step(self, on_contention: Callable[[], None] | None = None) -> Iterator[None]:
         """Hold the lock, after which the history and the ledger get what the other one has."""
-        with lock_path(self.history.path.parent, on_contention or self.report_contention):
+        with lock_path(self.history.pending_path.parent, on_contention or self.report_contention):
             asyncio.run(self._read_ledger_with_retries())
             self._update_history()
             self._restore_amendments()
@@ -106,7 +107,7 @@ class AmendmentSession:
                 staged_amendment = amendment
             return amendment
 
-        amendment = self._submit_staged(self.history, sign_and_stage, self._timeout_s)
+        amendment = self._submit_staged([self.history], sign_and_stage, self._timeout_s)
         if amendment == staged_amendment:
             with name_commit_on_failure(amendment):
                 self.history.publish_content()
@@ -123,7 +124,10 @@ class AmendmentSession:
 
         The grace may be about to end, so this takes no lock and restores nothing first.
         """
-        extension_file = self.history.create_extension_file()
+        # Another command may be about to delete the file of a decided sequence number.
+        extension_files: defaultdict[int, StagedFile] = defaultdict(
+            self.history.create_extension_file
+        )
 
         def sign_and_stage(log: AmendmentLog) -> Amended:
             if log.latest_extension is not None and log.closes_at_s == closes_at_s:
@@ -132,13 +136,13 @@ class AmendmentSession:
             amendment = self.sign_amendment(log.next_sequence, kind, closes_at_s=closes_at_s)
             recovery_ids = [item.recovery_id for item in self.recovery.recoveries]
             document = HistoryDocument(amendments=[amendment], recovery_ids=recovery_ids)
-            extension_file.stage_content(document.encode_json())
+            extension_files[amendment.sequence].stage_content(document.encode_json())
             return amendment
 
         while True:
             with suppress(LedgerRecoveredError):
                 timeout_s = closes_at_s - time.time()
-                return self._submit_staged(extension_file, sign_and_stage, timeout_s)
+                return self._submit_staged(extension_files.values(), sign_and_stage, timeout_s)
 
     def synchronize_if_idle(self) -> None:
         """Run an empty step, unless it would wait. The next command then does the same work."""
@@ -264,13 +268,17 @@ class AmendmentSession:
         return replace(document, amendments=document.amendments[:count], dropped=dropped)
 
     def _submit_staged(
-        self, staged_file: StagedFile, sign: Callable[[AmendmentLog], Amended], timeout_s: float
+        self,
+        staged_files: Collection[StagedFile],
+        sign: Callable[[AmendmentLog], Amended],
+        timeout_s: float,
     ) -> Amended:
         submission = AmendmentSubmission(self.log, sign, self._update_log)
         try:
             return self._wait_for_commit(submission, timeout_s)
         except AmendmentRejectedError:
-            staged_file.discard_content()
+            for staged_file in staged_files:
+                staged_file.discard_content()
             raise
 
     def _wait_for_commit(self, submission: AmendmentSubmission, timeout_s: float) -> Amended:

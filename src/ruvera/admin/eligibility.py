@@ -91,6 +91,13 @@ class EligibilityFilter:
                 is_eligible = False
         return is_eligible
 
+    def get_stated_values(self) -> dict[int, set[str]]:
+        """Return the values that the statements name, except the empty one, by column index."""
+        return {
+            index: condition.is_eligible_by_value.keys() - {""}
+            for index, condition in self._conditions.items()
+        }
+
     def check_values_were_seen(self) -> None:
         """Raise InputError for a stated value that no row had, since it may be mistyped."""
         for index, condition in self._conditions.items():

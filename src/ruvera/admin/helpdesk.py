@@ -1,7 +1,7 @@
 """Finds members in the codes files, and lists those who have not voted."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from enum import Enum
 from itertools import islice
 from pathlib import Path
@@ -9,6 +9,7 @@ from pathlib import Path
 from ruvera.admin.codes_file import CodeRow, CodesFile, remove_secrets
 from ruvera.admin.csv_output import format_rows, write_csv_parts
 from ruvera.admin.member import fold_search_text, split_name
+from ruvera.admin.new_member import list_unknown_additions
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.errors import InputError
 
@@ -22,6 +23,7 @@ class CodeStatus(Enum):
     VALID = "valid"
     REVOKED = "revoked"
     REMOVED = "member removed"
+    POSSIBLY_ADDED = "withdrawn, but another copy of the files may have added the member again"
     OUTDATED = "reissued with another copy of the codes files, or by an interrupted command"
     NOT_GRANTED = "issued for another election, or dropped by a recovery"
 
@@ -49,13 +51,21 @@ def search_members(codes: CodesFile, query: str) -> tuple[list[CodeRow], bool]:
     return codes.find_members(member_ids), len(rows) > MAX_MATCH_COUNT
 
 
-def get_code_status(log: AmendmentLog, row: CodeRow) -> CodeStatus:
-    """Return the status of the code in `row` after the amendments in `log`."""
+def get_code_status(log: AmendmentLog, row: CodeRow, unknown_indexes: Sequence[int]) -> CodeStatus:
+    """Return the status of the code in `row` after the amendments in `log`.
+
+    `unknown_indexes` are the ascending voter indexes of the added members who have no row.
+    """
     voter_index = row.find_voter_index(log)
     if voter_index is None:
         return CodeStatus.NOT_GRANTED
+    if not log.is_member(voter_index):
+        removal = log.get_history(voter_index)[-1]
+        if unknown_indexes and log.get_history(unknown_indexes[-1])[0].sequence > removal.sequence:
+            return CodeStatus.POSSIBLY_ADDED
+        return CodeStatus.REMOVED
     if not log.has_key(voter_index):
-        return CodeStatus.REVOKED if log.is_member(voter_index) else CodeStatus.REMOVED
+        return CodeStatus.REVOKED
     if not row.is_granted(log):
         return CodeStatus.NOT_GRANTED
     history = log.get_history(row.voter_index)
@@ -101,13 +111,14 @@ def write_non_voters(
     """Write the uncounted members with a valid code. Return the paths and all uncounted ones."""
     codes.check_parts(log.manifest.roll_size)
     status_counts: Counter[CodeStatus] = Counter()
+    unknown_indexes = list_unknown_additions(codes, log)
 
     def generate_rows() -> Iterator[list[str]]:
         for row in codes.iterate_rows():
             voter_index = row.find_voter_index(log)
             # A member who was added after `voted_flags` was fetched has no flag.
             if voter_index is None or not any(voted_flags[voter_index : voter_index + 1]):
-                status = get_code_status(log, row)
+                status = get_code_status(log, row, unknown_indexes)
                 status_counts[status] += 1
                 if status is CodeStatus.VALID:
                     yield row.cells if includes_codes else remove_secrets(row.cells)

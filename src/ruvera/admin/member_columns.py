@@ -5,7 +5,13 @@ from contextlib import suppress
 from itertools import chain, islice
 
 from ruvera.admin.member import Member, is_email_address, normalize_text, split_name
-from ruvera.csv_input import MAX_HEADER_LINE_NUMBER, Header, MissingHeaderError, find_header
+from ruvera.csv_input import (
+    MAX_HEADER_LINE_NUMBER,
+    Header,
+    MissingHeaderError,
+    find_cells,
+    find_header,
+)
 from ruvera.errors import InputError
 
 _SPELLINGS = {
@@ -54,6 +60,16 @@ class MemberColumns:
         member = Member(email if self.is_email_the_id else member_id, name, email)
         return member, [cells[index] for index in self._other_indexes]
 
+    def may_be_header(self, line_number: int, cells: list[str]) -> bool:
+        """Return whether `cells` may be the real header, and `header` a title that names the ID."""
+        return (
+            line_number <= MAX_HEADER_LINE_NUMBER
+            and not _names_several_fields(self.header)
+            and not any(map(is_email_address, cells))
+            and any(find_cells(cells, _SPELLINGS[name]) for name in ("member_id", "email"))
+            and not any(map(str.isdigit, self.split_row(cells)[0].member_id))
+        )
+
 
 def read_columns(
     lines: Iterator[str], chosen_names: Mapping[str, str]
@@ -94,9 +110,13 @@ def _find_unambiguous_header(
     with suppress(InputError):
         header, data_lines = find_header(iter(lines), tuple(_SPELLINGS), _SPELLINGS, chosen_names)
         may_be_member = header.first_line_number > 1 and any(map(is_email_address, header.cells))
-        if sum(column in _SPELLINGS for column in header.columns) > 1 and not may_be_member:
+        if _names_several_fields(header) and not may_be_member:
             return header, data_lines
     return None
+
+
+def _names_several_fields(header: Header) -> bool:
+    return sum(column in _SPELLINGS for column in header.columns) > 1
 
 
 def _contains_words(text: str, words: str) -> bool:

@@ -14,6 +14,7 @@ from ruvera.admin.eligibility import EligibilityFilter, ValueCounts
 from ruvera.admin.member import Member, is_email_address, is_rounded_id, validate_member
 from ruvera.admin.member_columns import MemberColumns, read_columns
 from ruvera.admin.member_table import MemberTable
+from ruvera.admin.shifted_rows import ShiftedRows
 from ruvera.count_format import format_count
 from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.limits import MIN_SET_SIZE
@@ -127,6 +128,7 @@ class _RowParser:
         self._filter = EligibilityFilter(
             options.eligibility_statements, columns.other_names, options.date_format
         )
+        self._shifted_rows = ShiftedRows(self._filter.get_stated_values())
         self._value_counts = {index: ValueCounts() for index in columns.unknown_indexes}
         self._errors: list[str] = []
         # The first lines of the members' rows with at least the header's cells, by cell count.
@@ -156,6 +158,11 @@ class _RowParser:
                 f"around a value that contains {self._header.delimiter!r}, or name that column"
                 for line_number in self._unnamed_value_lines[:MAX_LISTED_ROWS]
             ]
+        self._errors += [
+            f"line {line_number}: {value!r} may be in the wrong column; put quotation marks around "
+            f"a value that contains {self._header.delimiter!r}, or name {cell!r} in an --eligible"
+            for line_number, cell, value in self._shifted_rows.list_rows()[:MAX_LISTED_ROWS]
+        ]
         if self._errors:
             raise InputError("\n  ".join(["correct these rows:", *self._errors]))
         self._filter.check_values_were_seen()
@@ -231,6 +238,7 @@ class _RowParser:
             return
         validate_member(member, "".join(other_cells))
         self._row_count += 1
+        self._shifted_rows.add_row(line_number, len(cells), other_cells)
         if len(cells) >= len(self._header.columns):
             if not self._header.cells[-1] and cells[len(self._header.cells) - 1].strip():
                 self._unnamed_value_lines.append(line_number)
@@ -247,6 +255,9 @@ class _RowParser:
             return
         for index, counts in self._value_counts.items():
             counts.add_value(other_cells[index])
+        if self._columns.may_be_header(line_number, cells):
+            description = f"if this is the header, delete line {self._header.first_line_number}"
+            doubts.append(Doubt("header", description))
         if member.email and not is_email_address(member.email):
             doubts.append(Doubt("email", f"{member.email!r} is not one email address"))
         notes = self._line_numbers_by_note

@@ -65,7 +65,8 @@ def check_no_unknown_additions(codes: CodesFile, log: AmendmentLog) -> None:
             f"{codes.amendments_path} lacks {format_count(len(indexes), 'member')} whom another "
             f"copy of the files or an interrupted command has added (the first is voter "
             f"{indexes[0]}), so this may be the same person. Repeat those `amend add` commands "
-            "here, which adds nobody twice, or pass --allow-similar if this is another person"
+            "here without --allow-similar, which adds nobody twice. Pass that option only if this "
+            "is another person"
         )
 
 

@@ -70,6 +70,7 @@ def compare_history(
         amendments=list(log.entries),
         superseded=list(document.superseded),
         former_indexes=document.former_indexes,
+        roll_root=log.manifest.roll_root,
         recovery_ids=list(dict.fromkeys(document.recovery_ids + recovery_ids)),
     )
     stored = document.amendments + document.dropped

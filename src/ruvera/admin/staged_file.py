@@ -32,7 +32,7 @@ class StagedFile:
             temporary_path.unlink(missing_ok=True)
             files.write_new_file(temporary_path, data, is_private=self._is_private)
             # The mode is copied only with the group, since it could grant access to another one.
-            with suppress(FileNotFoundError, PermissionError):
+            with suppress(OSError):
                 os.chown(temporary_path, -1, self.path.stat().st_gid)
                 shutil.copymode(self.path, temporary_path)
             temporary_path.replace(self.pending_path)

@@ -5,15 +5,15 @@ from pathlib import Path
 import click
 
 from ruvera.admin.codes import check_private_path
-from ruvera.admin.codes_file import CodeRow, CodesFile, remove_secrets
+from ruvera.admin.codes_file import CodesFile, remove_secrets
 from ruvera.admin.helpdesk import CodeStatus, get_code_status, search_members, write_non_voters
+from ruvera.admin.new_member import list_unknown_additions
 from ruvera.cli.client_support import get_election_directory, manifest_option
 from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.client.api import UnreachableError
 from ruvera.count_format import format_count
-from ruvera.election.amendments import AmendmentLog
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
@@ -40,7 +40,13 @@ def look_up_member(
     failure, source = None, open_ledger_source(manifest, record_path)
     try:
         log = source.get_amendments()
-        descriptions = [_describe_vote(source, log, row) for row in rows]
+        unknown_indexes = list_unknown_additions(codes, log)
+        descriptions = [
+            _describe_vote(
+                source, row.find_voter_index(log), get_code_status(log, row, unknown_indexes)
+            )
+            for row in rows
+        ]
     except UnreachableError as error:
         failure, descriptions = error, ["voted: unknown"] * len(rows)
     for row, description in zip(rows, descriptions, strict=True):
@@ -52,13 +58,12 @@ def look_up_member(
         raise failure
 
 
-def _describe_vote(source: LedgerSource, log: AmendmentLog, row: CodeRow) -> str:
-    voter_index, status = row.find_voter_index(log), get_code_status(log, row).value
-    if voter_index is None:
+def _describe_vote(source: LedgerSource, voter_index: int | None, status: CodeStatus) -> str:
+    if voter_index is None or status is CodeStatus.POSSIBLY_ADDED:
         # Another computer may have added the member again, at any index.
-        return f"voted: unknown (code: {status})"
+        return f"voted: unknown (code: {status.value})"
     [receipt] = source.get_receipts([voter_index])
-    answer = "yes, the ballot is counted" if receipt else f"no (code: {status})"
+    answer = "yes, the ballot is counted" if receipt else f"no (code: {status.value})"
     return f"voted: {answer}\nvoter index: {voter_index}"
 
 

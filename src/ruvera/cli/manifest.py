@@ -7,6 +7,7 @@ from random import SystemRandom
 import click
 from msgspec.structs import replace
 
+from ruvera.admin.amendment_history import check_roll_is_unamended
 from ruvera.admin.assembly import (
     assemble_manifest,
     describe_tolerated_losses,
@@ -84,6 +85,7 @@ def create_manifest(
     )
     officer_key = load_or_create_officer_key(key_path, SystemRandom())
     manifest = replace(manifest, officer_key=officer_key.public_key)
+    check_roll_is_unamended(election_directory.resolve().parent, manifest)
     write_new_file(manifest_path, encode_manifest(manifest))
     _print_manifest(manifest)
     click.echo(f"Wrote {manifest_path}. Publish the manifest fingerprint before voting opens.")
