@@ -209,3 +209,18 @@ def test_decision_on_a_duplicate_spares_the_identical_original(run_command):
     path.write_text(path.read_text().replace("\n,13,", "\nskip,13,"))
     result = run_command(f"{CHECK_COMMAND} --keep email --decisions report.csv")
     assert result.stdout.startswith("11 members")
+
+
+@pytest.mark.parametrize(
+    "row", ["Total,,7", "North Total,,7", "Anzahl,,12", "Summa,,12066", ",,12"]
+)
+def test_total_row_is_doubtful_if_the_id_is_not_the_first_column(run_command, row):
+    rows = "".join(f"Person {index},,{1000 + index}\n" for index in range(12))
+    Path("members.csv").write_text(f"name,email,member_id\n{rows}{row}\n")
+    assert "line 14: [non-member]" in run_command(CHECK_COMMAND, 1).stderr
+    assert "12 members" in run_command(f"{CHECK_COMMAND} --skip non-member").stdout
+
+
+def test_ids_that_start_at_zero_are_no_totals(run_command):
+    Path("members.csv").write_text("member_id\n" + "".join(f"{index}\n" for index in range(12)))
+    assert "12 members" in run_command(CHECK_COMMAND).stdout

@@ -15,6 +15,7 @@ from ruvera.admin.member import Member, is_email_address, is_rounded_id, validat
 from ruvera.admin.member_columns import MemberColumns, read_columns
 from ruvera.admin.member_table import MemberTable
 from ruvera.admin.shifted_rows import ShiftedRows
+from ruvera.admin.total_rows import IdTotals, has_total_label
 from ruvera.count_format import format_count
 from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.limits import MIN_SET_SIZE
@@ -136,6 +137,9 @@ class _RowParser:
         # The lines with a value below an unnamed last cell of the header, among `_row_count` rows.
         self._unnamed_value_lines = array("Q")
         self._row_count = 0
+        self._id_totals = IdTotals()
+        # The line of the latest row, if its ID is a total of those above.
+        self._total_line_number: int | None = None
         self._line_numbers_by_note: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))
 
     def parse_rows(self, lines: Iterator[str]) -> None:
@@ -166,6 +170,9 @@ class _RowParser:
         if self._errors:
             raise InputError("\n  ".join(["correct these rows:", *self._errors]))
         self._filter.check_values_were_seen()
+        if self._total_line_number in self.table.line_numbers[-1:]:
+            description = "its member_id is the count or the sum of the IDs above"
+            self.table.doubt_last_row(Doubt("non-member", description))
 
     def build_member_list(self, skipped_indexes: list[int]) -> MemberList:
         table, skipped = self.table, set(skipped_indexes)
@@ -238,6 +245,10 @@ class _RowParser:
             return
         validate_member(member, "".join(other_cells))
         self._row_count += 1
+        self._id_totals.add_id(member.member_id)
+        has_address = is_email_address(member.email)
+        is_total = self._id_totals.ends_with_total and not has_address
+        self._total_line_number = line_number if is_total else None
         self._shifted_rows.add_row(line_number, len(cells), other_cells)
         if len(cells) >= len(self._header.columns):
             if not self._header.cells[-1] and cells[len(self._header.cells) - 1].strip():
@@ -258,7 +269,9 @@ class _RowParser:
         if self._columns.may_be_header(line_number, cells):
             description = f"if this is the header, delete line {self._header.first_line_number}"
             doubts.append(Doubt("header", description))
-        if member.email and not is_email_address(member.email):
+        if not has_address and has_total_label(cells[0]):
+            doubts.append(Doubt("non-member", f"{cells[0]!r} may be the label of a total"))
+        if member.email and not has_address:
             doubts.append(Doubt("email", f"{member.email!r} is not one email address"))
         notes = self._line_numbers_by_note
         if not member.email and "email" in self._header.columns:

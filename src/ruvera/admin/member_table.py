@@ -73,6 +73,10 @@ class MemberTable:
         if doubts or index in self._groups:
             self._doubts[index] = doubts
 
+    def doubt_last_row(self, doubt: Doubt) -> None:
+        """Add `doubt` to the row that was added last."""
+        self._doubts[len(self.encoded_members) - 1].append(doubt)
+
     def apply_decisions(self, decisions: Decisions) -> tuple[list[int], list[DoubtfulRow]]:
         """Return the indexes of the skipped rows, and the undecided rows. Call this once."""
         self._add_outlier_doubts()
