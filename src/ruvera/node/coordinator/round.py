@@ -58,7 +58,9 @@ class RoundStage:
         cluster = self.round.context.state.open_clusters.get(self.round.cluster_id)
         # Members without a reservation who missed the roster have joined other clusters.
         is_unreserved = cluster is not None and not cluster.reserved_voters
-        return is_unreserved or self.has_companions()
+        # The ballots of a burst that has ended promise no companions.
+        has_traffic = self.round.placement.traffic.get_voter_rate() > 0
+        return is_unreserved or (has_traffic and self.has_companions())
 
     def has_companions(self) -> bool:
         """Return whether the members would soon find another cluster."""
