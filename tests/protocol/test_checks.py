@@ -187,8 +187,8 @@ def test_undealt_version_1_state_deals_and_keeps_its_choice(cluster):
     del fields["encrypted_choice"]
     fields |= {"version": 1, "attempt": [join, signing_seed, secrets[:32], secrets[32:], None]}
     voter.state = encode(fields)
-    with pytest.raises(VerificationError, match="malformed version 1"):
-        voter.load_device()
+    damaged_state = msgspec.msgpack.decode(voter.load_device().open().state)
+    assert (damaged_state["attempt"], damaged_state["exposure_count"]) == (None, 2)
     voter.state = encode(fields | {"is_exposed": True, "choice": 0})
     cluster.assemble_subtotal()
     cluster.abort_cluster()

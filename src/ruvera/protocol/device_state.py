@@ -4,6 +4,7 @@ The stored state does not determine the ballot, even with the election's secret 
 The values that would are encrypted under the voting code, and are erased when the cast ends.
 """
 
+from contextlib import suppress
 from random import Random
 from typing import Any
 
@@ -121,12 +122,19 @@ def load_device_state(
 ) -> DeviceState:
     """Decode `data` of any supported version, or return the initial state if it is None.
 
-    Empty `data` stands for a damaged state, whose exposure count may have been the strictest.
+    Damaged `data` yields the initial state with the strictest exposure count.
     """
-    if not data:
-        state = DeviceState(DEVICE_STATE_VERSION, manifest.digest, voter_index, cipher.code_digest)
-        state.exposure_count = 0 if data is None else MAX_AUTOMATIC_SUM_COUNT
-        return state
+    state = DeviceState(DEVICE_STATE_VERSION, manifest.digest, voter_index, cipher.code_digest)
+    if data is not None:
+        with suppress(VerificationError):
+            return _decode_stored_state(data, manifest, voter_index, cipher)
+        state.exposure_count = MAX_AUTOMATIC_SUM_COUNT
+    return state
+
+
+def _decode_stored_state(
+    data: bytes, manifest: Manifest, voter_index: int, cipher: StateCipher
+) -> DeviceState:
     fields = _decode_fields(data)
     if (version := fields.get("version")) == 1:
         try:

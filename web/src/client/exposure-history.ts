@@ -6,10 +6,12 @@ import type { Credential } from "../election/credentials.ts";
 import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
 import {
   createDeviceState,
+  decodeDeviceState,
   type DeviceState,
   encodeDeviceState,
   isDamagedState,
   loadDeviceState,
+  minimizeDeviceState,
 } from "../protocol/device-state.ts";
 import { listStateKeys, StateStore, SUM_COUNT_KEY_PREFIX } from "./state-store.ts";
 
@@ -17,61 +19,80 @@ const MAX_STORED_SUM_COUNT = 255;
 
 /** Each code has its own state, here under `stateKey`, and a receipt deletes that state. */
 export class ExposureHistory {
-  /** Holds a count and a digest of the last receipt, for all of the member's codes. */
-  readonly #sumCountStore: StateStore;
-
   constructor(
     private readonly manifestDigest: Uint8Array,
     private readonly credential: Credential,
     private readonly stateKey: string,
-  ) {
-    const tag = hashFields("sum-count-key", credential.voterIndex, manifestDigest);
-    this.#sumCountStore = new StateStore(SUM_COUNT_KEY_PREFIX + bytesToHex(tag));
-  }
+  ) {}
 
   /** Returns the state `data` with the sums of the member's replaced codes and deleted states. */
   async restoreExposureCount(data: Uint8Array | null): Promise<Uint8Array | null> {
+    const marker = this.#getMemberMarker(this.stateKey);
+    if (!(await marker.isClaimed())) await marker.claim();
     const state = data
-      ? await this.#decodeState(data)
+      ? await loadDeviceState(data, this.manifestDigest, this.credential)
       : createDeviceState(this.manifestDigest, this.credential.voterIndex);
     if (state.attempt || state.receipt) return data;
-    const record = await this.#sumCountStore.read();
     const otherKeys = (await listStateKeys()).filter(
       (key) => key !== this.stateKey && key.startsWith(bytesToHex(this.manifestDigest)),
     );
-    // Decoding another member's state throws.
-    const otherStates = await Promise.all(
-      otherKeys.map((key) => this.#readState(key).catch(() => null)),
-    );
-    state.exposure_count = Math.max(
-      state.exposure_count,
-      record ? (record[0] ?? MAX_AUTOMATIC_SUM_COUNT) : 0,
-      ...otherStates.map((item) => (item ? countSums(item) : 0)),
-    );
+    const otherCounts = await Promise.all(otherKeys.map((key) => this.#countStoredSums(key)));
+    // A state is deleted only after its count is stored, so the count must be read second.
+    const record = await getSumCountStore(state).read();
+    state.exposure_count = Math.max(state.exposure_count, decodeSumCount(record), ...otherCounts);
     return encodeDeviceState(state);
   }
 
-  /** Stores the sum count of a state with a receipt, since a recovery may drop its ballot. */
-  async saveSumCount(): Promise<void> {
-    const state = await this.#readState(this.stateKey);
-    if (!state?.receipt) return;
-    const { payload } = state.receipt.entry;
-    const digest = hashFields("sum-count-receipt", payload);
-    const record = await this.#sumCountStore.claim();
-    if (record && equalBytes(record.data.subarray(1), digest)) return;
-    const sumCount = Math.min(countSums(state), MAX_STORED_SUM_COUNT);
-    await this.#sumCountStore.save(concatBytes(Uint8Array.of(sumCount), digest));
-  }
-
-  /** Returns null also for a damaged state, which may be any member's. */
-  async #readState(key: string): Promise<DeviceState | null> {
+  /** Returns the number of this member's sums in the state under `key`. */
+  async #countStoredSums(key: string): Promise<number> {
     const data = await new StateStore(key).read();
-    return data && !isDamagedState(data) ? this.#decodeState(data) : null;
+    if (!data) return 0;
+    if (isDamagedState(data)) {
+      return (await this.#getMemberMarker(key).isClaimed()) ? MAX_AUTOMATIC_SUM_COUNT : 0;
+    }
+    // Loading another member's state throws.
+    return loadDeviceState(data, this.manifestDigest, this.credential).then(countSums, () => 0);
   }
 
-  #decodeState(data: Uint8Array): Promise<DeviceState> {
-    return loadDeviceState(data, this.manifestDigest, this.credential);
+  /** Returns the row whose existence shows that `stateKey` is this member's, even if damaged. */
+  #getMemberMarker(stateKey: string): StateStore {
+    const keyBytes = new TextEncoder().encode(stateKey);
+    const tag = hashFields("state-member-key", this.credential.voterIndex, keyBytes);
+    return new StateStore(SUM_COUNT_KEY_PREFIX + bytesToHex(tag));
   }
+}
+
+/**
+ * Reduces the state under `key` to what an uncounted member needs. The caller holds its lock.
+ *
+ * The sum count of a state with a receipt stays, since a recovery may drop its ballot.
+ */
+export async function minimizeState(key: string): Promise<void> {
+  const store = new StateStore(key);
+  const data = await store.read();
+  if (data && isDamagedState(data)) return;
+  if (data) await saveSumCount(decodeDeviceState(data));
+  await store.shrink(minimizeDeviceState);
+}
+
+async function saveSumCount(state: DeviceState): Promise<void> {
+  if (!state.receipt) return;
+  const digest = hashFields("sum-count-receipt", state.receipt.entry.payload);
+  const store = getSumCountStore(state);
+  const record = (await store.claim())?.data ?? null;
+  if (record && equalBytes(record.subarray(1), digest)) return;
+  const sumCount = Math.max(countSums(state), decodeSumCount(record));
+  await store.save(concatBytes(Uint8Array.of(Math.min(sumCount, MAX_STORED_SUM_COUNT)), digest));
+}
+
+/** Returns the row with a count and a digest of the last receipt, for all of the member's codes. */
+function getSumCountStore(state: DeviceState): StateStore {
+  const tag = hashFields("sum-count-key", state.voter_index, state.manifest_digest);
+  return new StateStore(SUM_COUNT_KEY_PREFIX + bytesToHex(tag));
+}
+
+function decodeSumCount(record: Uint8Array | null): number {
+  return record ? (record[0] ?? MAX_AUTOMATIC_SUM_COUNT) : 0;
 }
 
 /** Includes the sum of an unresolved seat or of a receipt. */

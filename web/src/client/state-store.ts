@@ -59,6 +59,11 @@ export class StateStore {
     return row?.state ? selectIntactCopy(row.state) : null;
   }
 
+  /** Returns whether any instance has claimed the key. */
+  async isClaimed(): Promise<boolean> {
+    return (await accessDatabase((database) => database.count(STORE_NAME, this.key))) > 0;
+  }
+
   /** Durably stores `data`, or throws SupersededError or StorageError. */
   async save(data: Uint8Array): Promise<void> {
     const state = createStoredState(data);

@@ -196,10 +196,15 @@ export function eraseCast(state: DeviceState): void {
   if (!state.attempt?.seat) state.attempt = null;
 }
 
+/** Decodes the state of any member. An undealt join of version 1 loses its secrets. */
+export function decodeDeviceState(data: Uint8Array): DeviceState {
+  const stored = decodeMessage(StoredState, data, "device state");
+  return stored.version === DEVICE_STATE_VERSION ? stored : migrateVersion1(stored);
+}
+
 /** Returns the part of the state `data` that an uncounted member still needs, or null. */
 export function minimizeDeviceState(data: Uint8Array): Uint8Array | null {
-  const stored = decodeMessage(StoredState, data, "device state");
-  const state = stored.version === DEVICE_STATE_VERSION ? stored : migrateVersion1(stored);
+  const state = decodeDeviceState(data);
   eraseCast(state);
   const hasBegun = state.began_in_time || state.began_at_s !== null;
   if (state.receipt || (!hasBegun && !state.attempt && state.exposure_count === 0)) return null;

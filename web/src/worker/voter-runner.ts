@@ -1,14 +1,13 @@
 /** Runs one member's client under the lock that the tabs of a browser share. */
 
 import { bytesToHex } from "../bytes.ts";
-import { ExposureHistory } from "../client/exposure-history.ts";
+import { ExposureHistory, minimizeState } from "../client/exposure-history.ts";
 import type { Lookup } from "../client/lookup.ts";
 import { listStateKeys, StateStore, SupersededError } from "../client/state-store.ts";
 import { LockTimeoutError, TabLock } from "../client/tab-lock.ts";
 import { type CastOptions, VoterClient } from "../client/voter.ts";
 import type { Credential } from "../election/credentials.ts";
 import type { Receipt } from "../election/receipt.ts";
-import { minimizeDeviceState } from "../protocol/device-state.ts";
 import { CAST_TIMEOUT_MS, type CastResult } from "../protocol/device.ts";
 import { describeResult, type SessionView } from "./views.ts";
 
@@ -63,10 +62,7 @@ export class VoterRunner {
   }
 
   async #deleteCountedState(): Promise<void> {
-    await navigator.locks.request(this.storageKey, async () => {
-      await this.#history.saveSumCount();
-      await new StateStore(this.storageKey).shrink(minimizeDeviceState);
-    });
+    await navigator.locks.request(this.storageKey, () => minimizeState(this.storageKey));
   }
 
   async #runTask(startMs: number, task: Task): Promise<SessionView | null> {
@@ -105,11 +101,11 @@ export class VoterRunner {
 /** Reduces each state but `keptKey` and those in use to what an uncounted member needs. */
 export async function minimizeStates(keptKey?: string): Promise<void> {
   const keys = (await listStateKeys()).filter((key) => key !== keptKey);
-  await Promise.all(keys.map(minimizeState));
+  await Promise.all(keys.map(minimizeUnusedState));
 }
 
-async function minimizeState(key: string): Promise<void> {
+async function minimizeUnusedState(key: string): Promise<void> {
   await navigator.locks.request(key, { ifAvailable: true }, async (lock) => {
-    if (lock) await new StateStore(key).shrink(minimizeDeviceState);
+    if (lock) await minimizeState(key);
   });
 }

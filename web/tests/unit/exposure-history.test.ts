@@ -1,16 +1,27 @@
 import "fake-indexeddb/auto";
 import { deleteDB, openDB } from "idb";
-import { afterEach, expect, test } from "vitest";
+import { afterEach, expect, test, vi } from "vitest";
 import { bytesToHex } from "../../src/bytes.ts";
 import { ExposureHistory } from "../../src/client/exposure-history.ts";
-import { StateStore, SUM_COUNT_KEY_PREFIX } from "../../src/client/state-store.ts";
+import {
+  listStateKeys,
+  StateStore,
+  StorageError,
+  SUM_COUNT_KEY_PREFIX,
+} from "../../src/client/state-store.ts";
 import { hashFields } from "../../src/crypto/hashing.ts";
 import { loadDeviceState } from "../../src/protocol/device-state.ts";
-import { credential, getDeviceVector, manifest } from "../support/vectors.ts";
+import { Device } from "../../src/protocol/device.ts";
+import { minimizeStates } from "../../src/worker/voter-runner.ts";
+import { credential, election, getDeviceVector, manifest } from "../support/vectors.ts";
 
 const KEY_PREFIX = bytesToHex(manifest.digest);
 
-afterEach(() => deleteDB("ruvera"));
+afterEach(async () => {
+  vi.restoreAllMocks();
+  vi.unstubAllGlobals();
+  await deleteDB("ruvera");
+});
 
 async function saveOtherState(data: Uint8Array): Promise<void> {
   const store = new StateStore(`${KEY_PREFIX}/other`);
@@ -42,4 +53,38 @@ test("a damaged sum count yields the strictest exposure count", async () => {
   await database.put("devices", { state }, SUM_COUNT_KEY_PREFIX + bytesToHex(tag));
   database.close();
   expect(await getExposureCount()).toBe(2);
+});
+
+test("a replaced code's damaged state yields the strictest exposure count", async () => {
+  const history = new ExposureHistory(manifest.digest, credential, `${KEY_PREFIX}/other`);
+  await history.restoreExposureCount(null);
+  await saveOtherState(Uint8Array.of(1));
+  expect(await getExposureCount()).toBe(2);
+});
+
+test("a failed read of a replaced code's state does not reset the exposure count", async () => {
+  await saveOtherState(getDeviceVector("proposal").state);
+  // eslint-disable-next-line @typescript-eslint/unbound-method
+  const { get } = IDBObjectStore.prototype;
+  vi.spyOn(IDBObjectStore.prototype, "get").mockImplementation(function (
+    this: IDBObjectStore,
+    key,
+  ) {
+    if (key === `${KEY_PREFIX}/other`) throw new DOMException("read failed", "UnknownError");
+    return get.call(this, key);
+  });
+  await expect(getExposureCount()).rejects.toThrow(StorageError);
+});
+
+test("clearing the state of a tab that closed at its receipt keeps the sum", async () => {
+  const { frame, state } = getDeviceVector("receipt");
+  const device = new Device({ ...manifest, faultLimit: 0 }, credential, election);
+  await device.load(state);
+  device.resume();
+  await saveOtherState((await device.handleFrame(frame)).state ?? state);
+  const request = (_key: string, _options: object, task: (lock: object) => unknown) => task({});
+  vi.stubGlobal("navigator", { locks: { request } });
+  await minimizeStates();
+  expect(await listStateKeys()).toEqual([]);
+  expect(await getExposureCount()).toBe(1);
 });
