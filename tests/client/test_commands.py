@@ -217,15 +217,15 @@ def test_offline_commands_do_not_import_the_http_client():
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"
 
 
-def test_vote_ends_while_a_write_of_its_state_stalls(ledger, tmp_path, monkeypatch):
-    has_ended = threading.Event()
-    monkeypatch.setattr("ruvera.cli.vote.STALLED_CAST_TIMEOUT_S", 0.5)
-    monkeypatch.setattr(
-        "ruvera.client.state_store.FileStateStore.save", lambda *_: has_ended.wait(60)
-    )
+def test_vote_ends_while_a_write_of_its_state_stalls(ledger, tmp_path, monkeypatch, caplog):
+    has_ended, finished_calls = threading.Event(), []
+    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("ruvera.client.voter.LAST_WRITE_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(os, "fsync", lambda _: finished_calls.append(has_ended.wait(60)))
     result = run_command(tmp_path, "vote", "--code", UNKNOWN_CODE, "--choice", "option 1")
+    assert not finished_calls
     has_ended.set()
-    assert result.exit_code == 3 and "does not finish" in result.stderr
+    assert result.exit_code == 3 and "does not finish" in caplog.text
 
 
 def test_unwritable_output_directory_is_reported_before_the_vote(ledger, tmp_path, monkeypatch):
@@ -246,16 +246,14 @@ def test_resume_without_servers_saves_the_unconfirmed_receipt(ledger, tmp_path, 
     assert path.read_bytes() == encode_receipt(receipt)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K71: the library waits for a stalled store"
-)
 async def test_library_cast_ends_while_a_write_of_its_state_stalls(ledger, monkeypatch):
     class StalledStore(MemoryStateStore):
         def save(self, state):
-            has_ended.wait(1)
+            has_ended.wait(60)
             super().save(state)
 
     monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 0.01)
+    monkeypatch.setattr("ruvera.client.voter.LAST_WRITE_TIMEOUT_S", 0.01)
     has_ended, store = threading.Event(), StalledStore()
     await VoterClient(ledger.manifest, None, ledger.election.credentials[0], store).cast(0)
     state = store.state

@@ -2,6 +2,7 @@
 
 import asyncio
 import selectors
+import threading
 from dataclasses import dataclass, field
 from itertools import islice, pairwise
 from random import Random
@@ -11,6 +12,7 @@ import pytest
 from ruvera.client.failover import UnreachableError, iterate_servers, run_hedged
 from ruvera.client.gateway_link import FRAME_SLACK_S, PROGRESS_TIMEOUT_S
 from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.state_writer import WRITER_THREAD_NAME
 from ruvera.client.voter import VoterClient
 from ruvera.errors import RuveraError
 from ruvera.protocol import frames
@@ -33,6 +35,11 @@ class VirtualTimeSelector(selectors.SelectSelector):
     now_s = 0.0
 
     def select(self, timeout=None):
+        writers = [thread for thread in threading.enumerate() if thread.name == WRITER_THREAD_NAME]
+        for thread in writers:
+            thread.join()
+        if events := super().select(0):  # A write has ended.
+            return events
         self.now_s += timeout
         return []
 

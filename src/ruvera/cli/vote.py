@@ -1,11 +1,10 @@
 """`ruvera vote`: cast one ballot."""
 
 import asyncio
-from collections.abc import Coroutine, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from threading import Thread
-from typing import Any, TypeVar
 
 import click
 
@@ -25,16 +24,10 @@ from ruvera.election.credentials import parse_code
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest, normalize_label
 from ruvera.errors import InputError, RuveraError
-from ruvera.protocol.device import CAST_TIMEOUT_S, Stage
-from ruvera.protocol.outcome import CastResult, Outcome, build_result
+from ruvera.protocol.device import Stage
+from ruvera.protocol.outcome import CastResult, Outcome
 from ruvera.time_format import format_time
 
-T = TypeVar("T")
-
-# A stalled write of the state blocks the event loop, and so the client's own timeout.
-STALLED_CAST_TIMEOUT_S = CAST_TIMEOUT_S + 10
-_CLOSE_TIMEOUT_S = 1.0
-_POLL_INTERVAL_S = 0.5
 EXIT_CODES = {
     Outcome.RECEIPT: 0,
     Outcome.ALREADY_VOTED: 0,
@@ -97,10 +90,7 @@ def cast_vote(
                 asyncio.run_coroutine_threadsafe(client.open(), loop)
                 option_index = _prompt_choice(manifest)
             try:
-                result = _run_coroutine(client.cast(option_index), loop, STALLED_CAST_TIMEOUT_S)
-            except TimeoutError:
-                print_line(f"A write to {store.path} does not finish.", err=True)
-                result = build_result("no_receipt")
+                result = asyncio.run_coroutine_threadsafe(client.cast(option_index), loop).result()
             except KeyboardInterrupt:
                 raise RuveraError(
                     "interrupted before a receipt arrived; continue with `ruvera vote --resume`"
@@ -132,11 +122,10 @@ def _start_event_loop(client: VoterClient) -> Iterator[asyncio.AbstractEventLoop
     try:
         yield loop
     finally:
-        with suppress(TimeoutError):
-            _run_coroutine(_stop_client(client), loop, _CLOSE_TIMEOUT_S)
-            loop.call_soon_threadsafe(loop.stop)
-            thread.join()
-            loop.close()
+        asyncio.run_coroutine_threadsafe(_stop_client(client), loop).result()
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+        loop.close()
 
 
 async def _stop_client(client: VoterClient) -> None:
@@ -144,17 +133,6 @@ async def _stop_client(client: VoterClient) -> None:
         [task for task in asyncio.all_tasks() if task is not asyncio.current_task()], None
     )
     await client.close()
-
-
-def _run_coroutine(
-    coroutine: Coroutine[Any, Any, T], loop: asyncio.AbstractEventLoop, timeout_s: float
-) -> T:
-    """Run `coroutine` on `loop`. A pause of this process does not count toward `timeout_s`."""
-    future = asyncio.run_coroutine_threadsafe(coroutine, loop)
-    for _ in range(round(timeout_s / _POLL_INTERVAL_S)):
-        with suppress(TimeoutError):
-            return future.result(_POLL_INTERVAL_S)
-    raise TimeoutError
 
 
 def _prompt_choice(manifest: Manifest) -> int:

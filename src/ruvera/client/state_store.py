@@ -4,13 +4,14 @@ import fcntl
 import logging
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
+from threading import Lock
 from typing import Protocol
 
-from ruvera.election.files import create_directory, write_new_file
+from ruvera.election.files import sync_directory, write_new_file
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
@@ -30,7 +31,10 @@ class StateStore(Protocol):
         """Return the last saved state, or None."""
 
     def save(self, state: bytes) -> None:
-        """Replace the state atomically, and return only once it is durable."""
+        """Replace the state atomically, and return only once it is durable.
+
+        A client calls this from other threads, one call at a time.
+        """
 
 
 @dataclass(slots=True)
@@ -54,9 +58,28 @@ class FileStateStore:
     The file has two copies, each after its SHA-256, since a lost state loses the exposure count.
     """
 
-    def __init__(self, directory: Path, directory_descriptor: int) -> None:
+    def __init__(self, directory: Path) -> None:
         self.path = directory / _STATE_FILE
-        self._directory_descriptor = directory_descriptor
+        # The first `save` makes these durable, so that only `save` waits for the disk.
+        self._new_directories = [path for path in self.path.parents if not path.exists()]
+        directory.mkdir(0o700, parents=True, exist_ok=True)
+        self._directory_descriptor = os.open(directory, os.O_RDONLY)
+        self._descriptor_lock, self._is_closed = Lock(), False
+
+    def lock_directory(self) -> None:
+        """Exclude every other store of this directory, or raise InputError."""
+        try:
+            fcntl.flock(self._directory_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(
+                f"another process is voting with this code; it holds the lock on {self.path.parent}"
+            ) from None
+
+    def close(self) -> None:
+        """Refuse further writes, and release the lock once a running write has ended."""
+        with self._descriptor_lock:
+            self._is_closed = True
+            os.close(self._directory_descriptor)
 
     def load(self) -> bytes | None:
         """Return the last saved state, or None. It is empty if both copies are damaged."""
@@ -73,11 +96,21 @@ class FileStateStore:
 
     def save(self, state: bytes) -> None:
         """Replace the state atomically, and return after fsync."""
-        temporary_path = self.path.with_name(_TEMPORARY_FILE)
-        temporary_path.unlink(missing_ok=True)
-        write_new_file(temporary_path, 2 * (sha256(state).digest() + state), is_private=True)
-        temporary_path.replace(self.path)
-        os.fsync(self._directory_descriptor)
+        with self._descriptor_lock:
+            if self._is_closed:
+                raise OSError(f"the store of {self.path} is closed")
+            descriptor = os.dup(self._directory_descriptor)  # The duplicate also holds the lock.
+        try:
+            while self._new_directories:
+                sync_directory(self._new_directories[-1].parent)
+                self._new_directories.pop()
+            temporary_path = self.path.with_name(_TEMPORARY_FILE)
+            temporary_path.unlink(missing_ok=True)
+            write_new_file(temporary_path, 2 * (sha256(state).digest() + state), is_private=True)
+            temporary_path.replace(self.path)
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 @contextmanager
@@ -89,15 +122,6 @@ def open_file_store(
     Two processes with one state could be made to accept two rosters or to confirm two sets.
     """
     directory = state_directory / f"{manifest.digest.hex()[:16]}-voter-{voter_index}"
-    create_directory(directory, mode=0o700)
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(
-                f"another process is voting with this code; it holds the lock on {directory}"
-            ) from None
-        yield FileStateStore(directory, descriptor)
-    finally:
-        os.close(descriptor)
+    with closing(FileStateStore(directory)) as store:
+        store.lock_directory()
+        yield store

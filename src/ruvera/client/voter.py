@@ -15,6 +15,7 @@ from ruvera.client.failover import HEDGE_DELAY_S, cancel_tasks, iterate_servers
 from ruvera.client.fan_out import iterate_replies
 from ruvera.client.gateway_link import Gateway, GatewayLink
 from ruvera.client.state_store import StateStore
+from ruvera.client.state_writer import StateWriter
 from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connector, open_websocket
 from ruvera.crypto.group import Point
 from ruvera.election.credentials import Credential
@@ -34,6 +35,8 @@ IDLE_TIMEOUT_S = 1800.0
 LOOK_UP_FACTOR = 1.5
 # For the servers' confirmation of a stored receipt.
 RECEIPT_CHECK_TIMEOUT_S = 30.0
+# With CAST_TIMEOUT_S, this stays under 5 minutes.
+LAST_WRITE_TIMEOUT_S = 10.0
 
 DeviceFactory = Callable[[Manifest, Point | None, Credential, bytes | None, Random], Device]
 
@@ -70,7 +73,7 @@ class VoterClient:
         wall_clock: Callable[[], float] = time.time,
     ) -> None:
         self._manifest = manifest
-        self._store = store
+        self._writer = StateWriter(store)
         self._region = region
         self._connector = connector
         self._rng = rng or SystemRandom()
@@ -110,13 +113,13 @@ class VoterClient:
     async def cast(self, choice: int | None) -> CastResult:
         """Vote for the option index `choice`, or resume the stored cast if it is None.
 
-        Returns within CAST_TIMEOUT_S of the cast's start, with the connection closed. The ballot is
-        saved only if the result has a receipt. After a cancellation or a crash, a client with the
-        same store can resume.
+        Returns within 5 minutes of the cast's start, even if the store stalls, with the connection
+        closed. The ballot is saved only if the result has a receipt. After a cancellation or a
+        crash, a client with the same store can resume.
         """
         async with self._cast_lock:
             if self._task is not None and self._task.cancelling():
-                await self.close()
+                await self._stop_task()
             if not self._is_running():
                 self.device.open()
             self.device.timer_clock = asyncio.get_running_loop().time
@@ -124,7 +127,7 @@ class VoterClient:
                 step = self._apply_step(self.device.cast(choice))
                 self._result = step.result
                 if step.retry_after_s is not None:
-                    await self.close()
+                    await self._stop_task()
                 elif self._link is not None:
                     self._link.interrupt()
                 timeout_s = CAST_TIMEOUT_S - self.device.get_cast_duration_s()
@@ -141,6 +144,10 @@ class VoterClient:
 
     async def close(self) -> None:
         """Release the connection. This cancels a running cast, which can be resumed."""
+        await self._stop_task()
+        await self._writer.finish_writes(LAST_WRITE_TIMEOUT_S)
+
+    async def _stop_task(self) -> None:
         if (task := self._task) is not None:
             # A second cancellation would interrupt the release of the task's connections.
             await (asyncio.wait([task]) if task.cancelling() else cancel_tasks([task], None))
@@ -170,6 +177,7 @@ class VoterClient:
         async with aclosing(GatewayLink(servers, self._connector, self._rng)) as link:
             self._link = link
             while True:
+                await self._writer.wait_until_durable()
                 self._report_progress(None)
                 if link.gateway is None:
                     await link.receive()
@@ -183,6 +191,7 @@ class VoterClient:
         device, loop = self.device, asyncio.get_running_loop()
         device.gateway_name = gateway.server.name
         response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
+        await self._writer.wait_until_durable()
         has_sent_hello, has_answered = device.can_build_hello, False
         link.record_progress()
         link.expect_frame(device.start_hello_timer(is_after_open=False))
@@ -190,6 +199,7 @@ class VoterClient:
             device.build_hello(response_time_ms) if has_sent_hello else device.build_open()
         )
         while link.gateway is gateway:
+            await self._writer.wait_until_durable()
             if not device.is_casting and loop.time() > idle_deadline_s:
                 return True
             if has_answered and not has_sent_hello and device.can_build_hello:
@@ -224,6 +234,7 @@ class VoterClient:
             link.prefer_server(step.next_server)
             await link.disconnect("it cannot serve the device", step.retry_after_s)
             return False
+        await self._writer.wait_until_durable()
         if self.device.stage is not previous_stage:
             link.backoff.reset()
             link.record_progress()
@@ -258,12 +269,9 @@ class VoterClient:
         return self._apply_step(self.device.give_up()).result or build_result("no_receipt")
 
     def _apply_step(self, step: Step) -> Step:
+        """Start to persist the state of `step`. Await the write before sending any frame."""
         if step.state is not None:
-            try:
-                self._store.save(step.state)
-            except OSError as error:
-                # Failing over instead would send frames that the stored state does not cover.
-                raise RuveraError(f"cannot save the device state: {error}") from error
+            self._writer.start_write(step.state)
         return step
 
     def _report_progress(self, server: ServerInfo | None, is_queued: bool = False) -> None:

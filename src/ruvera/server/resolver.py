@@ -2,11 +2,11 @@
 
 import asyncio
 import socket
-import threading
 from collections.abc import Sequence
-from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any
+
+from ruvera.daemon_thread import start_daemon_thread
 
 AddressInfo = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
 
@@ -19,14 +19,11 @@ async def resolve_host(host: str, port: int) -> Sequence[AddressInfo]:
     """
     with suppress(socket.gaierror, UnicodeError):
         return socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
-    result: Future[Sequence[AddressInfo]] = Future()
-    result.set_running_or_notify_cancel()
 
-    def run_lookup() -> None:
+    def run_lookup() -> Sequence[AddressInfo]:
         try:
-            result.set_result(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+            return socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
         except (OSError, UnicodeError) as error:
-            result.set_exception(OSError(f"cannot resolve {host}: {error}"))
+            raise OSError(f"cannot resolve {host}: {error}") from error
 
-    threading.Thread(target=run_lookup, name=f"resolve {host}", daemon=True).start()
-    return await asyncio.wrap_future(result)
+    return await asyncio.wrap_future(start_daemon_thread(f"resolve {host}", run_lookup))

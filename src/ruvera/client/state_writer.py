@@ -1,0 +1,64 @@
+"""Writes of a device's state that never block the event loop."""
+
+import asyncio
+import logging
+from concurrent.futures import Future, wait
+from weakref import WeakValueDictionary
+
+from ruvera.client.state_store import MemoryStateStore, StateStore
+from ruvera.daemon_thread import start_daemon_thread
+from ruvera.errors import RuveraError
+
+logger = logging.getLogger(__name__)
+
+WRITER_THREAD_NAME = "save device state"
+
+# By the `id` of the store. A stalled write of an earlier client must not overwrite a later one.
+_last_writes = WeakValueDictionary[int, Future[None]]()
+
+
+class StateWriter:
+    """Saves states to `store` in order, one at a time."""
+
+    def __init__(self, store: StateStore) -> None:
+        self._store = store
+        self._last_write: Future[None] | None = None
+        self._reported_write: Future[None] | None = None
+
+    def start_write(self, state: bytes) -> None:
+        """Start to save `state`, after all earlier writes to the store."""
+        if type(self._store) is MemoryStateStore:  # Unlike a subclass, it cannot block.
+            self._store.save(state)
+            return
+        previous_write = _last_writes.get(id(self._store))
+
+        def save_state() -> None:
+            if previous_write is not None:
+                wait([previous_write])
+            self._store.save(state)
+
+        self._last_write = start_daemon_thread(WRITER_THREAD_NAME, save_state)
+        _last_writes[id(self._store)] = self._last_write
+
+    async def wait_until_durable(self) -> None:
+        """Return once the latest state is durable, or raise the error of its write."""
+        while (write := self._last_write) is not None:
+            try:
+                await asyncio.wrap_future(write)
+            except OSError as error:
+                raise RuveraError(f"cannot save the device state: {error}") from error
+            if self._last_write is write:
+                self._last_write = None
+
+    async def finish_writes(self, timeout_s: float) -> None:
+        """Await writes that no frame depends on. An exception would hide a receipt, so it logs."""
+        if self._last_write is self._reported_write:
+            return
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self.wait_until_durable()
+        except TimeoutError:
+            logger.warning("a write of the device state does not finish")
+        except RuveraError as error:
+            logger.warning("%s", error)
+        self._reported_write = self._last_write
