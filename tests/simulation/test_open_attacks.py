@@ -4,9 +4,7 @@ import pytest
 
 from ruvera.consensus.messages import Submit
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
-from ruvera.crypto.hashing import hash_fields
 from ruvera.election.entries import ClusterOpened, encode_entry
-from ruvera.node.timing import ROOT_TURN_S
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_malicious_servers import FIRST_LEADER, FOLLOWER, create_election
 from tests.support.ledgers import add_signature
@@ -40,7 +38,7 @@ def test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster(is_attacked
         assert election.get_state().counts != (0, 10)
 
 
-@parametrize_attack("K27: a coordinator can reserve a voter without a join")
+@pytest.mark.parametrize("is_attacked", [False, True])
 def test_chosen_voter_is_counted_within_a_minute_in_steady_traffic(is_attacked):
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
@@ -51,39 +49,6 @@ def test_chosen_voter_is_counted_within_a_minute_in_steady_traffic(is_attacked):
             election.add_devices(12, rtt_ms=70)
             election.world.run_for(20)
         assert device.has_receipt
-
-
-@parametrize_attack("K26: a leader's lists of live servers can select the root lobby")
-def test_lobby_that_drops_tickets_loses_the_root_after_its_turn(is_attacked):
-    with create_election(FIRST_LEADER, server_count=9) as election:
-        election.wait_until_open()
-        leader = election.world.hosts[FIRST_LEADER].program
-        detector = leader.context.replica._leader._detector
-        spare_count = 9 - election.manifest.quorum
-
-        def rank_servers(turn_offset):
-            turn = int(leader.clock.get_time_s() // ROOT_TURN_S) + turn_offset
-            followers = set(range(9)) - {FIRST_LEADER}
-            return sorted(followers, key=lambda server: hash_fields("root-lobby", turn, server))
-
-        def list_live_servers(_now_s):
-            ranking = rank_servers(0)
-            omitted_count = min(ranking.index(accomplice), spare_count)
-            return tuple(sorted([FIRST_LEADER, *ranking[omitted_count:]]))
-
-        def find_accomplices():
-            """Return the servers that are the root in none of the next three turns, but can be."""
-            return set.intersection(*(set(rank_servers(i)[1 : spare_count + 1]) for i in range(3)))
-
-        election.wait_until(find_accomplices, 600, "suitable turn")
-        accomplice = min(find_accomplices())
-        election.world.hosts[accomplice].program.lobby._pool.add_ticket = lambda *_: None
-        if is_attacked:
-            detector.list_live_servers = list_live_servers
-        election.world.run_for(5)
-        devices = election.add_devices(12, rtt_ms=70)
-        election.world.run_for(2 * ROOT_TURN_S)
-        assert all(device.has_receipt for device in devices)
 
 
 @parametrize_attack("K21: every server stores each entry that one server submits")

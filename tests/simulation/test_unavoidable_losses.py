@@ -138,7 +138,7 @@ def test_voters_of_an_invented_cluster_are_counted(election):
 
 
 @pytest.mark.parametrize(
-    "grace_s", [300, pytest.param(30, marks=expect_loss("K23: one root's turn spans the grace"))]
+    "grace_s", [300, pytest.param(30, marks=expect_loss("K23: no root seats anyone in the grace"))]
 )
 def test_last_voters_are_counted_although_one_root_forms_no_roster(election, monkeypatch):
     election.schedule_close(5)

@@ -22,6 +22,7 @@ from ruvera.node.gateway.receipts import build_receipt
 from ruvera.node.lifecycle.services import Lifecycle
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.lobby.lobby import Lobby
+from ruvera.node.lobby.omission_watch import OmissionWatch
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.routing import RoutingRuntime
 from ruvera.runtime import Runtime, Storage
@@ -66,7 +67,8 @@ class TallyNode:
             self.clock,
             lambda: self.gateway.is_overloaded,
         )
-        self.supervisor = Supervisor(context, self.clock, placement.companions)
+        self.supervisor = Supervisor(context, self.clock, placement.companions, rosters)
+        self.omission_watch = OmissionWatch(context, placement, self.clock)
 
     def start(self) -> None:
         """Replay the ledger, rejoin, and start the timers of every service."""
@@ -77,6 +79,7 @@ class TallyNode:
         self.lobby.start()
         self.coordinator.start()
         self.lifecycle.start()
+        self.omission_watch.start()
 
     def build_receipt(self, voter_index: int) -> Receipt | None:
         """Return the receipt of `voter_index`, or None if the voter is not counted."""

@@ -4,7 +4,7 @@ A device can sign Dissolve only after it has seen the roster. Without these copi
 could neither finish nor dissolve, and all of its members would be exposed.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from ruvera.election.limits import compute_dissolve_quorum
@@ -76,6 +76,11 @@ class RosterCache:
         ):
             request = ForwardRequest(cluster_id, free_join_ids, self._frames[cluster_id], True)
             context.runtime.broadcast(context.replica.live_servers, request)
+
+    def has_joins(self, cluster_id: bytes, voters: Iterable[int]) -> bool:
+        """Return whether a valid roster has `voters`. If it is missing, request it."""
+        join_ids = self._list_join_ids(cluster_id)
+        return bool(join_ids) and all(voter in join_ids for voter in voters)
 
     def _list_join_ids(self, cluster_id: bytes) -> dict[int, bytes]:
         """Return the members' join IDs by voter index, or none while the roster is missing."""

@@ -8,6 +8,8 @@ from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AdoptionRequest, AmendmentBlocked
 from ruvera.node.coordinator.region_watch import RegionWatch
+from ruvera.node.coordinator.roster_cache import RosterCache
+from ruvera.node.coordinator.roster_check import RosterCheck
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import MAX_STEP_S, LiveClock
 from ruvera.node.lobby.companions import CompanionWatch
@@ -49,13 +51,18 @@ class Supervisor:
     """Runs on every server and acts on the leader."""
 
     def __init__(
-        self, context: NodeContext, election_clock: ElectionClock, companions: CompanionWatch
+        self,
+        context: NodeContext,
+        election_clock: ElectionClock,
+        companions: CompanionWatch,
+        rosters: RosterCache,
     ) -> None:
         self._companions = companions
         self._context = context
         self._election_clock = election_clock
         self._clock = LiveClock(context)
         self._region_watch = RegionWatch(context)
+        self._roster_check = RosterCheck(context, rosters)
         self._first_seen_s: dict[bytes, float] = {}
         self._submitted_s: dict[bytes, float] = {}
         # The time and the adopting server of each recent adoption, by voter.
@@ -148,7 +155,9 @@ class Supervisor:
                 is_overdue = age_s >= timing.DEVICE_TIMEOUT_S
             is_awaited = is_past_close and self._companions.is_abort_useful(cluster_id)
             timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_awaited else CLUSTER_TIMEOUT_S
-            if age_s >= timeout_s and not is_aborting:
+            if not is_aborting and (
+                age_s >= timeout_s or self._roster_check.is_invented(cluster_id, age_s)
+            ):
                 self._submit_entry(AbortRequested(cluster_id, self._context.runtime.server_index))
             elif is_overdue or cluster.coordinator not in live_servers:
                 successor = self._select_successor(cluster)

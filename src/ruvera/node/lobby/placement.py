@@ -4,7 +4,7 @@ Every server derives this from the ledger and the leader's list of live servers.
 disagree for a moment only cost time.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from itertools import chain, zip_longest
 from statistics import mode
 
@@ -44,6 +44,9 @@ LARGE_ROSTER_CLUSTER_RATE = 20.0
 LARGE_ROSTER_SIZE = 24
 # Bounds the tickets that a gateway sends to the root for voters who may have left.
 MAX_COMPANION_REQUEST_COUNT = 2 * MAX_CLUSTER_SIZE
+# A third of ROOT_TURN_S suffices for the tickets' refreshes and a hold.
+MIN_GRACE_TURN_COUNT = 3
+SHORT_GRACE_S = MIN_GRACE_TURN_COUNT * ROOT_TURN_S
 
 
 class Placement:
@@ -100,6 +103,20 @@ class Placement:
         """Return the lobby that slow lobbies hand their voters to."""
         self._refresh_workers()
         return self._root
+
+    def get_turn(self) -> int:
+        """Return the index of the root's turn. No single root may span a short grace."""
+        turn_s, grace_s = ROOT_TURN_S, self._context.manifest.grace_s
+        if grace_s < SHORT_GRACE_S and self._clock.get_time_until_close_s() <= 0:
+            turn_s *= max(grace_s / SHORT_GRACE_S, 1 / MIN_GRACE_TURN_COUNT)
+        return max(0, int(self._clock.get_time_s() // turn_s))
+
+    def select_root(self, turn: int, servers: Iterable[int]) -> int:
+        """Use rendezvous hashing, so that the failure of another server does not move the root."""
+        leader = self._context.replica.leader_index
+        return min(
+            servers, key=lambda server: (server == leader, hash_fields("root-lobby", turn, server))
+        )
 
     def get_previous_root(self) -> int:
         """Return the server that hosted the root lobby before the current one."""
@@ -249,7 +266,7 @@ class Placement:
         """Group the usable servers by region. The leader is last, or omitted in a large one."""
         replica = self._context.replica
         excluded = self._context.liveness.exempt_servers | self._context.state.suspended_servers
-        turn = max(0, int(self._clock.get_time_s() // ROOT_TURN_S))
+        turn = self.get_turn()
         view = (turn, replica.live_servers, replica.leader_index, excluded)
         if view == self._view:
             return
@@ -263,15 +280,7 @@ class Placement:
             is_large = len(workers) >= MIN_REGION_SIZE_TO_EXEMPT_LEADER
             if is_large and workers[-1] == replica.leader_index:
                 workers.pop()
-        self._select_root(turn)
-
-    def _select_root(self, turn: int) -> None:
-        """Use rendezvous hashing, so that the failure of another server does not move the root."""
-        leader = self._context.replica.leader_index
-        root = min(
-            (server for workers in self._workers.values() for server in workers),
-            key=lambda server: (server == leader, hash_fields("root-lobby", turn, server)),
-        )
+        root = self.select_root(turn, chain(*self._workers.values()))
         if root != self._root:
             self._previous_root, self._root = self._root, root
         # As its region's first lobby, the root has companions for the voters that it is handed.

@@ -1,0 +1,45 @@
+"""Openings that reserve voters without their joins."""
+
+import pytest
+
+from ruvera.node.coordinator.messages import RosterCopy
+from ruvera.node.lobby.messages import StartCluster
+from ruvera.protocol.frames import Release
+from tests.simulation.device_network import DeviceNetwork
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.test_open_attacks import reserve_voters
+from tests.simulation.test_ticket_claims import add_waiting_voters
+from tests.simulation.test_unavoidable_losses import add_voters, expect_loss
+
+
+def test_invented_cluster_is_aborted_after_twenty_seconds(election):
+    reserve_voters(election, range(12))
+    election.world.run_for(22)
+    assert not election.get_state().open_clusters
+
+
+@pytest.mark.parametrize("is_coordinator_down", [False, True])
+def test_real_cluster_still_waits_for_its_absent_members(
+    election, monkeypatch, is_coordinator_down
+):
+    devices = add_voters(election, 20)
+    DeviceNetwork(election, monkeypatch).disconnect_devices(devices[:9], 60, Release)
+    election.wait_until(lambda: election.get_state().open_clusters, 60, "opening")
+    election.world.run_for(2)
+    if is_coordinator_down:
+        [cluster] = election.get_state().open_clusters.values()
+        election.crash_server(cluster.coordinator)
+        election.world.message_filters.append(lambda _, __, item: not isinstance(item, RosterCopy))
+    wait_for_receipts(election, devices)
+    assert election.get_state().abort_count == 0
+
+
+@expect_loss("K27: a roster of replayed joins is like that of members who have left")
+def test_cluster_of_replayed_joins_is_aborted_within_a_minute(election):
+    tickets = add_waiting_voters(election, 12)
+    election.silence_devices(election.devices)
+    message = StartCluster(election.rng.randbytes(32), tickets, False, may_cancel=False)
+    election.world.hosts[0].runtime.send(0, message)
+    election.wait_until(lambda: election.get_state().open_clusters, 5, "opening")
+    election.world.run_for(60)
+    assert not election.get_state().open_clusters

@@ -1,0 +1,91 @@
+"""A leader that omits working servers from its lists, and a root that ignores tickets."""
+
+import pytest
+
+from ruvera.crypto.hashing import hash_fields
+from ruvera.node.timing import ROOT_TURN_S
+from tests.simulation.test_malicious_servers import FIRST_LEADER, create_election
+from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
+
+
+@pytest.mark.parametrize("is_attacked", [False, True])
+def test_lobby_that_drops_tickets_loses_the_root_after_its_turn(is_attacked):
+    with create_election(FIRST_LEADER, server_count=9) as election:
+        election.wait_until_open()
+        leader = election.world.hosts[FIRST_LEADER].program
+        detector = leader.context.replica._leader._detector
+        spare_count = 9 - election.manifest.quorum
+
+        def rank_servers(turn_offset):
+            turn = int(leader.clock.get_time_s() // ROOT_TURN_S) + turn_offset
+            followers = set(range(9)) - {FIRST_LEADER}
+            return sorted(followers, key=lambda server: hash_fields("root-lobby", turn, server))
+
+        def list_live_servers(_now_s):
+            ranking = rank_servers(0)
+            omitted_count = min(ranking.index(accomplice), spare_count)
+            return tuple(sorted([FIRST_LEADER, *ranking[omitted_count:]]))
+
+        def find_accomplices():
+            """Return the servers that are the root in none of the next three turns, but can be."""
+            return set.intersection(*(set(rank_servers(i)[1 : spare_count + 1]) for i in range(3)))
+
+        election.wait_until(find_accomplices, 600, "suitable turn")
+        accomplice = min(find_accomplices())
+        election.world.hosts[accomplice].program.lobby._pool.add_ticket = lambda *_: None
+        if is_attacked:
+            detector.list_live_servers = list_live_servers
+        election.world.run_for(5)
+        devices = election.add_devices(12, rtt_ms=70)
+        election.world.run_for(2 * ROOT_TURN_S)
+        assert all(device.has_receipt for device in devices)
+
+
+@pytest.mark.parametrize(
+    ("server_count", "duration_s"),
+    [
+        (5, 90),
+        (9, 90),
+        pytest.param(5, 25, marks=expect_loss("K26: no server can check a single omission")),
+    ],
+)
+def test_voter_whose_gateways_the_leader_omits_is_counted(server_count, duration_s):
+    with create_election(FIRST_LEADER, server_count=server_count) as election:
+        election.wait_until_open()
+        election.unreachable_servers.add(FIRST_LEADER)
+        [device] = election.add_devices(1, rtt_ms=70, arrival_s=election.world.now_s + 5)
+
+        def list_live_servers(_now_s):
+            sockets = [item for item in election.sockets if item.state_store is device.store]
+            gateway = sockets[-1].host.index if sockets else None
+            return tuple(server for server in range(server_count) if server != gateway)
+
+        leader = election.world.hosts[FIRST_LEADER].program.context.replica._leader
+        leader._detector.list_live_servers = list_live_servers
+        election.add_devices(2 * duration_s, spread_s=duration_s - 10, rtt_ms=70)
+        election.world.run_for(duration_s)
+        assert device.has_receipt
+
+
+@pytest.mark.parametrize("servers", [[0] * 24, [0, 2, 3, 4] * 2], ids=["one", "all"])
+def test_servers_that_pause_in_turn_do_not_depose_an_honest_leader(election, servers):
+    term = election.get_state().term
+    for server in servers:
+        host = election.world.hosts[server]
+        host.pause()
+        election.world.run_for(3)
+        host.resume()
+        election.world.run_for(2)
+    assert election.get_state().term == term
+
+
+@pytest.mark.parametrize("grace_s", [30, 60, 300])
+def test_last_voters_are_counted_although_the_first_root_of_the_grace_drops_tickets(election):
+    election.schedule_close(5)
+    devices = add_voters(election, 15)
+    election.world.run_for(6)
+    root = election.list_honest_nodes()[0].placement.get_root_lobby()
+    pool = election.world.hosts[root].program.lobby._pool
+    pool.voters.clear()
+    pool.add_ticket = lambda *_: None
+    assert list_uncounted_voters(election, devices) == []
