@@ -47,6 +47,6 @@ def test_receipt_verifies_and_covers_the_ledger():
 def test_unknown_entry_version_is_named():
     payload, _ = read_ledger()[0]
     with pytest.raises(
-        VerificationError, match="unsupported ledger entry version 4; expected 1 to 3"
+        VerificationError, match="unsupported ledger entry version 5; expected 1 to 4"
     ):
-        decode_entry(b"\x04" + payload[1:])
+        decode_entry(b"\x05" + payload[1:])

@@ -104,15 +104,6 @@ def test_exposure_count_is_the_larger_of_the_recorded_and_the_stated_one(ledger)
     assert ledger.state.get_exposure_count(10, 0) == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K19: an abort beyond the budget is not recorded"
-)
-def test_each_aborted_cluster_of_one_coordinator_exposes_its_voters(ledger):
-    for cluster_id in [ledger.open_cluster(range(10)), ledger.open_cluster(range(10, 20))]:
-        abort_cluster(ledger, cluster_id)
-    assert [ledger.state.get_exposure_count(voter, 0) for voter in (0, 10)] == [1, 1]
-
-
 def test_subtotal_after_an_abort_is_refused(ledger):
     cluster_id = ledger.open_cluster(range(10))
     abort_cluster(ledger, cluster_id)

@@ -4,13 +4,17 @@ from unittest.mock import patch
 
 import pytest
 
+from ruvera.node.coordinator.exposure_prover import ExposureProver
+from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.seating import WaitingVoter
 from tests.simulation import misbehaviors
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.observers import list_roster_sizes, record_messages
 from tests.simulation.operators import Operators
+from tests.simulation.test_coordinator_rules import BEFORE_DEAL, BEFORE_RELEASE
 from tests.simulation.test_malicious_servers import FOLLOWER, create_election
 from tests.simulation.violations import ViolationError
 from tests.support.malicious_server import ServerAttack
@@ -34,9 +38,12 @@ def test_second_devices_are_counted_once_after_their_first_clusters_stalled():
         election.silence_devices(devices)
         election.wait_until(lambda: not election.get_state().open_clusters, 200, "aborts")
         voters = frozenset().union(*list_summed_sets(election))
-        companions = election.add_devices(300, spread_s=30)
+        companions = election.add_devices(6 * len(voters), spread_s=30)
         wait_for_receipts(election, add_second_devices(election, voters) + companions)
         assert election.get_state().ballot_count - len(companions) == len(voters) >= 60
+        for entry in election.ledger.subtotals:
+            members = set(entry.subtotal.voter_indexes)
+            assert len(members - voters) >= 4 * len(members & voters)
 
 
 @pytest.mark.parametrize("is_lobby_honest", [True, False])
@@ -94,6 +101,42 @@ def test_new_device_after_two_sums_gets_twenty_companions():
         wait_for_receipts(election, devices + election.add_devices(30, rtt_ms=70))
         [voters] = [item for item in list_summed_sets(election)[2:] if 1000 in item]
         assert len(voters) > 20
+
+
+def test_new_devices_get_companions_after_aborts_beyond_the_coordinators_budget(election):
+    record_messages(election, EvidenceStored, lambda item: item.is_complete)
+    with patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER):
+        devices = election.add_devices(100, spread_s=1, rtt_ms=70)
+        election.wait_until(lambda: len(list_summed_sets(election)) >= 4, 30, "sums")
+        election.silence_devices(devices)
+    election.wait_until(lambda: not election.get_state().open_clusters, 300, "aborts")
+    assert election.get_state().ballot_count == 0
+    election.world.message_filters.pop()
+    summed_sets = list_summed_sets(election)
+    add_second_devices(election, sorted(frozenset().union(*summed_sets))[1:], rtt_ms=70)
+    election.world.run_for(60)
+    assert list_summed_sets(election) == summed_sets
+
+
+def test_no_sum_is_released_beyond_the_budget_until_its_roster_is_committed(election):
+    record_messages(election, EvidenceStored, lambda item: item.is_complete)
+    with (
+        patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER),
+        patch.object(ExposureProver, "submit_if_needed"),
+    ):
+        election.add_devices(100, spread_s=1, rtt_ms=70)
+        election.world.run_for(5)
+    assert len(election.get_state().open_clusters) >= 4
+    assert 0 < sum(map(len, list_summed_sets(election))) <= 40
+    election.wait_until(lambda: len(list_summed_sets(election)) >= 4, 5, "sums")
+
+
+def test_member_who_never_dealt_is_not_exposed_by_a_stalled_release(election):
+    election.add_devices(1, vanish_at=BEFORE_DEAL, rtt_ms=70)
+    dealers = election.add_devices(14, vanish_at=BEFORE_RELEASE, rtt_ms=70)
+    election.wait_until(lambda: election.get_state().abort_count, 300, "abort")
+    assert election.list_exposed_voters() == [device.row.voter_index for device in dealers]
+    assert list_roster_sizes(election) == [15]
 
 
 @pytest.mark.xfail(

@@ -23,6 +23,7 @@ from ruvera.election.entries import (
     decode_verdict,
     encode_verdict,
     get_entry_version,
+    is_from_before_its_version,
     try_decode_entry,
 )
 from ruvera.election.record import CHECKPOINT_FILE, EVIDENCE_FILE, LEDGER_FILE
@@ -86,6 +87,8 @@ class LedgerReplay:
         except VerificationError as error:
             raise VerificationError(f"ledger entry {line.index} was changed: {error}") from error
         entry, version = try_decode_entry(payload), get_entry_version(payload)
+        if is_from_before_its_version(payload, recorded_verdict):
+            entry = None
         self._check_index(line.index, entry)
         verdict = judge_entry(self.state, entry, version)
         leaf_hash = hash_ledger_leaf(payload, recorded_verdict)

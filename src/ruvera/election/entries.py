@@ -17,6 +17,8 @@ from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, Ter
 ENTRY_VERSION = 3
 # The entries of consensus keep this version under every manifest.
 CONSENSUS_ENTRY_VERSION = 2
+# Only ExposureProved has this version. It changes no other verdict, so it supersedes no version.
+EXPOSURE_ENTRY_VERSION = 4
 
 VoterIndexes = Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
 UnixMs = Annotated[int, msgspec.Meta(ge=0, lt=2**53)]
@@ -144,6 +146,18 @@ class RosterRecorded(Record, frozen=True, tag="roster_recorded"):
     roster: bytes
 
 
+class ExposureProved(Record, frozen=True, tag="exposure_proved"):
+    """Proves that `voter_indexes` joined the cluster, and that its sum has no other ballot.
+
+    They are the members of the encoded Roster frame or, with an encoded Certificate, of its set.
+    """
+
+    cluster_id: Bytes32
+    voter_indexes: VoterIndexes
+    roster: bytes
+    certificate: bytes
+
+
 class AbortRequested(Record, frozen=True, tag="abort_requested"):
     """The coordinator's or the leader's request to abort a cluster without a dissolve proof."""
 
@@ -242,7 +256,7 @@ _AddedInVersion2 = Amended | AbortRequested | DowntimeReported | GraceStarted | 
 Version1Entry = TermStarted | Rejoined | _CommonEntry
 Version2Entry = ConsensusEntry | _CommonEntry | _AddedInVersion2 | RosterRecorded | ClosePrepared
 Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed | OfficerWaived
-Entry = Version2Entry | Version3Entry
+Entry = Version2Entry | Version3Entry | ExposureProved
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
 # The entries that carry several servers' signatures on `compute_statement_digest`.
@@ -311,11 +325,13 @@ _FIELD_COUNTS: dict[int, dict[type[Entry], int]] = {
     },
     2: {SubtotalCommitted: 5, Recovered: 3},
     3: {},
+    4: {},
 }
 _ENTRY_DECODERS: dict[int, Decoder[Entry]] = {
     1: Decoder(Version1Entry, "ledger entry"),
     2: Decoder(Version2Entry, "ledger entry"),
     3: Decoder(Version3Entry | Recovered, "ledger entry"),
+    4: Decoder(ExposureProved, "ledger entry"),
 }
 _CONSENSUS_TYPES = frozenset(get_args(ConsensusEntry))
 _ARRAY_DECODER: Decoder[list[msgspec.Raw]] = Decoder(list[msgspec.Raw], "ledger entry")
@@ -335,7 +351,9 @@ def get_entry_fields(entry: Entry, version: int) -> dict[str, Any]:
 
 def encode_entry(entry: Entry, version: int | None = None) -> bytes:
     """Return the payload of `entry`: the byte `version`, by default its latest, and MessagePack."""
-    if version is None:
+    if version is None and isinstance(entry, ExposureProved):
+        version = EXPOSURE_ENTRY_VERSION
+    elif version is None:
         has_nonce = isinstance(entry, Recovered) and bool(entry.nonce)
         is_version_2 = isinstance(entry, ConsensusEntry) and not has_nonce
         version = CONSENSUS_ENTRY_VERSION if is_version_2 else ENTRY_VERSION
@@ -348,7 +366,7 @@ def decode_entry(payload: bytes) -> Entry:
     version = get_entry_version(payload)
     if version not in _ENTRY_DECODERS:
         raise VerificationError(
-            f"unsupported ledger entry version {version}; expected 1 to {ENTRY_VERSION}"
+            f"unsupported ledger entry version {version}; expected 1 to {max(_ENTRY_DECODERS)}"
         )
     entry = _ENTRY_DECODERS[version].decode(payload[1:])
     if version < ENTRY_VERSION or type(entry) in _CONSENSUS_TYPES:
@@ -382,6 +400,12 @@ def encode_verdict(verdict: Verdict) -> bytes:
 def decode_verdict(data: bytes) -> Verdict:
     """Return the verdict in `data`, or raise VerificationError."""
     return _VERDICT_DECODER.decode(data)
+
+
+def is_from_before_its_version(payload: bytes, verdict: bytes) -> bool:
+    """Return whether `verdict` is that of a release that did not know the version of `payload`."""
+    is_newest = get_entry_version(payload) == EXPOSURE_ENTRY_VERSION
+    return is_newest and verdict == encode_verdict(Verdict(Rejection.MALFORMED))
 
 
 def compute_completion_digest(completion: bytes) -> bytes:

@@ -15,6 +15,7 @@ from ruvera.election.entries import (
     encode_entry,
     get_entry_fields,
     get_entry_version,
+    is_from_before_its_version,
     try_decode_entry,
 )
 from ruvera.errors import VerificationError
@@ -51,7 +52,11 @@ class EvidenceLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 def build_ledger_line(index: int, payload: bytes, verdict: bytes) -> LedgerLine:
     """Return the readable form of the encoded entry and verdict at `index`."""
     entry, version = try_decode_entry(payload), get_entry_version(payload)
-    if entry is None or encode_entry(entry, version) != payload:
+    if (
+        entry is None
+        or encode_entry(entry, version) != payload
+        or is_from_before_its_version(payload, verdict)
+    ):
         entry_type, fields, version = RAW_ENTRY_TYPE, {"payload": payload}, 1
     else:
         entry_type, fields = str(entry.__struct_config__.tag), get_entry_fields(entry, version)

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from copy import copy
 from enum import Enum
+from itertools import takewhile
 from math import ceil
 from typing import NamedTuple
 
@@ -28,6 +29,7 @@ from ruvera.election.entries import (
     ElectionClosed,
     ElectionOpened,
     Entry,
+    ExposureProved,
     GraceEnded,
     GraceStarted,
     KeyDealt,
@@ -88,6 +90,8 @@ class OpenCluster(Record, frozen=True):
 
     An adopted cluster has no `opening`. `prefix_digest` is that of the state at the opening, from
     which on the keys of `reserved_voters` cannot change. `number` is its key in the VoterTable.
+    `proved_voters` are the reserved ones of the latest ExposureProved, and `is_set_proved` is
+    whether that entry has a certificate.
     """
 
     coordinator: int
@@ -99,6 +103,8 @@ class OpenCluster(Record, frozen=True):
     number: int = NO_CLUSTER
     opened_index: int | None = None
     amendment_count: int = 0
+    proved_voters: tuple[int, ...] | None = None
+    is_set_proved: bool = False
 
 
 class Recovery(NamedTuple):
@@ -255,6 +261,27 @@ class ElectionState:
         """Return the voter's exposure count. A join's `stated_count` omits other devices."""
         return max(stated_count, self.exposures.counts.get(voter_index, 0))
 
+    def is_exposure_covered(self, cluster_id: bytes) -> bool:
+        """Return whether an abort would count the exposure of every voter in the cluster's sum.
+
+        Once true, it stays so while the cluster is open: older clusters have the budget first.
+        """
+        if (cluster := self.open_clusters.get(cluster_id)) is None:
+            return False
+        if cluster.opening is None or cluster.proved_voters is not None:
+            return True
+        coordinator = cluster.opening.coordinator
+        reserved_count = sum(
+            len(older.reserved_voters)
+            for older in takewhile(lambda item: item is not cluster, self.open_clusters.values())
+            if older.opening is not None
+            and older.opening.coordinator == coordinator
+            and older.proved_voters is None
+        )
+        return self.legacy.find_forger(cluster.opening) is None and self.exposures.has_budget(
+            coordinator, len(cluster.reserved_voters), reserved_count
+        )
+
     def get_absence_count(self, voter_index: int) -> int:
         """Return how many clusters recorded the voter as absent."""
         return self._absences.counts[voter_index]
@@ -282,7 +309,7 @@ class ElectionState:
         """Apply the next entry under its `verdict`. `entry` is None for a malformed payload."""
         if verdict.is_accepted:
             if version > self.min_entry_version:
-                self.min_entry_version = version
+                self.min_entry_version = min(version, ENTRY_VERSION)
             # Every server applies these two twice for each cluster, and `match` is slower.
             if type(entry) is ClusterOpened:
                 self._open_cluster(entry, verdict)
@@ -315,6 +342,8 @@ class ElectionState:
                 self._update_prefix_digest()
             case RosterRecorded():
                 self.legacy.recorded_voters[entry.cluster_id] = entry.voter_indexes
+            case ExposureProved():
+                self._record_exposure_proof(entry)
             case AbortRequested():
                 self.abort_requests[entry.cluster_id] = entry
             case TermStarted():
@@ -399,6 +428,13 @@ class ElectionState:
             cluster, coordinator=entry.coordinator, epoch=entry.epoch
         )
 
+    def _record_exposure_proof(self, entry: ExposureProved) -> None:
+        cluster = self.open_clusters[entry.cluster_id]
+        voters = tuple(voter for voter in cluster.reserved_voters if voter in entry.voter_indexes)
+        self.open_clusters[entry.cluster_id] = replace(
+            cluster, proved_voters=voters, is_set_proved=bool(entry.certificate)
+        )
+
     def _count_subtotal(self, entry: SubtotalCommitted) -> None:
         subtotal, cluster_id = entry.subtotal, entry.subtotal.cluster_id
         cluster, ballot_count = self.open_clusters[cluster_id], len(subtotal.voter_indexes)
@@ -438,10 +474,14 @@ class ElectionState:
     def _expose_voters(
         self, cluster_id: bytes, opening: ClusterOpened | None, voters: set[int]
     ) -> None:
-        """Count an abort of `voters` without a dissolve proof. Recorded ones need no budget."""
+        """Count an abort of `voters` without a dissolve proof. Proved ones need no budget."""
+        if (proved_voters := self.open_clusters[cluster_id].proved_voters) is not None:
+            self.exposures.add_incidents(None, proved_voters)
+            return
         recorded_voters = voters.intersection(self.legacy.recorded_voters.get(cluster_id, ()))
         self.exposures.add_incidents(None, recorded_voters)
-        if self.legacy.find_forger(opening) is None:
+        may_count = self.min_entry_version < ENTRY_VERSION or self.is_exposure_covered(cluster_id)
+        if may_count and self.legacy.find_forger(opening) is None:
             self.exposures.add_incidents(opening, voters - recorded_voters)
 
     def _end_cluster(self, cluster_id: bytes, freed_voters: Collection[int]) -> None:

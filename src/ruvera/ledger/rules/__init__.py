@@ -18,7 +18,7 @@ from ruvera.election.entries import (
     Verdict,
 )
 from ruvera.errors import VerificationError
-from ruvera.ledger.rules import closing, clusters, keys, recovery, version_1, version_2
+from ruvera.ledger.rules import closing, clusters, exposure, keys, recovery, version_1, version_2
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState, Phase
 
@@ -103,4 +103,9 @@ _VERSION_1_RULES: _Rules = {
     entries.ElectionClosed: (_OPEN, version_1.judge_election_closed),
 }
 
-_RULES_BY_VERSION = {1: _RULES | _VERSION_1_RULES, 2: _RULES | _VERSION_2_RULES, 3: _RULES}
+_RULES_BY_VERSION: dict[int, _Rules] = {
+    1: _RULES | _VERSION_1_RULES,
+    2: _RULES | _VERSION_2_RULES,
+    3: _RULES,
+    4: {entries.ExposureProved: (_OPEN, exposure.judge_exposure_proved)},
+}

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from ruvera.election.limits import compute_confirmation_quorum, compute_dissolve_quorum
 from ruvera.errors import VerificationError
+from ruvera.node.coordinator.exposure_prover import ExposureProver
 from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.evidence.replication import EvidenceReplication
@@ -43,6 +44,8 @@ class Confirming(RoundStage):
             context, cluster_round.placement, cluster_round.cluster_id, encode(self._draft), holders
         )
         self._replication.send_draft()
+        # The commit overlaps the members' round trip. `Certifying` repeats a lost submission.
+        ExposureProver(context, cluster_round.cluster_id, self._draft).submit_if_needed()
         # The proposals leave first, so that verification overlaps the members' round trip.
         context.runtime.call_later(FLUSH_DELAY_S, self._verify_draft)
 

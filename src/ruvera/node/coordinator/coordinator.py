@@ -4,7 +4,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from functools import partial
 
-from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
+from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, ExposureProved, Verdict
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
@@ -82,6 +82,7 @@ class Coordinator:
         context.runtime.subscribe(AttachMember, self._handle_attach)
         context.runtime.subscribe(EvidenceStored, self._handle_stored)
         context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
+        context.machine.subscribe(self._handle_exposure_proof, ExposureProved)
 
     def start(self) -> None:
         """Take over the clusters of the previous process, once the ledger is live."""
@@ -161,6 +162,15 @@ class Coordinator:
             self._timer.start()
             # Deferred, because a later entry of the same commit may end the cluster.
             self._context.runtime.call_later(0, self._take_over_orphans)
+
+    def _handle_exposure_proof(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
+        if not isinstance(entry, ExposureProved) or not self._is_responsible(entry.cluster_id):
+            return
+        cluster_round = self.rounds.get(entry.cluster_id)
+        # After a long outage, the next tick polls the members again instead.
+        is_recent = self._context.runtime.get_monotonic_s() - self._last_live_s < REPOLL_OUTAGE_S
+        if cluster_round is not None and is_recent and self._context.may_count_ballots:
+            cluster_round.stage.advance()
 
     def _handle_tick(self) -> None:
         self._take_over_orphans()

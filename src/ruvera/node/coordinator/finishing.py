@@ -1,5 +1,6 @@
 """The stages that finish or dissolve a cluster, under its first coordinator or a successor."""
 
+from ruvera.node.coordinator.exposure_prover import ExposureProver
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.round import Ending, Round, RoundStage
 from ruvera.node.evidence.replication import EvidenceReplication
@@ -11,7 +12,7 @@ from ruvera.serialization import encode
 
 
 class Certifying(RoundStage):
-    """Withholds the certificate until a successor could finish the cluster with it."""
+    """Withholds the certificate until a successor could finish, and an abort would be recorded."""
 
     def __init__(
         self,
@@ -22,12 +23,15 @@ class Certifying(RoundStage):
         super().__init__(cluster_round)
         self._replication = replication
         self._confirmations = confirmations
+        draft = replication.verified_draft.draft
+        self._prover = ExposureProver(cluster_round.context, cluster_round.cluster_id, draft)
 
     def advance(self) -> None:
-        if self._replication.is_draft_replicated:
-            self.round.enter_stage(Releasing(self.round, self._replication, self._confirmations))
-        else:
+        self._prover.submit_if_needed()
+        if not self._replication.is_draft_replicated:
             self._replication.retry_if_overdue()
+        elif self.round.context.state.is_exposure_covered(self.round.cluster_id):
+            self.round.enter_stage(Releasing(self.round, self._replication, self._confirmations))
 
 
 class Releasing(RoundStage):
@@ -48,6 +52,12 @@ class Releasing(RoundStage):
         self._replication = replication
         self._positions = map_positions(replication.verified_draft.draft.headers)
         self._releases = ReleaseCollector(replication.verified_draft, self._certificate)
+        self._prover = ExposureProver(
+            cluster_round.context,
+            cluster_round.cluster_id,
+            replication.verified_draft.draft,
+            self._certificate,
+        )
 
     def build_request(self, voter: int) -> bytes | None:
         position = self._positions.get(voter)
@@ -64,6 +74,8 @@ class Releasing(RoundStage):
             subtotal, completion = self._releases.result
             self._replication.send_completion(subtotal, encode(completion))
             self.round.enter_stage(Attesting(self.round, self._replication))
+        elif self.get_age_s() >= DEVICE_TIMEOUT_S:
+            self._prover.submit_if_needed()
 
 
 class Attesting(RoundStage):
