@@ -147,6 +147,9 @@ def record_lobby(recorder: Recorder) -> None:
     recorder.add_valid("too few voters on two gateways", too_few_voters, too_few_voters)
     recorder.voters[0].wall_time_s += MIN_EXPIRED_CAST_S
     recorder.add_valid("too few voters after the wait", too_few_voters)
+    for delay_ms in (0, 60_000):
+        redirect = frames.RetryAfter(delay_ms)
+        recorder.add_valid(f"late refusal, then a delay of {delay_ms} ms", too_few_voters, redirect)
 
 
 def record_welcomes(recorder: Recorder) -> None:

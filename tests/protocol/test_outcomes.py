@@ -108,21 +108,7 @@ def test_gateways_must_agree_on_the_entry_of_a_receipt():
 
 @pytest.mark.parametrize(
     ("wait_s", "is_grace_ended", "required_count"),
-    [
-        (269, False, 3),
-        (270, False, 1),
-        (0, True, 3),
-        pytest.param(
-            272,
-            False,
-            3,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="K24: one refusal ends a cast in the last 5 s in which a seat is possible",
-            ),
-        ),
-    ],
+    [(269, False, 3), (270, False, 3), (272, False, 3), (280, False, 3), (0, True, 3)],
 )
 def test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed(
     wait_s, is_grace_ended, required_count
@@ -135,9 +121,23 @@ def test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed(
         voter.load_device(),
         frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS, entry),
     )
-    if required_count > 1:
-        assert deliver_from_gateways(device, refusal, required_count - 1).retry_after_s == 0
+    assert deliver_from_gateways(device, refusal, required_count - 1).retry_after_s == 0
     assert deliver_from_gateways(device, refusal, required_count).result.reason == "too_few_voters"
+
+
+@pytest.mark.parametrize(
+    ("refused_s", "delay_ms", "expected_reason"),
+    [(270, 60_000, "too_few_voters"), (270, 0, None), (10, 60_000, None)],
+)
+def test_delays_beyond_the_deadline_confirm_a_late_refusal(refused_s, delay_ms, expected_reason):
+    [voter] = start_voters(create_open_ledger(SERVER_COUNT), [0])
+    device, redirect = voter.load_device(), frames.RetryAfter(delay_ms)
+    voter.wall_time_s += refused_s
+    deliver_from_gateways(device, frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS), 1)
+    voter.wall_time_s += 275 - refused_s
+    assert deliver_from_gateways(device, redirect, 2).result is None
+    result = deliver_from_gateways(device, redirect, 3).result
+    assert (result and result.reason) == expected_reason
 
 
 def test_seat_in_a_cluster_that_never_opened_ends_once_an_honest_gateway_says_so():

@@ -80,6 +80,21 @@ def test_gateway_cannot_refuse_a_reserved_voter_by_citing_the_end_of_the_grace(
     wait_for_receipts(election, devices)
 
 
+def test_late_refusal_of_one_gateway_does_not_keep_a_voter_from_its_roster(election, monkeypatch):
+    send_to_device, refused_sockets = DeviceSocket.send_to_device, []
+
+    def replace_first_roster(socket, data):
+        if not refused_sockets and isinstance(frames.decode_server_frame(data), frames.Roster):
+            refused_sockets.append(socket)
+            monkeypatch.setattr("ruvera.protocol.device.Device.get_cast_duration_s", lambda _: 272)
+            data = encode(frames.Refused(RefusalReason.TOO_FEW_VOTERS))
+        send_to_device(socket, data)
+
+    monkeypatch.setattr(DeviceSocket, "send_to_device", replace_first_roster)
+    wait_for_receipts(election, election.add_devices(10, rtt_ms=70))
+    assert refused_sockets
+
+
 def test_second_device_after_the_close_is_not_told_not_saved_while_the_first_waits(election):
     election.schedule_close(delay_s=5)
     first_devices = election.add_devices(9, rtt_ms=70)

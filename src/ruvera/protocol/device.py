@@ -132,6 +132,7 @@ class Device:
         self._prepared_join: PreparedJoin | None = None
         self._agreeing_servers: defaultdict[RefusalReason | ReceiptDetails | None, set[str]]
         self._agreeing_servers = defaultdict(set)
+        self._is_refusal_late = False
         self._response_time_ms = 0
         self._dealt_at_s = self._receipt_at_s = -inf
         self._cast_started_s: float | None = None
@@ -278,6 +279,8 @@ class Device:
                     next_frame_s=frame.next_frame_ms / 1000 + slack_s,
                     wait_reason=frame.reason,
                 )
+            case frames.RetryAfter() if self._confirms_late_refusal(frame):
+                return self._refuse_if_confirmed(RefusalReason.TOO_FEW_VOTERS)
             case frames.RetryAfter():
                 servers, index = self._manifest.servers, frame.server_index
                 server = servers[index] if index is not None and index < len(servers) else None
@@ -519,10 +522,8 @@ class Device:
         if frame.reason is RefusalReason.CLOSED and not is_closed:
             raise VerificationError("unproven refusal: no ledger entry ends the grace")
         too_few_voters, closed = RefusalReason.TOO_FEW_VOTERS, RefusalReason.CLOSED
-        # The cast has no time left for a wait on another gateway.
-        is_expired = self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
-        if frame.reason is too_few_voters and is_expired and self.can_build_hello:
-            return self._refuse(frame.reason)
+        if frame.reason is too_few_voters:
+            self._is_refusal_late = self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
         if is_closed and frame.reason in (too_few_voters, closed) and self.can_build_hello:
             # Both now state that no cluster reserves the voter, which the entry does not prove.
             self._count_agreement(frame.reason)
@@ -530,6 +531,17 @@ class Device:
             if is_agreed and too_few_voters in self._agreeing_servers:
                 return self._refuse(too_few_voters)
         return self._refuse_if_confirmed(frame.reason)
+
+    def _confirms_late_refusal(self, frame: frames.RetryAfter) -> bool:
+        """Return whether the gateway defers a refused cast beyond its deadline.
+
+        An honest one does so if the cast has no seat, and is too old to get one.
+        """
+        return (
+            RefusalReason.TOO_FEW_VOTERS in self._agreeing_servers
+            and self._is_refusal_late
+            and self.get_cast_duration_s() + frame.delay_ms / 1000 >= CAST_TIMEOUT_S
+        )
 
     def _refuse_if_confirmed(self, reason: RefusalReason, period: Period | None = None) -> Step:
         if not self._confirm_refusal(reason):

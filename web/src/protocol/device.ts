@@ -122,6 +122,7 @@ export class Device {
   #closesAtS: number;
   #choice: number | null = null;
   #preparedJoin: PreparedJoin | null = null;
+  #isRefusalLate = false;
   #responseTimeMs = 0;
   #dealtAtMs = -Infinity;
   #castStartedMs = 0;
@@ -322,6 +323,9 @@ export class Device {
           waitReason: frame.reason,
         };
       case "retry_after":
+        if (this.#confirmsLateRefusal(frame.delayMs)) {
+          return this.#refuseIfConfirmed("too_few_voters", null);
+        }
         return {
           retryAfterMs: frame.delayMs,
           nextServer: this.manifest.servers[frame.serverIndex ?? -1],
@@ -523,10 +527,8 @@ export class Device {
     if (reason === "closed" && !isClosed) {
       throw new VerificationError("unproven refusal: no ledger entry ends the grace");
     }
-    // The cast has no time left for a wait on another gateway.
-    const isExpired = this.getCastDurationMs() >= MIN_EXPIRED_CAST_MS;
-    if (reason === "too_few_voters" && isExpired && this.canBuildHello) {
-      return this.#refuse(reason, null);
+    if (reason === "too_few_voters") {
+      this.#isRefusalLate = this.getCastDurationMs() >= MIN_EXPIRED_CAST_MS;
     }
     if (isClosed && (reason === "too_few_voters" || reason === "closed") && this.canBuildHello) {
       // Both now state that no cluster reserves the voter, which the entry does not prove.
@@ -537,6 +539,19 @@ export class Device {
       }
     }
     return this.#refuseIfConfirmed(reason, null);
+  }
+
+  /**
+   * Returns whether the gateway defers a refused cast beyond its deadline.
+   *
+   * An honest one does so if the cast has no seat, and is too old to get one.
+   */
+  #confirmsLateRefusal(delayMs: number): boolean {
+    return (
+      this.#agreeingServers.has("too_few_voters") &&
+      this.#isRefusalLate &&
+      this.getCastDurationMs() + delayMs >= CAST_TIMEOUT_MS
+    );
   }
 
   #refuseIfConfirmed(reason: RefusalReason, period: Period | null): Step {
