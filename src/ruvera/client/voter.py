@@ -83,6 +83,7 @@ class VoterClient:
         self._link: GatewayLink | None = None
         self._task: asyncio.Task[None] | None = None
         self._status_event = asyncio.Event()
+        self._invalid_frame_servers: set[str] = set()
         self._cast_lock = asyncio.Lock()
         self.device = device_class(manifest, election_key, credential, store.load(), self._rng)
         self.device.wall_clock = wall_clock
@@ -220,7 +221,11 @@ class VoterClient:
             step = self._apply_step(self.device.handle_frame(frame))
         except VerificationError as error:
             logger.warning("server %s sent an invalid frame: %r", server.name, str(error))
-            self._apply_step(self.device.replace_join())
+            # One gateway must not cost the join its seat. Through two, a peer is sending the frame.
+            self._invalid_frame_servers.add(server.name)
+            if len(self._invalid_frame_servers) >= 2:
+                self._invalid_frame_servers.clear()
+                self._apply_step(self.device.replace_join())
             await link.disconnect("a frame failed verification")
             return False
         if step.needs_agreement:

@@ -52,6 +52,7 @@ export class VoterClient {
   #store: Pick<StateStore, "save"> | null = null;
   #run: { link: GatewayLink; result: Promise<CastResult | null> } | null = null;
   #lastOperation: Promise<unknown> = Promise.resolve();
+  readonly #invalidFrameServers = new Set<string>();
   #dealTimeMs = DEFAULT_DEAL_TIME_MS;
   #castController = new AbortController();
   #onStatus: ((status: BallotStatus) => void) | undefined;
@@ -240,7 +241,12 @@ export class VoterClient {
     } catch (error) {
       if (!(error instanceof VerificationError)) throw error;
       console.info("Failing over to another server:", error);
-      await this.persistStep(await device.replaceJoin());
+      // One gateway must not cost the join its seat. Through two, a peer is sending the frame.
+      this.#invalidFrameServers.add(device.gatewayName);
+      if (this.#invalidFrameServers.size >= 2) {
+        this.#invalidFrameServers.clear();
+        await this.persistStep(await device.replaceJoin());
+      }
       step = { retryAfterMs: 0 };
     }
     if (step.needsAgreement) step = (await this.#confirmReceipt(connection)) ?? step;

@@ -196,25 +196,27 @@ test("reconnects when an idle connection closes", async () => {
   expect(listSentTags()).toEqual([["open"], ["open"]]);
 });
 
-test("fails over with a new join after an invalid frame", async () => {
-  const replies = [WELCOME, getDeviceVector("roster of nine").frame, REFUSAL];
+test("keeps its join after one server's invalid frame, but not after a second one's", async () => {
+  const { frame } = getDeviceVector("roster of nine");
+  const replies = [WELCOME, frame, frame, REFUSAL];
   getReply = () => replies.shift();
   await loadClient();
   expect(await waitForResult(client.cast(0, options))).toEqual({ reason: "too_few_voters" });
-  expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
+  expect(listSentTags()).toEqual([["open", "hello"], ["hello"], ["hello"]]);
   const joins = sockets.map((socket) => socket.sent.at(-1)?.[3]);
-  expect(joins[1]).not.toEqual(joins[0]);
+  expect(joins[1]).toEqual(joins[0]);
+  expect(joins[2]).not.toEqual(joins[0]);
 });
 
-test("a reloaded page also replaces its join after an invalid frame", async () => {
+test("a reloaded page also replaces its join after two servers' invalid frames", async () => {
   const { frame, state } = getDeviceVector("roster of nine");
-  const replies = [frame, REFUSAL];
+  const replies = [frame, frame, REFUSAL];
   getReply = () => replies.shift();
   await loadClient(state, base64.decode(vectors.electionKey));
   expect(await waitForResult(client.resume(options))).toEqual({ reason: "too_few_voters" });
-  expect(listSentTags()).toEqual([["hello"], ["hello"]]);
+  expect(listSentTags()).toEqual([["hello"], ["hello"], ["hello"]]);
   const joins = sockets.map((socket) => socket.sent[0]?.[3]);
-  expect(joins[1]).not.toEqual(joins[0]);
+  expect(joins[2]).not.toEqual(joins[0]);
 });
 
 test("asks the other servers for a receipt at once, and needs not all to answer", async () => {

@@ -1,0 +1,25 @@
+"""A gateway that works against its own voters just before the last cluster."""
+
+import pytest
+
+from ruvera.protocol.frames import Roster, decode_server_frame
+from ruvera.serialization import encode
+from tests.simulation.device_socket import DeviceSocket
+from tests.simulation.test_unavoidable_losses import add_voters, list_uncounted_voters
+
+GATEWAY = 2
+
+
+@pytest.mark.parametrize("grace_s", [30, 300])
+def test_voters_keep_their_seats_after_an_invalid_roster_from_their_gateway(election, monkeypatch):
+    send_to_device = DeviceSocket.send_to_device
+
+    def corrupt_roster(socket, data):
+        if socket.host.index == GATEWAY and isinstance(decode_server_frame(data), Roster):
+            data = encode(Roster(bytes(32), (), b""))
+        send_to_device(socket, data)
+
+    monkeypatch.setattr(DeviceSocket, "send_to_device", corrupt_roster)
+    election.schedule_close(5)
+    devices = add_voters(election, 10, region=GATEWAY) + add_voters(election, 10, region=1)
+    assert list_uncounted_voters(election, devices) == []
