@@ -275,14 +275,11 @@ def list_unexcused_voters(history, record):
 
 
 def check_timely_voters(history, record):
-    """Whoever began in time is counted, unless exposed or among the last nine.
-
-    Malicious servers may delay voters past the grace, but must not stop the election.
-    """
+    """Whoever began in time is counted, unless exposed or among the last nine."""
     clusters = {
         entry.fields[0]: entry.fields[2] for entry in record.list_accepted("cluster_opened")
     }
-    if not history.malicious_servers and (voters := list_unexcused_voters(history, record)):
+    if voters := list_unexcused_voters(history, record):
         yield f"voters {voters} could have joined a cluster"
     voters = list_uncounted_voters(history, record)
     if len(voters) > MAX_UNCOUNTED_SHARE * (len(voters) + len(record.ballots)):
@@ -295,7 +292,7 @@ def check_timely_voters(history, record):
         cast.reason == "saved" and cast.began_s > first_cast_s + 3 * COMMIT_SLACK_S
         for cast in history.casts
     )
-    if max(len(voters), later_count) >= MIN_SET_SIZE and not history.malicious_servers:
+    if max(len(voters), later_count) >= MIN_SET_SIZE:
         yield f"{len(voters)} timely, unexposed voters are not counted: {sorted(voters)[:5]}"
 
 
@@ -394,6 +391,45 @@ CHECKS = (
 )
 
 
+def split_at_recovery(history):
+    """Return the histories of the dropped ledger and of the final one.
+
+    A receipt is excused only if it predates the recovery, and its entry is in no restored log.
+    """
+    recovery_s = min(time_s for time_s, description in history.faults if description == "recover")
+    earlier_history = replace(
+        history,
+        ledgers={0: history.dropped_ledger},
+        casts=[cast for cast in history.casts if cast.ended_s < recovery_s],
+        responses=[item for item in history.responses if item.time_s < recovery_s],
+        disk_samples=[item for item in history.disk_samples if item.time_s < recovery_s],
+    )
+
+    def erase_dropped_receipt(cast):
+        is_dropped = (
+            cast.receipt
+            and cast.ended_s < recovery_s
+            and not any(cast.receipt["entry"]["payload"] in log for log in history.restored_logs)
+        )
+        return replace(cast, receipt=None, reason="no_receipt") if is_dropped else cast
+
+    return earlier_history, replace(
+        history,
+        casts=list(map(erase_dropped_receipt, history.casts)),
+        responses=[item for item in history.responses if item.time_s >= recovery_s],
+        disk_samples=[item for item in history.disk_samples if item.time_s >= recovery_s],
+    )
+
+
+DROPPED_LEDGER_CHECKS = (
+    check_receipts,
+    check_lookups,
+    check_durability,
+    check_subtotals,
+    check_agreement,
+)
+
+
 def list_violations(history):
     """Return (check name, description) pairs. The responses of malicious servers are ignored."""
     violations = [("scenario", failure) for failure in history.failures]
@@ -401,4 +437,8 @@ def list_violations(history):
         return [*violations, ("scenario", "the election has no result or no receipt")]
     responses = [r for r in history.responses if r.server_index not in history.malicious_servers]
     history, record = replace(history, responses=responses), PublicRecord(history)
+    if history.dropped_ledger:
+        earlier_history, history = split_at_recovery(history)
+        arguments = (earlier_history, PublicRecord(earlier_history))
+        violations += [(c.__name__, text) for c in DROPPED_LEDGER_CHECKS for text in c(*arguments)]
     return violations + [(c.__name__, text) for c in CHECKS for text in c(history, record)]

@@ -70,6 +70,7 @@ class Election:
         )
         secrets.write(directory / "election")
         self.manifest = secrets.manifest
+        self.credentials = secrets.credentials
         self.unused_credentials = list(secrets.credentials)
         self.history = History((directory / "election" / "manifest.json").read_bytes())
         self.servers = [
@@ -97,7 +98,7 @@ class Election:
                 self.history.failures.append(f"unfinished after {SCENARIO_TIMEOUT_S} s")
             except ExceptionGroup:
                 self.history.failures.append(traceback.format_exc())
-            await asyncio.gather(*map(self._record_ledger, self._list_honest_servers()))
+            await asyncio.gather(*map(self.record_ledger, self._list_honest_servers()))
         self.history.closing_records = [
             (server.index, stored)
             for server in self.servers
@@ -280,7 +281,7 @@ class Election:
         malicious = self.history.malicious_servers
         return [item for item in self.servers if item.is_running and item.index not in malicious]
 
-    async def _record_ledger(self, server):
+    async def record_ledger(self, server):
         rows, start = [], 0
         try:
             async with asyncio.timeout(LEDGER_TIMEOUT_S):

@@ -61,6 +61,7 @@ class History(Struct):
 
     `destroyed_evidence` has the rolled-back servers for each cluster ID of which they had the only
     copies. `lost_evidence` has the cluster IDs whose evidence the exported record lacks.
+    `dropped_ledger` is the ledger before a recovery from the older log rows in `restored_logs`.
     """
 
     manifest_json: bytes
@@ -76,5 +77,7 @@ class History(Struct):
     faults: list[tuple[float, str]] = []
     destroyed_evidence: dict[bytes, list[int]] = {}
     lost_evidence: set[bytes] = set()
+    dropped_ledger: list[tuple[bytes, bytes]] = []
+    restored_logs: list[bytes] = []
     verify_output: str = ""
     failures: list[str] = []

@@ -12,7 +12,7 @@ import click
 from msgspec import msgpack
 
 from ruvera.server.admission import raise_descriptor_limit
-from tests.independent.checks import list_uncounted_voters, list_unexcused_voters, list_violations
+from tests.independent.checks import list_uncounted_voters, list_violations
 from tests.independent.election import Election
 from tests.independent.public_record import PublicRecord
 from tests.independent.scenarios import SCENARIOS
@@ -31,14 +31,11 @@ def record_scenario(name, output_directory, seed):
     return history
 
 
-def report_scenario(name, output_directory, seed, is_strict):
+def report_scenario(name, output_directory, seed):
     """Run one scenario, print its table row, and return whether it passed."""
     logging.disable(logging.WARNING)  # Clients log each invalid frame of a malicious server.
     history = record_scenario(name, output_directory / name, seed)
     violations = list_violations(history)
-    if is_strict and history.malicious_servers and history.ledgers:
-        voters = list_unexcused_voters(history, PublicRecord(history))
-        violations += [("strict", f"voter {index} could have joined a cluster") for index in voters]
     lines = [f"{check}: {description}\n" for check, description in violations]
     (output_directory / name / "violations.txt").write_text("".join(lines))
     uncounted = (
@@ -57,8 +54,7 @@ def report_scenario(name, output_directory, seed, is_strict):
 @click.option("--output", "output_directory", type=click.Path(path_type=Path), required=True)
 @click.option("--seed", default=0, help="Seed of the keys, arrivals and choices.")
 @click.option("--jobs", "job_count", default=len(SCENARIOS), help="Scenarios to run at once.")
-@click.option("--strict", "is_strict", is_flag=True, help="Fail if an attack costs a vote.")
-def main(patterns, output_directory, seed, job_count, is_strict):
+def main(patterns, output_directory, seed, job_count):
     """Run the scenarios whose names match the glob PATTERNS, or all of them."""
     names = [name for name in SCENARIOS if any(fnmatch(name, item) for item in patterns or ["*"])]
     if not names:
@@ -67,10 +63,7 @@ def main(patterns, output_directory, seed, job_count, is_strict):
     click.echo("| Scenario | Casts | Saved | Timely, uncounted | Longest cast (s) | Verdict |")
     click.echo("| --- " * 6 + "|")
     with ProcessPoolExecutor(min(job_count, len(names))) as executor:
-        futures = [
-            executor.submit(report_scenario, name, output_directory, seed, is_strict)
-            for name in names
-        ]
+        futures = [executor.submit(report_scenario, name, output_directory, seed) for name in names]
     raise SystemExit(not all([future.result() for future in futures]))
 
 

@@ -324,7 +324,11 @@ async def lose_majority_and_recover(election, time_s, returning_count):
     await expect_progress(election, time_s + 18, time_s + 26, is_expected=False)
     election.history.faults.append((time.time(), "recover"))
     await recover_servers(election, survivors)
-    while not (await election.wait_for_json(survivors[0], "/v1/recovery"))["digest"]:
+    await resume_voting(election, survivors[0])
+
+
+async def resume_voting(election, server):
+    while not (await election.wait_for_json(server, "/v1/recovery"))["digest"]:
         await asyncio.sleep(0.1)
     await asyncio.sleep(OFFICER_DELAY_S)
     seed = b64encode(OFFICER_KEY.seed).decode()
@@ -341,6 +345,45 @@ async def recover_while_open(election):
 @register_scenario(server_count=8)
 async def recover_bare_majority_after_close(election):
     await lose_majority_and_recover(election, 50, returning_count=0)
+
+
+async def wait_for_casts(election):
+    await asyncio.gather(*election.list_voter_tasks())
+    await asyncio.sleep(3)  # Every server commits the last subtotal, and stores its evidence.
+
+
+@register_scenario(server_count=5, load_s=3, startup_s=15, close_s=150, grace_s=30)
+async def recover_and_drop_receipts(election):
+    """Every disk returns to a backup. Each voter then casts again, on a new device."""
+    leader, _ = await election.find_leader()
+    await wait_for_casts(election)
+    await asyncio.gather(*(server.back_up_disk() for server in election.servers))
+    kept_count = len(election.history.casts)
+    for _ in range(40):
+        election.schedule_voter(0)
+    await wait_for_casts(election)
+    history, casts = election.history, list(election.history.casts)
+    await election.record_ledger(leader)
+    history.dropped_ledger = history.ledgers.pop(leader.index)
+    await election.kill_all_servers()
+    for server in election.servers:
+        shutil.rmtree(server.data_directory)
+        server.data_directory.with_suffix(".backup").rename(server.data_directory)
+    history.restored_logs = [server.read_log_rows() for server in election.servers]
+    history.faults.append((time.time(), "recover"))
+    await recover_servers(election, election.servers)
+    await resume_voting(election, leader)
+    for index, cast in enumerate(casts):
+        if cast.receipt:
+            receipt = await election.fetch_json(leader, f"/v1/receipts/{cast.voter_index}")
+            failure = f"the receipt of voter {cast.voter_index} is served: {bool(receipt)}"
+            election.expect_condition(bool(receipt) == (index < kept_count), failure)
+    for cast in casts:
+        if cast.receipt:
+            election.schedule_voter(0, election.credentials[cast.voter_index])
+    await wait_for_casts(election)
+    saved_count = sum(cast.reason == "saved" for cast in history.casts[len(casts) :])
+    election.expect_condition(saved_count == 40, f"{saved_count} of 40 dropped voters are saved")
 
 
 def list_stored_evidence(election):
