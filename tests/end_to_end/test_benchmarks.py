@@ -1,11 +1,14 @@
 """Benchmarks that use internal interfaces still run. No test here checks a time."""
 
+import asyncio
 import json
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
+from benchmarks import api_readers
 from tests.end_to_end.commands import run_ruvera
 from tests.end_to_end.harness import REPOSITORY_ROOT
 
@@ -59,3 +62,18 @@ def test_virtual_latency_serves_every_device_through_a_fault(tmp_path, fault):
     assert summary["devices"] > 100
     assert summary["without_receipt"] == 0
     assert summary["before_fault_s"] and summary["during_fault_s"]
+
+
+def test_readers_benchmark_finishes_the_voters_whom_it_does_not_measure(monkeypatch):
+    choices = []
+
+    async def cast(choice):
+        # The unmeasured voters finish only after every measured one.
+        for _ in range(1000 if len(choices) >= 10 else 0):
+            await asyncio.sleep(0)
+        choices.append(choice)
+        return SimpleNamespace(receipt=True)
+
+    monkeypatch.setattr(api_readers, "VoterClient", lambda *_: SimpleNamespace(cast=cast))
+    latencies_s = asyncio.run(api_readers.cast_ballots(None, None, range(60), 1000))
+    assert (len(latencies_s), len(choices)) == (10, 60)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ruvera.simulator.fleet_report import ObserverReport, ShardReport, merge_fleet_reports
 from ruvera.simulator.report import (
     InjectedFault,
     ResourceSample,
@@ -11,7 +12,8 @@ from ruvera.simulator.report import (
 )
 from ruvera.simulator.summary import write_summary
 from ruvera.simulator.uncounted import select_unpermitted_causes
-from tests.simulator.test_reports import SERVERS, USAGE, create_record
+from ruvera.simulator.workload import Shard
+from tests.simulator.test_reports import SERVERS, USAGE, create_fleet_report, create_record
 
 
 def create_refusal(voter_index, reason="too_few_voters", **fields):
@@ -73,3 +75,22 @@ def test_lost_majority_needs_a_timeout_and_faults_that_leave_no_quorum(
     servers = replace(SERVERS, samples=[samples] * 5)
     faults = [InjectedFault("kill", failed_servers, 10, fault_end_s)]
     assert is_permitted(tmp_path, [create_refusal(0, reason)], servers, faults, 4) == is_expected
+
+
+@pytest.mark.parametrize(
+    ("silent_count", "expected_cause"), [(0, "no_receipt"), (1, "no_receipt"), (2, "lost_majority")]
+)
+def test_merge_excuses_an_outage_only_if_the_observer_reached_no_quorum(
+    tmp_path, silent_count, expected_cause
+):
+    samples = [ResourceSample(time_s, 0, 0, not 10 < time_s < 300) for time_s in range(310)]
+    silent_samples = [sample for sample in samples if sample.is_leader]
+    servers = replace(
+        SERVERS,
+        samples=[silent_samples] * silent_count + [samples] * (5 - silent_count),
+        results=SERVERS.results[:1] * 5,
+    )
+    devices = build_device_report([create_refusal(0, "no_receipt")], [USAGE])
+    contents = (ObserverReport(servers, 4), ShardReport(Shard(0, 1), devices, {}))
+    reports = [create_fleet_report([], content) for content in contents]
+    assert merge_fleet_reports(reports, tmp_path)["uncounted_by_cause"] == {expected_cause: 1}

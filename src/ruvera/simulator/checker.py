@@ -16,7 +16,7 @@ PROMISED_ANSWER_TIME_S = 300
 
 PROMISES = {
     "P1": "every receipted ballot is stored",
-    "P2": "no published commitment is a function of the choice alone",
+    "P2": "no commitment repeats, and no server stores a share",
     "P3": "subtotals are disjoint and hold at least 10 ballots",
     "P4": "every voter is answered within 5 minutes and counted at most once",
     "P5": "no count is visible before close",
@@ -46,6 +46,7 @@ def check_history(
     results: Sequence[ServerResult],
     close_s: float,
     probes: Sequence[Probe] = (),
+    grace_s: float = 0.0,
 ) -> list[Violation]:
     """Return every violation in a finished election. `histories` must cover all its devices."""
     ballots = index_ballots(subtotals)
@@ -55,7 +56,7 @@ def check_history(
     return [
         *check_devices(histories, ballots, close_s),
         *check_subtotals(subtotals),
-        *check_probes(probes, close_s),
+        *check_probes(probes, close_s + grace_s),
         *check_agreement(results, ballot_count),
         *check_tally(results, Counter(history.choice for history in counted)),
         *(
@@ -118,7 +119,7 @@ def check_subtotals(subtotals: Iterable[StoredSubtotal]) -> Iterator[Violation]:
 
 
 def check_probes(probes: Iterable[Probe], close_s: float) -> Iterator[Violation]:
-    """Check the answers that servers gave during the run."""
+    """Check the answers that servers gave during the run. `close_s` includes the grace."""
     roots: dict[int, str | None] = {}
     for probe in probes:
         name = f"server {probe.server} at {probe.time_s:.2f} s"

@@ -97,6 +97,7 @@ async def run_device(
         byte_count=link.byte_count,
         last_exclusion_s=max(0.0, link.last_exclusion_s - start_s),
         exposure_count=_read_exposure_count(store) if link.last_exclusion_s else 0,
+        share_sample=link.share_sample,
     )
 
 

@@ -115,14 +115,14 @@ async def run_observer(
     log.print_event(f"{servers.ballot_count} ballots are stored")
     violations = [
         *checker.check_subtotals(observation.subtotals),
-        *checker.check_probes(monitor.probes, close_s),
+        *checker.check_probes(monitor.probes, close_s + manifest.grace_s),
         *checker.check_agreement(servers.results, servers.ballot_count),
     ]
     report = FleetReport(
         manifest_digest=manifest.digest.hex(),
         ballot_checksum=compute_ballot_checksum(checker.index_ballots(observation.subtotals)),
         violations=limit_violations(violations),
-        content=ObserverReport(servers),
+        content=ObserverReport(servers, manifest.quorum),
     )
     write_fleet_report(output_directory, report)
     return report.violations

@@ -35,9 +35,10 @@ class ShardReport(msgspec.Struct, tag="shard"):
 
 
 class ObserverReport(msgspec.Struct, tag="observer"):
-    """The observer's measurements."""
+    """The observer's measurements. A report of release 0.4.0 or earlier has no `quorum`."""
 
     servers: ServerReport
+    quorum: int | None = None
 
 
 class FleetReport(msgspec.Struct, kw_only=True):
@@ -97,7 +98,7 @@ def merge_fleet_reports(reports: Sequence[FleetReport], output_directory: Path) 
     create_output_directory(output_directory)
     write_json(output_directory / "results.json", servers.results)
     devices = merge_device_reports([report.devices for report in shards])
-    return write_summary(output_directory, devices, servers, violations)
+    return write_summary(output_directory, devices, servers, violations, None, observers[0].quorum)
 
 
 def _add_checksums(checksums: Iterable[str]) -> str:

@@ -8,6 +8,9 @@ import msgspec
 
 from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connection, Connector, open_websocket
 from ruvera.election.manifest import ServerInfo
+from ruvera.errors import VerificationError
+from ruvera.protocol.frames import Deal
+from ruvera.serialization import Decoder
 
 # Hello, roster, deal, proposal, confirm, certificate, release and receipt.
 _PROTOCOL_FRAME_COUNT = 8
@@ -16,6 +19,7 @@ _CONTROL_TAGS = frozenset(
 )
 # Longer than any server timeout, so no server learns of a dropout from a closed socket.
 _SILENT_SOCKET_LIFETIME_S = 330
+_SHARE_SAMPLE_BYTES = 16
 
 # The event loop holds tasks only by weak references.
 _pending_tasks: set[asyncio.Task[None]] = set()
@@ -30,6 +34,7 @@ class _TaggedFrame(msgspec.Struct, array_like=True):
 
 
 _decode_tagged_frame = msgspec.msgpack.Decoder(_TaggedFrame).decode
+_decode_deal = Decoder[Deal](Deal, "deal").decode
 
 
 class DeviceLink:
@@ -45,6 +50,8 @@ class DeviceLink:
         # The Unix time of the first frame with each tag.
         self.frame_times_s: dict[str, float] = {}
         self.last_exclusion_s = 0.0
+        # The first bytes of the encrypted shares in the latest deal.
+        self.share_sample = b""
         self._connector = connector
         self._remaining_frame_count = (
             None
@@ -72,6 +79,9 @@ class DeviceLink:
         self.frame_times_s.setdefault(tag, time.time())
         if tag == "excluded":
             self.last_exclusion_s = time.time()
+        elif tag == "deal":
+            with suppress(VerificationError):
+                self.share_sample = _decode_deal(frame).shares.lstrip(b"\0")[:_SHARE_SAMPLE_BYTES]
         if self._remaining_frame_count is not None and tag not in _CONTROL_TAGS:
             self._remaining_frame_count -= 1
 

@@ -34,6 +34,7 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     is_started_after_grace: bool = False
     last_exclusion_s: float = 0.0
     exposure_count: int = 0
+    share_sample: bytes = b""
 
 
 class UncountedCast(msgspec.Struct, array_like=True):

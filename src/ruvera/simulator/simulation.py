@@ -10,10 +10,13 @@ from pathlib import Path
 from random import Random
 
 from ruvera.audit.export import export_record
+from ruvera.audit.record_reader import open_record
 from ruvera.audit.verify import verify_record
 from ruvera.count_format import format_count
 from ruvera.election.manifest import DEFAULT_GRACE_S, MIN_OPTION_COUNT, Manifest
 from ruvera.election.parallel import get_core_count
+from ruvera.election.record import LEDGER_FILE
+from ruvera.election.record_lines import LedgerLine
 from ruvera.errors import InputError, RuveraError
 from ruvera.simulator.checker import Violation, check_history
 from ruvera.simulator.faults import FaultInjector
@@ -31,6 +34,7 @@ from ruvera.simulator.schedule import (
     estimate_lead_s,
     estimate_startup_s,
 )
+from ruvera.simulator.secrecy_checks import check_decryption_order, check_share_storage
 from ruvera.simulator.summary import Summary, write_summary
 from ruvera.simulator.tasks import run_with_background
 from ruvera.simulator.worker_pool import WorkerPool
@@ -178,9 +182,15 @@ class Simulation:
         histories = [record.history for record in pool.records]
         violations = [
             *check_history(
-                histories, observation.subtotals, results, self._close_s, monitor.probes
+                histories,
+                observation.subtotals,
+                results,
+                self._close_s,
+                monitor.probes,
+                self._grace_s,
             ),
             *await _check_record(cluster.manifest, directory / "record", results),
+            *await asyncio.to_thread(check_share_storage, pool.records, directory),
         ]
         devices = build_device_report(pool.records, pool.usages)
         summary = write_summary(
@@ -210,7 +220,9 @@ async def _check_record(
     except RuveraError as error:
         return [Violation("P6", f"the record cannot be verified: {error}")]
     counts = list(verification.result.counts)
-    return [
+    with open_record(record_directory) as record:
+        violations = list(check_decryption_order(record.read_lines(LEDGER_FILE, LedgerLine)))
+    return violations + [
         Violation("P6", f"server {result.server} reports {result.counts}, the record {counts}")
         for result in results
         if result.counts not in (None, counts)

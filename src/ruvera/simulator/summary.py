@@ -63,7 +63,7 @@ def write_summary(
     devices: DeviceReport,
     servers: ServerReport | None,
     violations: Sequence[Violation],
-    faults: Sequence[InjectedFault] = (),
+    faults: Sequence[InjectedFault] | None = (),
     quorum: int | None = None,
 ) -> Summary:
     """Write summary.json and latency_series.csv. `servers` is None in a run of devices alone."""
@@ -75,7 +75,7 @@ def write_summary(
         "server_max_rss_mb": None,
         **(_summarize_servers(servers, devices, receipt_count) if servers else {}),
         "uncounted_by_cause": count_causes(devices, servers, faults, quorum),
-        "faults": faults,
+        "faults": () if faults is None else faults,
         "broken_promises": sorted({violation.promise for violation in violations}),
         "violations": limit_violations(violations),
     }

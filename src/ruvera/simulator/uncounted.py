@@ -15,6 +15,7 @@ from ruvera.simulator.report import (
     DRIVER_LATE,
     DeviceReport,
     InjectedFault,
+    ResourceSample,
     ServerReport,
     UncountedCast,
 )
@@ -23,6 +24,9 @@ LOST_MAJORITY = "lost_majority"
 PERMITTED_CAUSES = frozenset({"too_few_voters", "exposed", LOST_MAJORITY, DRIVER_LATE})
 # A shorter time without a leader is an election, not an outage.
 _MIN_OUTAGE_S = 10
+_UNREACHABLE = "unreachable"
+# The timeout of one of the observer's requests.
+_MIN_FAULT_S = 5
 # A cold start may wait 60 s after the faults have ended.
 _RESTART_TIMEOUT_S = 90
 # A voter who casts has a ticket within this time, and a roster has its receipts.
@@ -33,15 +37,16 @@ _PROMISED_AUTOMATIC_SUM_COUNT = 2
 def count_causes(
     devices: DeviceReport,
     servers: ServerReport | None,
-    faults: Sequence[InjectedFault],
+    faults: Sequence[InjectedFault] | None,
     quorum: int | None,
 ) -> dict[str, int]:
     """Count the uncounted casts by cause. An unconfirmed one ends in `_unproved`.
 
-    `quorum` is None if the faults are unknown, as in a fleet. Any outage then counts.
+    `faults` is None in a fleet. Without a `quorum`, any outage counts.
     """
     outages = _find_outages(servers) if servers else []
     if servers and quorum is not None:
+        faults = _infer_faults(servers) if faults is None else faults
         outages = _limit_outages(outages, faults, len(servers.samples) - quorum)
     waiting_counts = _count_waiting_voters(devices.uncounted_casts)
     causes = Counter[str]()
@@ -55,6 +60,20 @@ def count_causes(
             cause = LOST_MAJORITY
         causes[cause if is_proved else f"{cause}_unproved"] += 1
     return dict(causes)
+
+
+def _infer_faults(servers: ServerReport) -> list[InjectedFault]:
+    """Return the intervals in which a server restarted, or did not answer the observer."""
+    min_gap_s = _MIN_FAULT_S + _compute_sample_interval_s(servers)
+    faults = []
+    for index, (samples, result) in enumerate(zip(servers.samples, servers.results, strict=False)):
+        for first, last in pairwise([ResourceSample(0.0, 0.0, 0, False), *samples]):
+            if last.time_s - first.time_s > min_gap_s or last.cpu_s < first.cpu_s:
+                faults.append(InjectedFault(_UNREACHABLE, [index], first.time_s, last.time_s))
+        if result.counts is None:
+            last_s = samples[-1].time_s if samples else 0.0
+            faults.append(InjectedFault(_UNREACHABLE, [index], last_s, inf))
+    return faults
 
 
 def select_unpermitted_causes(causes: Mapping[str, int]) -> dict[str, int]:
@@ -102,11 +121,15 @@ def _limit_outages(
     return limited
 
 
+def _compute_sample_interval_s(servers: ServerReport) -> float:
+    pairs = chain.from_iterable(map(pairwise, servers.samples))
+    return median([last.time_s - first.time_s for first, last in pairs] or [0.0])
+
+
 def _find_outages(servers: ServerReport) -> list[tuple[float, float]]:
     """Return the intervals without a leader, which steps down when it loses its quorum."""
     samples = servers.samples
-    intervals_s = [last.time_s - first.time_s for item in samples for first, last in pairwise(item)]
-    min_gap_s = _MIN_OUTAGE_S + 2 * median(intervals_s or [0.0])
+    min_gap_s = _MIN_OUTAGE_S + 2 * _compute_sample_interval_s(servers)
     leader_times_s = sorted(item.time_s for item in chain.from_iterable(samples) if item.is_leader)
     # The samples end with the result. Without one, no leader followed the last that they show.
     if all(result.counts is None for result in servers.results):
