@@ -85,9 +85,7 @@ class CastScheduler:
         self._availability.record_progress()
         if context.replica.is_ready and (receipt := build_receipt(context, cast.voter_index)):
             self._send_receipt(cast, receipt)
-        elif cast.voter_index in self._sessions.casts_by_voter and admission.is_replayed_hello(
-            context, cast.hello
-        ):
+        elif self._may_be_replay(cast) and admission.is_replayed_hello(context, cast.hello):
             session.redirect()
         elif self._count_other_joins(cast) >= MAX_CASTS_PER_VOTER:
             session.redirect(frames.MAX_BACKOFF_S)
@@ -140,6 +138,11 @@ class CastScheduler:
             cast.session.finish(frames.Counted(receipt))
         else:
             cast.session.redirect()
+
+    def _may_be_replay(self, cast: Cast) -> bool:
+        """Return whether the voter has another cast here, or has already missed a cluster."""
+        has_absence = self._context.state.get_absence_count(cast.voter_index) > 0
+        return has_absence or cast.voter_index in self._sessions.casts_by_voter
 
     def _count_other_joins(self, cast: Cast) -> int:
         """End any earlier connection of the join, and return the voter's other casts."""
