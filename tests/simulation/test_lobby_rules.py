@@ -240,7 +240,8 @@ def test_last_minute_is_no_slower_than_the_others(election):
     assert sum(not device.has_receipt for device in devices) < ROSTER_SIZE + RESERVE_COUNT
 
 
-def test_reserve_waits_for_the_members_of_an_open_cluster(election):
+@pytest.mark.parametrize(("grace_s", "abort_timeout_s"), [(90, 20), (300, 135)])
+def test_reserve_waits_for_the_members_of_an_open_cluster(election, abort_timeout_s):
     election.schedule_close(delay_s=3)
     election.add_devices(15, vanish_at=5 / 8, rtt_ms=70)  # They confirm but never release.
     devices = election.add_devices(5, rtt_ms=70)
@@ -248,7 +249,7 @@ def test_reserve_waits_for_the_members_of_an_open_cluster(election):
     devices += election.add_devices(20, rtt_ms=70)
     election.world.run_for(2 + QUIET_PERIOD_S + 2)
     assert list_wait_reasons(election) == [LobbyWaitReason.OPEN_CLUSTER]
-    election.wait_until(lambda: list_entries(election, ClusterAborted), 20, "abort")
+    election.wait_until(lambda: list_entries(election, ClusterAborted), abort_timeout_s, "abort")
     wait_for_receipts(election, devices, timeout_s=2 + QUIET_PERIOD_S)
     finish_election(election)
 

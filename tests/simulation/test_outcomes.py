@@ -163,8 +163,10 @@ def test_timeout_is_no_refusal_without_a_read_barrier(election, monkeypatch):
 
 
 @pytest.mark.parametrize("action", ["partition", "power_loss"])
-@pytest.mark.parametrize("outage_s", [30, 255])
-def test_wait_that_includes_an_outage_is_not_blamed_on_too_few_voters(election, action, outage_s):
+@pytest.mark.parametrize("outage_s", [245, 255])
+def test_wait_that_ends_just_after_an_outage_is_not_blamed_on_too_few_voters(
+    election, action, outage_s
+):
     devices = election.add_devices(5, rtt_ms=70)
     election.world.run_for(2)
     start_outage(election, action)

@@ -49,8 +49,41 @@ def test_stalled_cluster_waits_for_its_members_while_no_companion_waits(
     assert election.list_exposed_voters() == []
 
 
+@pytest.mark.parametrize("close_delay_s", [10, 3600])
+@pytest.mark.parametrize("frame_type", [Roster, Certificate])
+def test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few(
+    election, network, frame_type, close_delay_s
+):
+    election.schedule_close(close_delay_s)
+    network.disconnect_devices(election.add_devices(16, rtt_ms=70), 80, frame_type)
+    election.world.run_for(1)
+    election.add_devices(29, rtt_ms=70)
+    wait_for_receipts(election, election.devices)
+    assert election.list_exposed_voters() == []
+
+
+def test_stalled_cluster_waits_for_its_members_after_a_burst(election, network):
+    network.disconnect_devices(election.add_devices(16, rtt_ms=70), 40, Certificate)
+    election.world.run_for(1)
+    election.add_devices(80, spread_s=4, rtt_ms=70)
+    wait_for_receipts(election, election.devices)
+    assert election.list_exposed_voters() == []
+
+
+def test_stalled_cluster_is_aborted_early_if_its_companions_suffice(election, network):
+    election.schedule_close(15)
+    network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Roster)
+    election.world.run_for(1)
+    election.add_devices(23, rtt_ms=70)
+    election.world.run_for(8)
+    election.add_devices(68, rtt_ms=70)
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 25, "abort")
+    wait_for_receipts(election, election.devices[9:])
+
+
 @pytest.mark.parametrize(
-    ("voter_count", "close_delay_s", "expected_s"), [(32, 1, 30), (20, 1, 170), (20, 3600, 170)]
+    ("voter_count", "close_delay_s", "grace_s", "expected_s"),
+    [(32, 1, 60, 30), (32, 1, 200, 105), (20, 1, 300, 170), (20, 3600, 300, 170)],
 )
 def test_cluster_whose_members_never_return_is_aborted(
     election, network, voter_count, close_delay_s, expected_s
@@ -128,3 +161,10 @@ def test_companions_in_the_last_seconds_of_the_grace_end_the_wait_for_members(el
     election.world.run_for(5 + 120 - 4.5)
     companions = election.add_devices(30, rtt_ms=70, clock_offset_s=-200)
     wait_for_receipts(election, devices[10:] + companions)
+
+
+def test_suspensions_after_a_stalled_cluster_stop_no_later_voter(election, network):
+    network.disconnect_devices(election.add_devices(20, rtt_ms=70), 1000, Roster)
+    election.wait_until(lambda: election.get_state().suspended_servers, 200, "suspension")
+    election.crash_server(min(set(range(5)) - election.get_state().suspended_servers))
+    wait_for_receipts(election, election.add_devices(45, rtt_ms=70), timeout_s=40)

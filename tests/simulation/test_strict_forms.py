@@ -32,12 +32,12 @@ def test_voters_of_a_gateway_that_withholds_their_tickets_are_counted(election):
     assert list_uncounted_voters(election, devices) == []
 
 
-@expect_loss("K44: a wait that included an outage ends without a definite outcome")
-def test_voters_who_never_dealt_are_told_not_saved_after_an_outage(election):
+@pytest.mark.parametrize("outage_s", [40, 220])
+def test_voters_who_never_dealt_are_told_not_saved_after_an_outage(election, outage_s):
     devices = election.add_devices(5, rtt_ms=70)
     election.world.run_for(5)
     start_outage(election, "kill")
-    election.world.run_for(40)
+    election.world.run_for(outage_s)
     end_outage(election)
     election.wait_for_devices(devices)
     assert {device.result.reason for device in devices} == {"too_few_voters"}
@@ -77,9 +77,7 @@ def test_devices_that_fail_over_do_not_delay_receipts_beyond_ten_seconds(electio
     check_receipts_after(election, 10)
 
 
-@pytest.mark.parametrize(
-    "signed_gateway", [1, pytest.param(0, marks=expect_loss("K48: a replay can cost two clusters"))]
-)
+@pytest.mark.parametrize("signed_gateway", [1, 0])
 def test_hello_of_a_voter_with_an_absence_must_be_signed_for_its_gateway(election, signed_gateway):
     election.world.hosts[1].program.context.state._absences.counts[VOTER] = 1
     received_frames = send_hello(election, 1, election.create_hello(VOTER, gateway=signed_gateway))

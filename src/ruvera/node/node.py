@@ -58,7 +58,9 @@ class TallyNode:
         self.evidence_repair = EvidenceRepair(context, self.evidence)
         rosters = RosterCache(context, RosterStore(context, placement.traffic))
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
-        self.lobby = Lobby(context, placement, self.clock, lambda: self.gateway.is_overloaded)
+        self.lobby = Lobby(
+            context, placement, rosters, self.clock, lambda: self.gateway.is_overloaded
+        )
         self.coordinator = Coordinator(
             context,
             placement,

@@ -6,7 +6,13 @@ from math import inf
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.cast import Cast
 from ruvera.node.lifecycle.clock import ElectionClock
-from ruvera.node.timing import DEVICE_TIMEOUT_S, FAILURE_DETECTION_S, PEER_TIMEOUT_S, QUIET_PERIOD_S
+from ruvera.node.timing import (
+    DEVICE_TIMEOUT_S,
+    FAILURE_DETECTION_S,
+    MAX_HOLD_AGE_S,
+    PEER_TIMEOUT_S,
+    QUIET_PERIOD_S,
+)
 from ruvera.protocol.frames import MAX_BACKOFF_S, MAX_RECONNECT_DELAY_S
 
 # A leader election ends within 3 s of the failure. After that, another server may do better.
@@ -55,15 +61,15 @@ class Availability:
         self._watch_until_s = self._context.runtime.get_monotonic_s() + WATCH_DURATION_S
 
     def has_met_outage(self, cast: Cast) -> bool:
-        """Return whether an outage, or the lobby's hold after it, is part of the wait of `cast`.
+        """Return whether an outage, or the hold after it, lasts past MAX_HOLD_AGE_S of `cast`.
 
-        Such a wait is no evidence that voters are too few.
+        Otherwise the lobby would have seated `cast` with nine others, so voters are too few.
         """
         now_s, outages = self._context.runtime.get_monotonic_s(), self._context.state.outages
         if now_s - self._last_outage_s < QUIET_PERIOD_S:
             return True
-        started_at_s = self._clock.get_time_s() - (now_s - cast.started_s)
-        return bool(outages) and outages[-1].ended_at_s + QUIET_PERIOD_S > started_at_s
+        overdue_at_s = self._clock.get_time_s() - (now_s - cast.started_s) + MAX_HOLD_AGE_S
+        return bool(outages) and outages[-1].ended_at_s + QUIET_PERIOD_S > overdue_at_s
 
     def should_hold_arrival(self, cast: Cast) -> bool:
         """Record that `cast` arrived while unavailable, and return whether to queue it."""

@@ -118,6 +118,15 @@ class ClusterWatch:
         stalled = [item for item in self._open.values() if now_s >= item.time_s]
         return sum(cluster.voter_count for cluster in (*stalled, *self._ended))
 
+    def list_stalled_openings(self, now_s: float) -> list[ClusterOpened]:
+        """Return the entry of each stalled cluster, except the adopted ones."""
+        clusters = self._context.state.open_clusters
+        return [
+            cluster.opening
+            for cluster_id, item in self._open.items()
+            if now_s >= item.time_s and (cluster := clusters.get(cluster_id)) and cluster.opening
+        ]
+
     def check_timers(self, now_s: float) -> None:
         """Probe the coordinator of a late roster, and give up a lost one. Call it on every tick."""
         for cluster_id, adopted_s in list(self._adoption_times_s.items()):

@@ -1,11 +1,10 @@
 """Whether the members of a stalled cluster would find companions after an abort that exposes them.
 
-Without companions, such an abort counts nobody, while an absent member's return can count them all.
+Such an abort strands each member without companions, while the absent ones' return counts them all.
 """
 
 from math import inf
 
-from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import CompanionsWaiting
 from ruvera.node.lobby.traffic import TrafficMeter
@@ -33,13 +32,13 @@ class CompanionWatch:
         age_s = self._context.runtime.get_monotonic_s() - self._received_s
         return age_s < ANNOUNCEMENT_LIFETIME_S or self._traffic.is_heavy()
 
-    def announce_if_due(self, now_s: float, companion_count: int, remaining_s: float) -> None:
-        """Call it on every tick with the companions that this server has for a stalled cluster.
+    def announce_if_due(self, now_s: float, is_abort_useful: bool, remaining_s: float) -> None:
+        """Call it on every tick with whether this server's lobby calls for an abort.
 
         `remaining_s` is the time until the end of the grace.
         """
         context = self._context
-        if companion_count < MIN_SET_SIZE:
+        if not is_abort_useful:
             self._due_s = inf
         elif self._due_s == inf:
             # If the companions have just regained their network, so have the absent members.

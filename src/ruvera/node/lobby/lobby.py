@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from ruvera.errors import VerificationError
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.fault_watch import FaultWatch
@@ -32,6 +33,8 @@ from ruvera.node.lobby.seating import (
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.runtime import call_periodically
 
+# These fit into a peer frame, and include the largest reserve. Gateways repeat any others.
+MAX_HANDOVER_COUNT = 1500
 # No honest root's hold is longer.
 MAX_HOLD_S = SLOW_HOLD_FACTOR * timing.LOBBY_TIMEOUT_S
 
@@ -43,12 +46,14 @@ class Lobby:
         self,
         context: NodeContext,
         placement: Placement,
+        roster_cache: RosterCache,
         clock: ElectionClock,
         is_overloaded: Callable[[], bool],
     ) -> None:
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
+        self._roster_cache = roster_cache
         self._clock = clock
         self._pool = TicketPool(context, self._is_root)
         self._faults = FaultWatch(context, placement, self._record_fault)
@@ -112,9 +117,13 @@ class Lobby:
             self._has_backlog = True
             return
         now_s = self._runtime.get_monotonic_s()
-        for ticket in message.tickets:
+        ticket_error: VerificationError | None = None
+        for ticket in message.tickets[:MAX_HANDOVER_COUNT]:
             if (seat := self._clusters.find_seat(ticket.voter_index)) is None:
-                self._add_ticket(sender, ticket, now_s)
+                try:
+                    self._add_ticket(sender, ticket, now_s)
+                except VerificationError as error:
+                    ticket_error = error  # This ledger may only lack the voter's amendment.
             elif sender == ticket.gateway != seat.voter.ticket.gateway:
                 seat.later_ticket = ticket
         if message.lobby_waits_ms and self._is_recent_root(sender):
@@ -125,6 +134,8 @@ class Lobby:
         if self.voter_count >= self._trigger_count and self._faults.check_ledger(now_s):
             self._pool.remove_stale_tickets(now_s)
             self._seat_voters(now_s)
+        if ticket_error is not None:
+            raise ticket_error
 
     def _add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
         self._pool.add_ticket(sender, ticket, now_s)
@@ -159,8 +170,9 @@ class Lobby:
             self._runtime.broadcast(self._context.replica.live_servers, TicketsDiscarded())
         self._pool.remove_stale_tickets(now_s)
         self._clusters.check_timers(now_s)
+        is_abort_useful = self._was_root and self._driver.is_abort_useful(now_s, self._roster_cache)
         self._placement.companions.announce_if_due(
-            now_s, self._count_companions(now_s), self._driver.rule.grace_ends_at_s - now_s
+            now_s, is_abort_useful, self._driver.rule.grace_ends_at_s - now_s
         )
         if self._pool.expire_penalties(now_s):
             self._record_fault()  # The other members of the failed cluster are about to follow.
@@ -178,15 +190,6 @@ class Lobby:
         if not self._was_root:
             self._last_non_root_s = now_s
             self._hand_over_voters(self._list_due_voters(now_s), now_s)
-
-    def _count_companions(self, now_s: float) -> int:
-        """Return how many voters could share a roster with the members of a stalled cluster."""
-        if not self._was_root or not self._clusters.count_stalled_voters(now_s):
-            return 0
-        return sum(
-            voter.is_reliable and not voter.exposure_count and not voter.ticket.is_silent
-            for voter in self._pool.voters.values()
-        )
 
     def _record_fault(self) -> None:
         if self._clock.period is not Period.BEFORE_OPENING:
@@ -238,14 +241,15 @@ class Lobby:
     def _hand_over_voters(self, voters: list[WaitingVoter], now_s: float) -> None:
         if not voters:
             return
+        for voter in voters:
+            del self._pool.voters[voter.ticket.voter_index]
+        voters = voters[:MAX_HANDOVER_COUNT]
         tickets = tuple(
             replace(voter.ticket, waited_ms=_convert_to_ms(now_s - voter.joined_s))
             for voter in voters
         )
         waits_ms = tuple(_convert_to_ms(now_s - voter.first_arrived_s) for voter in voters)
         hold_ms = _convert_to_ms(self._driver.rule.hold_until_s - now_s)
-        for ticket in tickets:
-            del self._pool.voters[ticket.voter_index]
         root = self._placement.get_root_lobby()
         self._runtime.send(root, SubmitTickets(tickets, waits_ms, hold_ms))
         self._context.liveness.probe_server(root)

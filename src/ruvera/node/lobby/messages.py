@@ -66,7 +66,7 @@ class TicketsDiscarded(Record, frozen=True, tag="tickets_discarded"):
 
 
 class CompanionsWaiting(Record, frozen=True, tag="companions_waiting"):
-    """Says that the root lobby has enough unexposed voters to seat an exposed one."""
+    """Says that the root lobby has companions for the stalled members, or can wait no longer."""
 
 
 class StartCluster(Record, frozen=True, tag="start_cluster"):

@@ -7,6 +7,7 @@ from math import inf
 from ruvera.election.exposure import compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.fault_watch import FaultWatch
@@ -16,10 +17,14 @@ from ruvera.node.lobby.rule import LobbyWaitReason, SeatingRule
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.node.timing import (
+    CLOSING_PERIOD_S,
+    CLUSTER_TIMEOUT_S,
     DEVICE_TIMEOUT_S,
     LAST_SEAT_WAIT_S,
     LOBBY_TIMEOUT_S,
+    MAX_HOLD_AGE_S,
     QUIET_PERIOD_S,
+    ROOT_TURN_S,
     ROSTER_TIMEOUT_S,
 )
 
@@ -106,6 +111,27 @@ class RuleDriver:
             excluded = () if needs_companions else voters[overdue_count:]
             self.rosters.seat_everyone(now_s, age_s, excluded)
 
+    def is_abort_useful(self, now_s: float, roster_cache: RosterCache) -> bool:
+        """Return whether the companions suffice for all stalled members, or must be seated soon.
+
+        Without a roster, as in an invented cluster, no member's return is worth a wait.
+        """
+        if not self.clusters.count_stalled_voters(now_s):
+            return False
+        voters = sorted(self._list_reliable_voters(), key=lambda voter: voter.cast_s)
+        count = sum(not voter.exposure_count and not voter.ticket.is_silent for voter in voters)
+        # A malicious server can stall a cluster, so the last voters keep time for more rosters.
+        margin_s = min(max(self.context.manifest.grace_s / 2, CLOSING_PERIOD_S), CLUSTER_TIMEOUT_S)
+        return count >= MIN_SET_SIZE and (
+            count >= self._count_companions(now_s)
+            or self.rule.grace_ends_at_s - now_s <= margin_s
+            or self._compute_oldest_age_s(voters, now_s) >= MAX_HOLD_AGE_S - ROOT_TURN_S
+            or not all(
+                roster_cache.has_joins(opening.cluster_id, opening.voter_indexes)
+                for opening in self.clusters.list_stalled_openings(now_s)
+            )
+        )
+
     def _list_reliable_voters(self) -> list[WaitingVoter]:
         return [voter for voter in self.pool.voters.values() if voter.is_reliable]
 
@@ -170,5 +196,7 @@ class RuleDriver:
     def _compute_expiry_age_s(self, age_s: float) -> float:
         """Return the age until which its gateway keeps a cast that is now `age_s` old."""
         outages, cast_at_s = self.context.state.outages, self.clock.get_time_s() - age_s
-        has_met_outage = outages and outages[-1].ended_at_s > cast_at_s
+        has_met_outage = (
+            outages and outages[-1].ended_at_s + QUIET_PERIOD_S > cast_at_s + MAX_HOLD_AGE_S
+        )
         return LAST_SEAT_WAIT_S if has_met_outage else LOBBY_TIMEOUT_S
