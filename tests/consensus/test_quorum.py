@@ -68,4 +68,6 @@ def test_status_states_the_missing_quorum(voters, required_count, message_start)
     manifest = get_election(8).manifest
     voters = [replace(voter, has_recovery_consent=False) for voter in voters]
     assert count_required_servers(manifest, voters) == required_count
-    assert describe_missing_quorum(manifest, voters).startswith(message_start)
+    message = describe_missing_quorum(manifest, dict(enumerate(voters)))
+    assert message.startswith(message_start)
+    assert (f"{required_count} are required" in message) == (message_start == "no quorum")

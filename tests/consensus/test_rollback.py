@@ -3,7 +3,7 @@
 import pytest
 
 from ruvera.consensus.errors import ForkError
-from ruvera.consensus.store import initialize_storage
+from ruvera.consensus.store import LedgerStore, initialize_storage
 from ruvera.election.closing_record import ClosingRecord
 from tests.consensus.test_recovery import list_recoveries
 from tests.support.replicas import ReplicaCluster, start_cluster
@@ -281,3 +281,76 @@ def test_wiped_server_of_the_recovered_ledger_fetches_no_dropped_log():
     cluster.hosts[4].wipe_disk()
     cluster.start_servers(cluster.indexes)
     cluster.wait_until_converged(timeout_s=20)
+
+
+def stop_cluster_with_backups_above_their_locks():
+    """Each backup has the last committed entry, but no certificate for it."""
+    cluster = start_cluster(5)
+    backup, disks = Backup(cluster), {}
+
+    def copy_disks():
+        for host in cluster.hosts:
+            if host.index not in disks and LedgerStore(host.disk).read_records(backup.size, 1):
+                disks[host.index] = host.disk.create_snapshot()
+        return len(disks) == len(cluster.hosts)
+
+    cluster.get_replica(cluster.find_leader()).submit(b"receipted")
+    cluster.world.run_until(copy_disks, 1, 0.0001)
+    cluster.world.run_for(5)
+    cluster.crash_servers(cluster.indexes)
+    assert cluster.committed_indexes[b"receipted"] == backup.size
+    backup.disks = disks
+    return cluster, backup
+
+
+def test_cold_start_keeps_a_recorded_commit_that_is_above_every_lock():
+    cluster, backup = stop_cluster_with_backups_above_their_locks()
+    backup.restore_servers(cluster.indexes)
+    cluster.start_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=20)
+
+
+@pytest.mark.parametrize("has_consent", [False, True])
+def test_recovery_keeps_entries_above_a_lock_that_another_key_directory_proves(has_consent):
+    cluster, backup = stop_cluster_with_backups_above_their_locks()
+    backup.restore_servers([4], with_keys=True)
+    for index in range(4):
+        cluster.hosts[index].wipe_disk()
+    initialize_storage(cluster.hosts[0].disk, cluster.manifest)  # A backup of the first start.
+    cluster.recover_servers([0, 1, 2, 3] + [4] * has_consent)
+    cluster.start_servers([4])
+    cluster.wait_until_converged(timeout_s=30)
+    assert list_recoveries(cluster)[0][0] == backup.size + 2
+
+
+def test_recorded_commit_of_another_recovery_prevents_cold_starts_only_until_a_recovery():
+    """Neither branch has all recoveries of the other, so either may be the dropped one."""
+    cluster = start_cluster(5)
+    backup, survivors = Backup(cluster), [0, 1, 2, 3]
+    cluster.get_context(cluster.find_leader()).enter_term(40)
+    cluster.world.run_for(10)
+    cluster.recover_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=20)
+    cluster.world.run_for(5)
+    cluster.hosts[4].wipe_disk()
+    backup.restore_servers(survivors, with_keys=True)
+    del cluster.committed[backup.size :]
+    cluster.recover_servers(survivors)
+    cluster.wait_until_converged(timeout_s=20)
+    cluster.world.run_for(5)
+    cluster.restart_servers(cluster.indexes)
+    assert_no_start(cluster, "cold start refused: the key directory of")
+    cluster.recover_servers(survivors)
+    cluster.wait_until_converged(timeout_s=30)
+    cluster.hosts[4].wipe_disk()
+    cluster.restart_servers(cluster.indexes)
+    cluster.wait_until_converged(timeout_s=20)
+
+
+def test_status_names_the_holder_that_has_not_consented():
+    cluster, _ = stop_cluster_after_backup()
+    for index in range(4):
+        cluster.hosts[index].wipe_disk()
+    cluster.recover_servers([0, 1, 2, 3])
+    cluster.start_servers([4])
+    assert_no_start(cluster, f"Run `ruvera recover` also on {cluster.manifest.servers[4].name}")

@@ -29,6 +29,7 @@ from ruvera.consensus.messages import (
     OfferSent,
 )
 from ruvera.consensus.offer_table import Branch, OfferTable, Target
+from ruvera.consensus.rollback import read_recorded_commit
 from ruvera.consensus.safety import Prefix
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.election.checkpoint import Checkpoint, verify_checkpoint
@@ -137,6 +138,14 @@ class LockTransfer:
         for kind in ExcerptKind if context.safety.has_recovery_consent else ():
             if excerpt := load_excerpt(context.closing_store, context.manifest, kind):
                 self._excerpts.append(excerpt)
+        commit, log = read_recorded_commit(context), context.log
+        # A backup may hold the entries of a commit, and predate its certificate.
+        if (
+            commit
+            and (item := commit.checkpoint).size > log.committed_size
+            and log.has_prefix(item.size, item.root)
+        ):
+            self._adopt_certificate(item)
         self.offers.start()
 
     def handle_tick(self) -> None:

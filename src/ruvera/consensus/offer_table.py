@@ -222,9 +222,13 @@ class OfferTable:
             is_credible = lock.certificate is not None or context.safety.is_upgrading
             return is_credible and lock.rank > own_rank and not self.is_contradicting(target)
 
-        ignored_part = _Part.LOST_COMMIT if context.safety.has_recovery_consent else None
+        def is_given_up(part: _Part, lock: Lock) -> bool:
+            """A consent gives up a lost commit, unless this log holds it without a certificate."""
+            is_lost = part is _Part.LOST_COMMIT and not log.has_prefix(lock.size, lock.root)
+            return is_lost and context.safety.has_recovery_consent
+
         items = self._targets.items()
-        return {key: item for key, item in items if key[1] is not ignored_part and is_missing(item)}
+        return {k: t for k, t in items if not is_given_up(k[1], t.lock) and is_missing(t)}
 
     def _has_expired(self, key: tuple[int, _Part]) -> bool:
         target = self._targets[key]

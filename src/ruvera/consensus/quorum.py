@@ -85,13 +85,13 @@ def describe_slow_quorum(manifest: Manifest, voters: Mapping[int, VoterStatus]) 
 
 
 def describe_missing_quorum(
-    manifest: Manifest, voters: Collection[VoterStatus], refusal: str | None = None
+    manifest: Manifest, statuses: Mapping[int, VoterStatus], refusal: str | None = None
 ) -> str:
     """Say why the servers that replied have no leader, and what the operator must do.
 
     `refusal` is the reason if they are enough for a cold start.
     """
-    server_count = manifest.server_count
+    server_count, voters = manifest.server_count, statuses.values()
     quorum = count_required_signers(manifest, QuorumKind.COLD_START)
     data_count = sum(voter.has_data for voter in voters)
     member_count = sum(voter.is_member for voter in voters)
@@ -103,16 +103,24 @@ def describe_missing_quorum(
     if len(voters) < manifest.quorum:
         return (
             f"no quorum: {len(voters)} of {server_count} servers are reachable and "
-            f"{manifest.quorum} are required; start the others or repair the network"
+            f"{count_required_servers(manifest, voters)} are required; start the others or repair "
+            "the network"
         )
     consenting = [voter for voter in voters if voter.has_recovery_consent]
     if len(consenting) >= manifest.quorum and not any(
         voter.has_data or voter.has_old_data for voter in consenting
     ):
+        names = [
+            manifest.servers[index].name
+            for index, voter in sorted(statuses.items())
+            if voter.has_data or voter.has_old_data
+        ]
+        remedy = " or ".join(names) or (
+            "a server that has its ledger, or else on a restored backup of a data directory"
+        )
         return (
             f"recovery needs the consent of a server with data, but all {len(consenting)} that "
-            "consent began with an empty data directory. Run `ruvera recover` also on a server "
-            "that has its ledger, or else on a restored backup of a data directory"
+            f"consent began with an empty data directory. Run `ruvera recover` also on {remedy}"
         )
     if consent_count := len(consenting):
         return (

@@ -311,7 +311,7 @@ class Replica:
             return description
         if not context.has_leader:
             refusal = transfer.describe_lost_commit()
-            return describe_missing_quorum(context.manifest, voters.values(), refusal)
+            return describe_missing_quorum(context.manifest, voters, refusal)
         if context.matched_size < self._follower.leader_size:
             return f"catching up: {context.matched_size} of {self._follower.leader_size} entries"
         required_prefix = context.safety.required_prefix
