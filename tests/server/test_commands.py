@@ -110,7 +110,15 @@ async def test_corrupt_database_stops_the_server_with_one_line(deployment, start
     (deployment.options[0].data_directory / DATABASE_FILE_NAME).write_bytes(b"x" * 8192)
     exit_status, output = await wait_for_exit(await start_process())
     assert (exit_status, output.count("\n")) == (1, 1)
-    assert "is corrupt" in output
+    record = json.loads(output)
+    assert record["level"] == "critical" and "is corrupt" in record["message"]
+
+
+async def test_missing_roll_stops_the_server_with_a_json_line(deployment, start_process):
+    (deployment.options[0].election_directory / ROLL_FILE).unlink()
+    exit_status, output = await wait_for_exit(await start_process())
+    record = json.loads(output)
+    assert (exit_status, record["level"]) == (1, "critical") and ROLL_FILE in record["message"]
 
 
 async def test_failed_write_stops_the_server_and_a_restart_recovers(deployment, start_process):

@@ -1,5 +1,7 @@
 """`ruvera init` and `ruvera server`."""
 
+import logging
+import sys
 import time
 from pathlib import Path
 
@@ -8,10 +10,13 @@ import click
 from ruvera.election.closing_record import ClosingRecord, FileClosingStore
 from ruvera.election.files import write_new_file
 from ruvera.election.manifest import MANIFEST_VERSION
-from ruvera.errors import InputError
+from ruvera.errors import InputError, RuveraError
+from ruvera.server.logs import configure_logging
 from ruvera.server.process import ServerOptions, load_configuration, run_server
 from ruvera.server.storage import initialize_data_directory
 from ruvera.server.tls import CertificateFiles
+
+logger = logging.getLogger(__name__)
 
 _EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -115,8 +120,12 @@ def start_server(
         browser_files = CertificateFiles(browser_certificate, browser_key)
     elif browser_certificate or browser_key:
         raise click.UsageError("--browser-certificate and --browser-key must be given together")
-    run_server(
-        ServerOptions(
-            election_directory, key_directory, data_directory, listen_host, browser_files, log_level
-        )
+    options = ServerOptions(
+        election_directory, key_directory, data_directory, listen_host, browser_files, log_level
     )
+    configure_logging("", log_level)  # The server's name is known only once its files are loaded.
+    try:
+        run_server(options)
+    except (RuveraError, OSError) as error:
+        logger.critical("server stopped: %s", error)
+        sys.exit(1)
