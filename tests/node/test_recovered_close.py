@@ -122,3 +122,36 @@ def test_intact_servers_rejoin_a_ledger_that_was_recovered_after_the_result(cere
         host.start()
     ceremony.world.run_for(20)
     assert all(host.program.state.recoveries for host in hosts)
+
+
+def test_key_directories_alone_restore_the_result(ceremony):
+    for host in ceremony.hosts:
+        host.wipe_disk()
+    recover_servers(ceremony, ceremony.hosts, stale_count=0)
+    assert ceremony.wait_for_leader().state.recoveries
+    assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
+
+
+def test_open_election_resumes_from_empty_disks_only_if_a_quorum_discards_its_commits():
+    ceremony = Ceremony(5, close_s=1000)
+    ceremony.wait_for_phase(Phase.OPEN)
+    ceremony.world.run_for(5)
+    election_key, manifest = (
+        ceremony.wait_for_leader().state.election_key,
+        ceremony.election.manifest,
+    )
+    ceremony.count_ballots(range(10), yes_count=3)
+    for host in ceremony.hosts:
+        host.wipe_disk()
+    for discard_count in (manifest.quorum - 1, manifest.quorum):
+        for host in ceremony.hosts:
+            host.crash()
+            record_recovery_consent(host.disk, manifest, host.index < discard_count)
+            host.start()
+        ceremony.world.run_for(30)
+        if discard_count < manifest.quorum:
+            blocker = ceremony.hosts[0].program.replica.describe_blocker()
+            assert "--discard-unavailable-commits" in blocker
+    ceremony.resume_voting()
+    assert ceremony.wait_for_leader().state.election_key == election_key
+    ceremony.count_ballots(range(10), yes_count=3)

@@ -81,6 +81,8 @@ class VoterStatus(Record, frozen=True):
     # Its data directory was rolled back or is another server's, so `has_data` is false.
     has_old_data: bool = False
     is_initialized_late: bool = False
+    # Its log has the close that it signed, or its operator has given up all unavailable commits.
+    may_recover_without_data: bool = False
 
     @property
     def rank(self) -> tuple[int, int]:

@@ -34,9 +34,7 @@ def can_win(
             vote_count = sum(voter.is_member for voter in supporters)
         case QuorumKind.RECOVERY if candidate.has_recovery_consent:
             # A server that began with an empty disk may have fetched the highest lock since.
-            consenting = [voter for voter in delayed if voter.has_recovery_consent]
-            has_data = any(voter.has_data or voter.has_old_data for voter in consenting)
-            vote_count = len(consenting) if has_data else 0
+            vote_count = _count_recovery_votes(delayed)
         case _ if sum(voter.has_recovery_consent for voter in voters) >= manifest.quorum:
             return False
         case QuorumKind.COLD_START if _has_cold_start_data(candidate):
@@ -46,6 +44,13 @@ def can_win(
         case _:
             return False
     return vote_count >= count_required_signers(manifest, kind)
+
+
+def _count_recovery_votes(voters: Collection[VoterStatus]) -> int:
+    """Empty directories alone may result from a wrong `--data` on every server."""
+    consenting = [voter for voter in voters if voter.has_recovery_consent]
+    has_data = any(voter.has_data or voter.has_old_data for voter in consenting)
+    return sum(has_data or voter.may_recover_without_data for voter in consenting)
 
 
 def _is_supporter(voter: VoterStatus, kind: QuorumKind, candidate: VoterStatus) -> bool:
@@ -107,16 +112,16 @@ def describe_missing_quorum(
             "the network"
         )
     consenting = [voter for voter in voters if voter.has_recovery_consent]
-    if len(consenting) >= manifest.quorum and not any(
-        voter.has_data or voter.has_old_data for voter in consenting
-    ):
+    if len(consenting) >= manifest.quorum > _count_recovery_votes(voters):
         names = [
             manifest.servers[index].name
             for index, voter in sorted(statuses.items())
             if voter.has_data or voter.has_old_data
         ]
         remedy = " or ".join(names) or (
-            "a server that has its ledger, or else on a restored backup of a data directory"
+            "a server that has its ledger, or else on a restored backup of a data directory. If "
+            f"none exists, {manifest.quorum} operators can give up all ballots with "
+            "`ruvera recover --discard-unavailable-commits`"
         )
         return (
             f"recovery needs the consent of a server with data, but all {len(consenting)} that "
