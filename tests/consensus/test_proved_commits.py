@@ -77,16 +77,6 @@ def test_cold_start_fetches_from_holders_behind_a_slow_link(large_payloads, are_
     cluster.wait_until_converged(timeout_s=max(queue_s, 0) + 10)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="K114: a leader whose uplink is saturated stays leader"
-)
-def test_leader_whose_link_cannot_carry_its_heartbeats_is_replaced():
-    cluster = start_cluster(8)
-    host = cluster.hosts[cluster.find_leader()]
-    host.uplink_bytes_per_s, host.uplink_free_s = SLOW_BYTES_PER_S / 2, cluster.world.now_s + 0.5
-    cluster.world.run_until(lambda: cluster.find_leader() not in (None, host.index), 180)
-
-
 def test_slow_source_does_not_prevent_asking_another(large_payloads):
     cluster = lose_disks(PAYLOAD_COUNT)
     cluster.hosts[HOLDER].uplink_bytes_per_s = SLOW_BYTES_PER_S / 4

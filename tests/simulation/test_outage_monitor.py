@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.messages import Append
 from ruvera.node.lifecycle.outage_monitor import OutageReport
+from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_malicious_servers import FIRST_LEADER
 from tests.simulation.test_scripted_attacks import ScriptedElection
@@ -59,3 +60,14 @@ def test_false_reports_beside_a_server_that_is_not_live_depose_nobody():
             world.hosts[3].runtime.broadcast(range(5), OutageReport())
             world.run_for(1)
         assert {node.context.replica.term for node in election.list_honest_nodes()} == {term}
+
+
+def test_leader_whose_link_cannot_carry_its_heartbeats_is_replaced():
+    with SimulatedElection(0, 8) as election:
+        election.wait_until_open()
+        world = election.world
+        host = world.hosts[election.find_leader()]
+        host.uplink_bytes_per_s, host.uplink_free_s = 5000, world.now_s + 0.5
+        world.run_until(lambda: election.find_leader() not in (None, host.index), 180)
+        world.run_for(30)
+        assert sum(node.context.replica.is_live for node in election.list_honest_nodes()) >= 7
