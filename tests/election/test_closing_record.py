@@ -80,3 +80,9 @@ def test_largest_excerpt_is_stored_beside_the_record(tmp_path):
     store.write_excerpt(ExcerptKind.CLOSE, data)
     assert [store.read_excerpt(kind) for kind in ExcerptKind] == [None, data, None]
     assert store.read_record() == ClosingRecord()
+
+
+def test_live_time_and_downtimes_are_stored(tmp_path):
+    record = ClosingRecord(live_time_s=1_800_000_100, downtimes_s=((1_800_000_000.123, 1.9e9),))
+    FileClosingStore(tmp_path, bytes(32)).update_record(lambda _: record)
+    assert FileClosingStore(tmp_path, bytes(32)).read_record() == record

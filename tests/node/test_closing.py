@@ -317,4 +317,4 @@ def test_server_with_a_hung_key_directory_neither_signs_nor_decrypts(ceremony):
     [closing_entry] = ceremony.list_entries(ElectionClosed)
     assert leader not in {statement.server_index for statement in closing_entry.statements}
     assert leader not in {entry.server for entry in ceremony.list_entries(DecryptionShared)}
-    assert len(pending_writes) == 3  # One commit, the root, and the decrypted root.
+    assert len(pending_writes) == 4  # One commit, one time, the root, and the decrypted root.

@@ -65,19 +65,86 @@ def test_outage_of_a_recovery_with_empty_disks_starts_at_the_failure(data_count,
     assert list_outages(ceremony) == [pytest.approx([100, ceremony.world.now_s - 10], abs=4)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K98: one witness of the last receipts may be lying"
+@pytest.mark.parametrize(
+    ("old_disk_count", "are_keys_restored"),
+    [
+        (1, False),
+        (0, True),
+        pytest.param(
+            1,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K98: the only witness may be lying"
+            ),
+        ),
+    ],
 )
-def test_outage_starts_at_the_failure_if_one_of_two_surviving_disks_is_old():
+def test_outage_starts_at_the_failure_with_one_current_disk(old_disk_count, are_keys_restored):
     ceremony = Ceremony(5, close_s=1000)
     ceremony.run_until_time(50)
-    _, absent_host, *lost_hosts = hosts = ceremony.list_hosts_from_leader()
-    absent_host.crash()
+    hosts = ceremony.list_hosts_from_leader()
+    lost_hosts = hosts[1 + old_disk_count :]
+    records = [store.record for store in ceremony.closing_stores]
+    for host in hosts[1 : 1 + old_disk_count]:
+        host.crash()
     ceremony.run_until_time(100)
     for host in hosts:
         host.wipe_disk() if host in lost_hosts else host.crash()
+    for host in lost_hosts if are_keys_restored else ():
+        ceremony.closing_stores[host.index].record = records[host.index]
     recover_hosts(ceremony, hosts)
     assert list_outages(ceremony)[0][0] == pytest.approx(100, abs=4)
+
+
+def test_recovery_from_backups_records_the_dropped_outage_and_no_time_between_outages():
+    ceremony = Ceremony(5, open_s=10, close_s=1000)
+    ceremony.run_until_time(20)
+    snapshots = [host.disk.create_snapshot() for host in ceremony.hosts]
+    ceremony.run_until_time(40)
+    ceremony.world.isolate_servers([0, 1])
+    ceremony.run_until_time(60)
+    ceremony.world.heal_partitions()
+    ceremony.run_until_time(100)
+    for host, snapshot in zip(ceremony.hosts, snapshots, strict=True):
+        host.restore_disk(snapshot)
+    recover_hosts(ceremony, ceremony.hosts)
+    expected_outages = [[40, 60], [100, ceremony.world.now_s - 10]]
+    assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in expected_outages]
+
+
+@pytest.mark.parametrize(("server_count", "running_count"), [(8, 4), (4, 2), (5, 2), (5, 1)])
+@pytest.mark.parametrize("clock_offset_s", [-5, 5])
+def test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks(
+    server_count, running_count, clock_offset_s
+):
+    ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=60)
+    ceremony.run_until_time(50)
+    for host in ceremony.hosts[running_count:]:
+        host.crash()
+    ceremony.run_until_time(125)
+    for host in ceremony.hosts[running_count : server_count - server_count // 4]:
+        host.clock_offset_s = clock_offset_s * (host.index < running_count + 2)
+        host.start()
+    ceremony.wait_until_ready()
+    end_s = ceremony.world.now_s + 60
+    for remaining_s in (50, 30, 10):
+        ceremony.run_until_time(end_s - remaining_s)
+        for server in ceremony.world.list_programs():
+            assert server.clock.get_remaining_grace_s() == pytest.approx(remaining_s, abs=6)
+    ceremony.run_until_time(end_s + 7)
+    assert all(server.clock.has_grace_expired() for server in ceremony.world.list_programs())
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=90)
+
+
+def test_downtime_of_a_minority_does_not_lengthen_its_grace():
+    ceremony = Ceremony(8, open_s=20, close_s=30, grace_s=90)
+    ceremony.run_until_time(35)
+    ceremony.world.isolate_servers([host.index for host in ceremony.list_hosts_from_leader()[5:]])
+    ceremony.run_until_time(70)
+    ceremony.world.heal_partitions()
+    ceremony.run_until_time(75)
+    for server in ceremony.world.list_programs():
+        assert server.clock.get_remaining_grace_s() == pytest.approx(45, abs=1)
 
 
 def test_witnesses_hide_no_earlier_outage_that_lacks_this_servers_report():

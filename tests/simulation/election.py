@@ -17,7 +17,7 @@ from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.manifest import DEFAULT_GRACE_S, ServerInfo
 from ruvera.election.receipt import verify_election_key
 from ruvera.ledger.state import ElectionState
-from ruvera.node.lifecycle import downtime
+from ruvera.node.lifecycle import live_time
 from ruvera.node.node import TallyNode
 from ruvera.protocol.device import Device
 from ruvera.protocol.frames import Hello, decode_device_frame
@@ -137,7 +137,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             initialize_storage(host.disk, self.manifest)
             # The opening time is backdated, which must not make a prompt key generation an outage.
             live_time_s = int(START_WALL_TIME_S) + KEY_GENERATION_TIMEOUT_S
-            host.disk.write([Put(Table.METADATA, downtime.STORAGE_KEY, live_time_s.to_bytes(8))])
+            host.disk.write([Put(Table.METADATA, live_time.STORAGE_KEY, live_time_s.to_bytes(8))])
             host.start()
 
     def __exit__(self, *exception_info: object) -> None:

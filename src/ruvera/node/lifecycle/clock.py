@@ -1,5 +1,6 @@
 """The election clock: the only reader of the opening and closing times on a server."""
 
+from ruvera.election.closing_record import ClosingStore
 from ruvera.election.entries import convert_to_ms
 from ruvera.ledger.outages import compute_extension_deadline_s
 from ruvera.ledger.state import Phase
@@ -14,10 +15,10 @@ __all__ = ["ElectionClock", "Period"]
 class ElectionClock:
     """The period, as a function of the committed ledger and the majority's time."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, closing_store: ClosingStore) -> None:
         self._context = context
         self._time = MajorityTime(context)
-        self._downtime = DowntimeReporter(context, self._time)
+        self._downtime = DowntimeReporter(context, self._time, closing_store)
 
     def start(self) -> None:
         """Start the timers."""
@@ -54,8 +55,10 @@ class ElectionClock:
             return 0.0
         if self.get_time_until_close_s() > 0:
             return self._context.manifest.grace_s
-        downtime = self._downtime.get_recent_downtime()
-        end_s = self._context.state.compute_grace_end_s([downtime] if downtime else [])
+        outages = self._downtime.list_pending_outages()
+        if downtime := self._downtime.get_recent_downtime():
+            outages.append(downtime)
+        end_s = self._context.state.compute_grace_end_s(outages)
         return min(max(end_s - self.get_time_s(), 0.0), self._context.manifest.grace_s)
 
     def has_grace_expired(self) -> bool:
@@ -95,4 +98,5 @@ class ElectionClock:
             if convert_to_ms(item.started_at_s) > convert_to_ms(state.manifest.opens_at_s)
             or item.ended_at_s > state.closes_at_s
         ]
-        return compute_extension_deadline_s(state.compute_grace_end_s(), outages)
+        end_s = state.compute_grace_end_s(self._downtime.list_pending_outages())
+        return compute_extension_deadline_s(end_s, outages)

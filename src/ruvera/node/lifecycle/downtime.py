@@ -3,6 +3,7 @@
 from math import inf
 
 from ruvera.consensus.disk_monitor import STALL_TIMEOUT_S
+from ruvera.election.closing_record import ClosingStore
 from ruvera.election.entries import (
     DowntimeReported,
     Entry,
@@ -10,14 +11,26 @@ from ruvera.election.entries import (
     convert_to_ms,
     encode_entry,
 )
-from ruvera.ledger.outages import Outage, find_overlaps
+from ruvera.ledger.outages import (
+    RETAINED_REPORT_COUNT,
+    Outage,
+    find_overlaps,
+    merge_periods,
+    sum_durations_s,
+)
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.live_time import LiveTimeStore
 from ruvera.node.lifecycle.majority_time import MAX_UNIX_TIME_S, MajorityTime
-from ruvera.node.lifecycle.witnesses import WitnessQuery, find_downtime_start_s
+from ruvera.node.lifecycle.witnesses import (
+    Witness,
+    WitnessQuery,
+    find_downtime_start_s,
+    find_shared_periods,
+)
 from ruvera.node.submission import RetryingSubmitter, sign_entry
-from ruvera.runtime import Put, Table, call_periodically
+from ruvera.runtime import call_periodically
 
 TICK_INTERVAL_S = timing.PEER_TIMEOUT_S / 5
 # A change of leader is shorter, and costs no reports.
@@ -26,8 +39,6 @@ MIN_DOWNTIME_S = 2 * timing.PEER_TIMEOUT_S
 STALL_DETECTION_DELAY_S = STALL_TIMEOUT_S - timing.FAILURE_DETECTION_S
 # A machine that boots with a wrong clock usually corrects it within this time.
 CLOCK_AGREEMENT_TIMEOUT_S = 120.0
-# The value is a big-endian Unix time in seconds. The suffix is its format version.
-STORAGE_KEY = b"live_time/1"
 
 
 class DowntimeReporter:
@@ -37,15 +48,18 @@ class DowntimeReporter:
     assumed to be downtime. It reports the part in which the other servers saw no live ledger.
     """
 
-    def __init__(self, context: NodeContext, time: MajorityTime) -> None:
+    def __init__(
+        self, context: NodeContext, time: MajorityTime, closing_store: ClosingStore
+    ) -> None:
         self._context = context
         self._time = time
         self._submitter = RetryingSubmitter(context)
-        self._stored_time_s = int.from_bytes(
-            context.storage.get(Table.METADATA, STORAGE_KEY) or b""
-        )
+        self._store = LiveTimeStore(context, closing_store)
         self._start_monotonic_s = self._return_monotonic_s = context.runtime.get_monotonic_s()
-        self._query = WitnessQuery(context, time, self._list_downtimes)
+        self._query = WitnessQuery(context, time, self._build_witness)
+        self._agreement_deadline_s = inf
+        # This server's reported downtimes, as far as a majority of all servers shared them.
+        self._shared_downtimes: list[Outage] = []
         self._live_monotonic_s: float | None = None
         self._downtime: Outage | None = None
         # The majority's time minus the monotonic time, and the period that it last skipped.
@@ -69,35 +83,64 @@ class DowntimeReporter:
             live_at_s = min(live_at_s, self._downtime.started_at_s)
         return Outage(live_at_s, now_s)
 
+    def list_pending_outages(self) -> list[Outage]:
+        """Return the ended downtimes that further reports may still make an outage."""
+        timeout_s = CLOCK_AGREEMENT_TIMEOUT_S + self._context.manifest.grace_s
+        oldest_s = self._time.get_time_s() - timeout_s
+        periods = [item for item in self._shared_downtimes if item.ended_at_s > oldest_s]
+        return [item for item in (*periods, self._downtime) if item and not self._is_recorded(item)]
+
+    def _is_recorded(self, period: Outage) -> bool:
+        outages = self._context.state.outages
+        total_s = sum_durations_s(merge_periods([*outages, period]), 0.0)
+        return total_s - sum_durations_s(outages, 0.0) < MIN_DOWNTIME_S
+
+    def _finish_downtime(self, downtime: Outage) -> None:
+        """Keep of the reported `downtime` only what other servers' reports will make an outage."""
+        if not self._is_recorded(downtime):
+            if (witnesses := self._query.poll_witnesses()) is None:
+                return
+            periods = find_shared_periods(downtime, witnesses, self._context.manifest.majority)
+            self._shared_downtimes = [*self._shared_downtimes, *periods][-RETAINED_REPORT_COUNT:]
+        self._downtime = None
+
     def _find_live_time_s(self) -> float:
         """Return the last Unix time at which this server knows that the ledger was live."""
         if self._live_monotonic_s is not None:
             return self._convert_to_unix_time_s(self._live_monotonic_s)
-        return self._stored_time_s
+        return self._store.time_s
 
-    def _list_downtimes(self) -> list[Outage] | None:
-        if not self._stored_time_s:
-            return None
-        downtimes = self._context.state.outage_log.get_downtimes(self._context.runtime.server_index)
+    def _build_witness(self) -> Witness:
+        if not self._store.time_s:
+            return Witness(None, has_data_record=False)
+        downtimes = self._store.list_reported_downtimes()
         recent_downtime = self.get_recent_downtime()
         if not self._is_absence_resolved:  # Its clock may be too slow to show the absence.
-            recent_downtime = Outage(self._stored_time_s, MAX_UNIX_TIME_S)
-        return [*downtimes, recent_downtime] if recent_downtime else downtimes
+            recent_downtime = Outage(self._store.time_s, MAX_UNIX_TIME_S)
+        if recent_downtime:
+            downtimes.append(recent_downtime)
+        return Witness(downtimes, self._store.is_in_data_directory)
 
     def _resolve_absence(self) -> None:
         """Recompute the first downtime, once the other servers have told what they saw."""
-        context = self._context
-        wait_s = context.runtime.get_monotonic_s() - self._return_monotonic_s
-        if wait_s < CLOCK_AGREEMENT_TIMEOUT_S and not self._time.is_confirmed():
+        context, now_s = self._context, self._context.runtime.get_monotonic_s()
+        self._agreement_deadline_s = min(
+            self._agreement_deadline_s, now_s + CLOCK_AGREEMENT_TIMEOUT_S
+        )
+        if now_s < self._agreement_deadline_s and not self._time.is_confirmed():
             return
         if (witnesses := self._query.poll_witnesses()) is None:
             return
         ended_at_s = self._convert_to_unix_time_s(self._start_monotonic_s)
-        absence = Outage(min(self._stored_time_s, ended_at_s), ended_at_s)
-        started_at_s = find_downtime_start_s(
-            absence, witnesses, context.state.outages, context.manifest.fault_limit
-        )
-        started_at_s = max(started_at_s, context.manifest.opens_at_s)
+        absence = Outage(min(self._store.time_s, ended_at_s), ended_at_s)
+        started_at_s: float = context.manifest.opens_at_s
+        # Restored key directories must not outvote the only surviving data directories.
+        for group in (witnesses, [item for item in witnesses if item.has_data_record]):
+            records = [item.downtimes for item in group if item.downtimes is not None]
+            start_s = find_downtime_start_s(
+                absence, records, context.state.outages, context.manifest.fault_limit
+            )
+            started_at_s = max(started_at_s, start_s)
         ended_at_s = self._convert_to_unix_time_s(self._return_monotonic_s)
         is_downtime = ended_at_s - started_at_s >= MIN_DOWNTIME_S
         self._downtime = Outage(started_at_s, ended_at_s) if is_downtime else None
@@ -150,8 +193,12 @@ class DowntimeReporter:
         if downtime != self._downtime or self._live_monotonic_s is None:
             self._downtime, self._is_reported = downtime, False
             self._return_monotonic_s = context.runtime.get_monotonic_s()
+            self._query.cancel_query()
         self._live_monotonic_s = context.runtime.get_monotonic_s()
         self._is_failure_recorded = False
+        if dropped_downtimes := self._store.list_dropped_downtimes():
+            self._submitter.submit_if_due(encode_entry(self._create_report(dropped_downtimes[0])))
+            return
         if not self._is_absence_resolved:
             self._resolve_absence()
             return
@@ -160,18 +207,13 @@ class DowntimeReporter:
             self._downtime = downtime = period
             self._is_reported = False
         if downtime is not None and not self._is_reported:
-            if not self._stored_time_s:
-                self._store_time(downtime.started_at_s)
+            if not self._store.time_s:
+                self._store.store_time(downtime.started_at_s)
             self._submitter.submit_if_due(encode_entry(self._create_report(downtime)))
             return
         if downtime is not None and abs(now_s - downtime.ended_at_s) >= MIN_DOWNTIME_S:
-            self._downtime = None
-        self._store_time(now_s)
-
-    def _store_time(self, time_s: float) -> None:
-        if int(time_s) != self._stored_time_s:
-            self._stored_time_s = int(time_s)
-            self._context.storage.write([Put(Table.METADATA, STORAGE_KEY, int(time_s).to_bytes(8))])
+            self._finish_downtime(downtime)
+        self._store.store_time(now_s)
 
     def _create_report(self, downtime: Outage) -> DowntimeReported:
         context, server = self._context, self._context.runtime.server_index

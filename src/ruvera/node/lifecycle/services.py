@@ -19,7 +19,7 @@ class Lifecycle:
 
     def __init__(self, context: NodeContext, closing_store: ClosingStore) -> None:
         self._context = context
-        self.clock = ElectionClock(context)
+        self.clock = ElectionClock(context, closing_store)
         self.exchange = StatementExchange(context)
         self.key_generation = KeyGeneration(context, self.clock, self.exchange)
         self.closing = Closing(context, self.clock, self.exchange, closing_store)

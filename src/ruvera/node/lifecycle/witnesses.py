@@ -1,8 +1,8 @@
-"""Asks the other servers whether the ledger was live while this server did not run."""
+"""Asks the other servers whether the ledger was live during a downtime of this server."""
 
 from collections.abc import Callable, Collection, Sequence
 from math import inf
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -36,28 +36,36 @@ class DowntimeReply(Record, frozen=True, tag="downtime_reply"):
     downtimes: (
         Annotated[tuple[Downtime, ...], msgspec.Meta(max_length=RETAINED_REPORT_COUNT + 1)] | None
     )
+    has_data_record: bool = True
+
+
+class Witness(NamedTuple):
+    """A DowntimeReply. Without `has_data_record`, it rests on a key directory alone, if any."""
+
+    downtimes: list[Outage] | None
+    has_data_record: bool
 
 
 class WitnessQuery:
-    """Both sides of the exchange. `list_downtimes` returns this server's own reply."""
+    """Both sides of the exchange. `build_witness` returns this server's own reply."""
 
     def __init__(
         self,
         context: NodeContext,
         time: MajorityTime,
-        list_downtimes: Callable[[], list[Outage] | None],
+        build_witness: Callable[[], Witness],
     ) -> None:
         self._context = context
         self._time = time
-        self._list_downtimes = list_downtimes
+        self._build_witness = build_witness
         self._request_id = 0
-        self._replies: dict[int, list[Outage] | None] = {}
+        self._replies: dict[int, Witness] = {}
         self._deadline_s, self._resend_at_s = inf, -inf
         context.runtime.subscribe(DowntimeRequest, self._handle_request)
         context.runtime.subscribe(DowntimeReply, self._handle_reply)
 
-    def poll_witnesses(self) -> list[list[Outage]] | None:
-        """Start or continue a query. Once it is complete, return each witness's downtimes."""
+    def poll_witnesses(self) -> list[Witness] | None:
+        """Start or continue a query. Once it is complete, return the replies."""
         context, now_s = self._context, self._context.runtime.get_monotonic_s()
         if self._deadline_s == inf:
             self._request_id, self._replies = round(1e6 * now_s), {}
@@ -68,7 +76,7 @@ class WitnessQuery:
         has_enough = len(servers) >= context.manifest.quorum - context.manifest.fault_limit
         if has_enough and (not missing_servers or now_s >= self._deadline_s):
             self._deadline_s = inf
-            return [downtimes for downtimes in self._replies.values() if downtimes is not None]
+            return list(self._replies.values())
         if now_s >= self._resend_at_s:
             self._resend_at_s = now_s + timing.PROBE_DELAY_S
             context.runtime.broadcast(missing_servers, DowntimeRequest(self._request_id))
@@ -76,17 +84,39 @@ class WitnessQuery:
                 context.liveness.probe_server(server)
         return None
 
+    def cancel_query(self) -> None:
+        """Discard the replies so far, which predate a further downtime."""
+        self._deadline_s = inf
+
     def _handle_request(self, sender: int, request: DowntimeRequest) -> None:
-        downtimes = self._list_downtimes()
+        downtimes, has_data_record = self._build_witness()
         records = None if downtimes is None else tuple(Downtime(*item) for item in downtimes)
-        self._context.runtime.send(sender, DowntimeReply(request.request_id, records))
+        self._context.runtime.send(
+            sender, DowntimeReply(request.request_id, records, has_data_record)
+        )
 
     def _handle_reply(self, sender: int, reply: DowntimeReply) -> None:
         if reply.request_id == self._request_id:
             downtimes = merge_periods(
                 Outage(item.started_at_s, item.ended_at_s) for item in reply.downtimes or ()
             )
-            self._replies[sender] = None if reply.downtimes is None else downtimes
+            self._replies[sender] = Witness(
+                None if reply.downtimes is None else downtimes, reply.has_data_record
+            )
+
+
+def find_shared_periods(
+    downtime: Outage, witnesses: Collection[Witness], min_count: int
+) -> list[Outage]:
+    """Return the parts of `downtime` in which `min_count` of `witnesses` saw no live ledger."""
+    periods = [
+        Outage(max(start_s, downtime.started_at_s), min(end_s, downtime.ended_at_s))
+        for witness in witnesses
+        for start_s, end_s in ([downtime] if witness.downtimes is None else witness.downtimes)
+    ]
+    return find_overlaps(
+        [item for item in periods if item.started_at_s < item.ended_at_s], min_count
+    )
 
 
 def find_downtime_start_s(

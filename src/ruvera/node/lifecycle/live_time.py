@@ -1,0 +1,64 @@
+"""Stores the time up to which this server has reported all of its downtime."""
+
+from math import inf
+
+from msgspec.structs import replace
+
+from ruvera.election.closing_record import ClosingStore
+from ruvera.ledger.outages import RETAINED_REPORT_COUNT, Outage
+from ruvera.node.context import NodeContext
+from ruvera.runtime import Put, Table
+
+# The value is a big-endian Unix time in seconds. The suffix is its format version.
+STORAGE_KEY = b"live_time/1"
+# The time changes once a second, so every other value is copied.
+KEY_DIRECTORY_INTERVAL_S = 1.5
+
+
+class LiveTimeStore:
+    """The key directory has a copy, which survives a lost or restored data directory."""
+
+    def __init__(self, context: NodeContext, closing_store: ClosingStore) -> None:
+        record = closing_store.read_record()
+        data_time_s = int.from_bytes(context.storage.get(Table.METADATA, STORAGE_KEY) or b"")
+        # A Unix time, or 0 if none is stored.
+        self.time_s = max(data_time_s, record.live_time_s)
+        self.is_in_data_directory = bool(data_time_s)
+        self._context = context
+        self._closing_store = closing_store
+        self._recorded_downtimes = [Outage(*item) for item in record.downtimes_s]
+        self._next_copy_s = -inf
+
+    def list_dropped_downtimes(self) -> list[Outage]:
+        """Return the downtimes that an earlier process reported, and that the ledger lacks."""
+        downtimes = self._get_ledger_downtimes()
+        last_end_s = downtimes[-1].ended_at_s if downtimes else 0.0
+        return [item for item in self._recorded_downtimes if item.ended_at_s > last_end_s]
+
+    def list_reported_downtimes(self) -> list[Outage]:
+        """Return the latest downtimes that this server has reported, the dropped ones included."""
+        downtimes = [*self._get_ledger_downtimes(), *self.list_dropped_downtimes()]
+        return downtimes[-RETAINED_REPORT_COUNT:]
+
+    def store_time(self, time_s: float) -> None:
+        """Store the Unix time `time_s`, without waiting for either write."""
+        if int(time_s) != self.time_s:
+            self.time_s, self.is_in_data_directory = int(time_s), True
+            self._context.storage.write([Put(Table.METADATA, STORAGE_KEY, self.time_s.to_bytes(8))])
+            self._copy_to_key_directory()
+
+    def _get_ledger_downtimes(self) -> list[Outage]:
+        return self._context.state.outage_log.get_downtimes(self._context.runtime.server_index)
+
+    def _copy_to_key_directory(self) -> None:
+        now_s, time_s = self._context.runtime.get_monotonic_s(), self.time_s
+        if now_s < self._next_copy_s or time_s < self._context.manifest.opens_at_s:
+            return
+        self._next_copy_s, downtimes = inf, tuple(self.list_reported_downtimes())
+
+        def finish_write(_is_stored: bool) -> None:
+            self._next_copy_s = now_s + KEY_DIRECTORY_INTERVAL_S
+
+        self._closing_store.update_record_later(
+            lambda record: replace(record, live_time_s=time_s, downtimes_s=downtimes), finish_write
+        )
