@@ -23,6 +23,7 @@ from ruvera.errors import VerificationError
 from ruvera.protocol.digests import (
     compute_ballot_context,
     compute_ballot_digest,
+    compute_gateway_digest,
     compute_join_id,
     compute_presence_digest,
 )
@@ -108,6 +109,14 @@ def verify_join_signature(header: JoinHeader, join_id: bytes, voter_key: bytes) 
         verify_signature(voter_key, join_id, header.signature)
     except VerificationError as error:
         raise VerificationError(f"join of voter {header.voter_index}: {error}") from error
+
+
+def verify_gateway_signature(
+    manifest: Manifest, header: JoinHeader, gateway: int, signature: bytes
+) -> None:
+    """Verify that the device of `header` made a Hello's `signature` for the server `gateway`."""
+    digest = compute_gateway_digest(manifest.digest, manifest.servers[gateway].name)
+    verify_signature(header.signing_key, digest, signature)
 
 
 def verify_presence(

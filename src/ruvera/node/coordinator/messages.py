@@ -1,5 +1,6 @@
 """Messages between gateways and coordinators."""
 
+from ruvera.protocol.frames import JoinHeader
 from ruvera.serialization import Bytes32, Index, Record
 
 
@@ -20,12 +21,17 @@ class ForwardReply(Record, frozen=True, tag="forward_reply"):
 
 
 class AttachMember(Record, frozen=True, tag="attach_member"):
-    """Tells a coordinator that the sender serves a member, and asks for the pending request."""
+    """Tells a coordinator that the sender serves a member, and asks for the pending request.
+
+    `header` and `gateway_signature` are from the member's Hello, and prove that claim.
+    """
 
     cluster_id: Bytes32
     voter_index: Index
     join_id: Bytes32
     has_roster: bool
+    header: JoinHeader | None = None
+    gateway_signature: bytes = b""
 
 
 class AdoptionRequest(Record, frozen=True, tag="adoption_request"):

@@ -82,6 +82,11 @@ class RosterCache:
         join_ids = self._list_join_ids(cluster_id)
         return bool(join_ids) and all(voter in join_ids for voter in voters)
 
+    def get_join_ids(self, cluster_id: bytes) -> dict[int, bytes] | None:
+        """Return the members' join IDs by voter index, if this server has the roster."""
+        self._verify_roster(cluster_id)
+        return self._verified_join_ids.get(cluster_id)
+
     def _list_join_ids(self, cluster_id: bytes) -> dict[int, bytes]:
         """Return the members' join IDs by voter index, or none while the roster is missing."""
         self._verify_roster(cluster_id)

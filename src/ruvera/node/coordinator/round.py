@@ -16,6 +16,7 @@ from ruvera.election.entries import AbortRequested, ClusterAborted, SubtotalComm
 from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
+from ruvera.node.coordinator.attachments import is_attachment_proved
 from ruvera.node.coordinator.messages import AttachMember, ForwardRequest
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.evidence.replication import EvidenceReplication
@@ -24,7 +25,7 @@ from ruvera.node.lobby.messages import Ticket
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.node.timing import CLUSTER_TIMEOUT_S, PROBE_DELAY_S, ROUND_TIMEOUT_S
-from ruvera.protocol.frames import ClusterReply, Dissolve
+from ruvera.protocol.frames import ClusterReply, Dissolve, Progress
 
 # Once other clusters have counted this many ballots during a stage, companions are plentiful. An
 # abort with exposure then delays the members less than waiting for dropouts to return.
@@ -128,6 +129,8 @@ class Round:
         # Each member's join ID on each gateway. A route is never replaced, since any server could.
         self._routes = {item.voter_index: {item.gateway: item.join_id} for item in tickets}
         self._route_counts: Counter[int] = Counter()
+        # The latest claim of each route that no ticket names, by gateway and voter.
+        self._attachments: dict[tuple[int, int], AttachMember] = {}
         self._has_roster = bool(self._routes)
         self._silent_voters: set[int] = set()
         self._handled_replies: set[tuple[int, int, type[ClusterReply]]] = set()
@@ -154,6 +157,8 @@ class Round:
                 self.rejoined_voters.add(voter)
             return
         self._route_counts[gateway] += gateway not in routes
+        if gateway not in routes or (gateway, voter) in self._attachments:
+            self._attachments[gateway, voter] = message
         self._routes[voter] = routes | {gateway: message.join_id}
         if self._has_roster or message.has_roster:
             self.send_request(voter)
@@ -186,11 +191,19 @@ class Round:
         routes, key = self._routes.get(voter, {}), (gateway, voter, type(reply))
         if isinstance(reply, Dissolve):
             self._handle_dissolve(reply)
-        elif gateway in routes and key not in self._handled_replies:
+        elif (
+            gateway in routes
+            and key not in self._handled_replies
+            and (not isinstance(reply, Progress) or self._is_route_proved(gateway, voter))
+        ):
             self._handled_replies.add(key)
             self._silent_voters.discard(voter)
             self.stage.handle_reply(voter, reply, gateway == next(iter(routes)))
         self.stage.advance()
+
+    def _is_route_proved(self, gateway: int, voter: int) -> bool:
+        message = self._attachments.get((gateway, voter))
+        return message is None or is_attachment_proved(self.context, self.rosters, gateway, message)
 
     def check_timers(self) -> None:
         """Advance the stage. An overdue one continues until the requested abort is committed."""

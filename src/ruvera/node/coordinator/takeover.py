@@ -67,7 +67,7 @@ class Polling(RoundStage):
         self._request = encode(Poll(cluster_round.cluster_id))
         self._answers: dict[int, Progress] = {}
         self._unreleased_voters: set[int] = set()
-        # A server may forge an answer, so a voter can have several unverified confirmations.
+        # A gateway may forge an answer, so a voter can have several unverified confirmations.
         self._signatures: list[tuple[int, bytes]] = []
         self._last_answer_age_s = 0.0
         self._recovered: tuple[EvidenceReplication, ConfirmationCollector] | None = None

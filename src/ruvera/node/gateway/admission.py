@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from ruvera.crypto.channel import verify_exchange_key
-from ruvera.crypto.signing import verify_signature
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
@@ -12,7 +11,7 @@ from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.receipts import are_commits_current
 from ruvera.node.gateway.session import Session
 from ruvera.node.lifecycle.clock import ElectionClock, Period
-from ruvera.protocol.digests import compute_ballot_digest, compute_gateway_digest
+from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.frames import (
     PROTOCOL_VERSION,
     Hello,
@@ -21,7 +20,12 @@ from ruvera.protocol.frames import (
     RefusalReason,
     Refused,
 )
-from ruvera.protocol.join import verify_header, verify_presence, verify_sealed_ballot
+from ruvera.protocol.join import (
+    verify_gateway_signature,
+    verify_header,
+    verify_presence,
+    verify_sealed_ballot,
+)
 
 MAX_VERIFIED_JOIN_COUNT = 1024
 
@@ -101,11 +105,9 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
 
 def is_replayed_hello(context: NodeContext, hello: Hello) -> bool:
     """Return whether the device has not signed `hello` for this gateway."""
-    manifest, header = context.manifest, hello.join.header
-    name = manifest.servers[context.runtime.server_index].name
-    digest = compute_gateway_digest(manifest.digest, name)
+    header, gateway = hello.join.header, context.runtime.server_index
     try:
-        verify_signature(header.signing_key, digest, hello.gateway_signature)
+        verify_gateway_signature(context.manifest, header, gateway, hello.gateway_signature)
     except VerificationError:
         return True
     return False

@@ -1,5 +1,6 @@
 """Connects one join on a gateway to whichever server coordinates its cluster."""
 
+from ruvera.crypto.signing import SIGNATURE_SIZE
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
 from ruvera.node.coordinator.supervisor import request_adoption
@@ -25,6 +26,9 @@ class MemberRelay:
         self.voter_index = cast.voter_index
         self.join_id = cast.join_id
         self.cluster_id = cast.hello.cluster_id
+        self._header = cast.hello.join.header
+        # A gateway verifies the signature only if the voter has another cast.
+        self._gateway_signature = cast.hello.gateway_signature[:SIGNATURE_SIZE]
         self._context = context
         self._clock = clock
         self.coordinator: int | None = None
@@ -85,7 +89,14 @@ class MemberRelay:
         if is_due:
             self._last_contact_s = now_s
             has_roster = self.cluster_id is not None
-            message = AttachMember(cluster_id, self.voter_index, self.join_id, has_roster)
+            message = AttachMember(
+                cluster_id,
+                self.voter_index,
+                self.join_id,
+                has_roster,
+                self._header,
+                self._gateway_signature,
+            )
             context.runtime.send(self.coordinator, message)
             if self._last_request == self._poll and self._last_reply is not None:
                 self.forward_reply(self._last_reply)
