@@ -111,3 +111,31 @@ async def test_body_of_a_connect_request_is_not_parsed_as_requests(streams):
     )
     with pytest.raises((asyncio.IncompleteReadError, ConnectionError)):
         await asyncio.wait_for(reader.readuntil(b"200 OK"), TIMEOUT_S)
+
+
+@pytest.mark.parametrize(
+    ("header", "code"),
+    [
+        (b"No colon", b"bad_request"),
+        (b"\xff: a", b"bad_request"),
+        (b"Range: bytes=-0", b"bad_range"),
+    ],
+)
+async def test_invalid_header_gets_a_json_error(streams, header, code):
+    reader, writer = streams
+    writer.write(b"GET /v1/roll HTTP/1.1\r\nHost: test\r\n%s\r\n\r\n" % header)
+    assert b'"error":"%s"' % code in await read_response(reader)
+
+
+async def test_preflight_request_allows_any_origin_and_header(streams):
+    reader, writer = streams
+    writer.write(b"OPTIONS /v1/amendments HTTP/1.1\r\nHost: test\r\n\r\n")
+    response = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), TIMEOUT_S)
+    assert response.startswith(b"HTTP/1.1 204")
+    assert b"Allow-Origin: *" in response and b"Allow-Headers: *" in response
+
+
+async def test_invalid_websocket_upgrade_gets_a_json_error(deployment):
+    await deployment.start_server(0)
+    async with deployment.session.get(deployment.build_url("/v1/vote")) as response:
+        assert (response.status, (await response.json())["error"]) == (400, "bad_request")

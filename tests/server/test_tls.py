@@ -72,6 +72,21 @@ async def test_server_name_selects_the_certificate(port, files, server_name, exp
     assert await fetch_certificate(port, server_name) == expected
 
 
+@pytest.mark.parametrize("host", [PINNED_NAME, f"{PINNED_NAME}."])
+@pytest.mark.parametrize("suffix", ["", "."])
+async def test_trailing_dot_does_not_change_the_certificate(
+    tmp_path, files, monkeypatch, host, suffix
+):
+    monkeypatch.setattr("ruvera.server.tls._get_dns_names", lambda _: {"*.test"})
+    certificate = BrowserCertificate(files[BROWSER_NAME], host)
+    context = create_public_context(tmp_path / PINNED_NAME, certificate)
+    listening_socket = create_listening_socket(HOST, 0)
+    with closing(TlsListener(listening_socket, context, asyncio.Protocol)):
+        for name in (PINNED_NAME, BROWSER_NAME):
+            actual = await fetch_certificate(listening_socket.getsockname()[1], name + suffix)
+            assert actual == files[name].certificate_path.read_text()
+
+
 async def test_tls_1_2_is_refused(port):
     with pytest.raises(OSError):
         await fetch_certificate(port, "", ssl.TLSVersion.TLSv1_2)

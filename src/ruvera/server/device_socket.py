@@ -5,6 +5,7 @@ from functools import partial
 from http import HTTPStatus
 from urllib.parse import parse_qsl
 
+import msgspec
 from picows import (
     WSCloseCode,
     WSFrame,
@@ -15,12 +16,14 @@ from picows import (
     WSUpgradeResponse,
     WSUpgradeResponseWithListener,
 )
+from picows.picows import _validate_upgrade_request  # type: ignore[attr-defined]
 
 from ruvera.errors import VerificationError
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
 from ruvera.protocol.versions import VERSION_REFUSAL_FRAME, is_other_version
+from ruvera.server.api_types import ErrorResponse
 from ruvera.server.fatal import call_or_abort
 from ruvera.websocket import WebSocketProtocol
 
@@ -50,10 +53,13 @@ def _accept_request(
     query = dict(parse_qsl(request.path.partition(b"?")[2].decode("latin-1")))
     text = request.headers.get(HELLO_HEADER, query.get(FRAME_PARAMETER))
     try:
+        _validate_upgrade_request(request)  # picows's own refusal would not be JSON.
         return DeviceConnection(gateway, None if text is None else decode_hello_header(text))
-    except VerificationError as error:
-        body = str(error).encode()
-        response = WSUpgradeResponse.create_error_response(HTTPStatus.BAD_REQUEST, body)
+    except (RuntimeError, VerificationError) as error:
+        body = msgspec.json.encode(ErrorResponse("bad_request", ascii(str(error))))
+        response = WSUpgradeResponse.create_error_response(
+            HTTPStatus.BAD_REQUEST, body, {"Content-Type": "application/json"}
+        )
         return WSUpgradeResponseWithListener(response, None)
 
 

@@ -97,7 +97,8 @@ def create_range_download(
         start, end, _ = request.http_range.indices(len(data))
     except ValueError:
         start = end = 0
-    if start >= end:
+    # aiohttp reads a suffix of zero bytes as the whole file.
+    if start >= end or request.headers.get("Range", "").rstrip("0") == "bytes=-":
         raise ApiError(416, "bad_range", f"Range must be one range within {len(data)} bytes")
     download = Download(file_name, content_type, _split_into_chunks(data[start:end]))
     download.headers["Accept-Ranges"] = "bytes"

@@ -23,6 +23,7 @@ from ruvera.server.reader_connection import (
     ReaderConnection,
     dispatch_request,
 )
+from ruvera.server.responses import JsonErrorHandler
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
 from ruvera.tcp_options import coalesce_writes, defer_accept
 
@@ -123,22 +124,28 @@ async def serve_public_port(
     unrouted, readers = ConnectionPool(MAX_UNROUTED_COUNT), ConnectionPool(MAX_READER_COUNT)
     runner = web.AppRunner(
         application,
-        access_log=None,  # It would link a voter's address to the index in a receipt look-up.
-        keepalive_timeout=IDLE_TIMEOUT_S,
         shutdown_timeout=SHUTDOWN_TIMEOUT_S,
         handler_cancellation=True,  # The connection limit then also bounds the queued requests.
-        auto_decompress=False,
-        lingering_time=0,  # No endpoint takes a body, so none is read.
-        max_line_size=MAX_REQUEST_BYTES,
-        max_field_size=MAX_REQUEST_BYTES,
     )
     await runner.setup()
     if runner.server is None:
         raise InvariantError("the HTTP runner has no server after setup")
     runner.server.request_handler = partial(dispatch_request, runner.server.request_handler)
+    create_http_protocol = partial(
+        JsonErrorHandler,
+        runner.server,
+        loop=asyncio.get_running_loop(),
+        # A log would link a voter's address to the index in a receipt look-up.
+        access_log=None,  # type: ignore[arg-type]
+        keepalive_timeout=IDLE_TIMEOUT_S,
+        auto_decompress=False,
+        lingering_time=0,  # No endpoint takes a body, so none is read.
+        max_line_size=MAX_REQUEST_BYTES,
+        max_field_size=MAX_REQUEST_BYTES,
+    )
     set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
     defer_accept(listening_socket)
-    create_router = partial(RequestRouter, gateway, runner.server, unrouted, readers)
+    create_router = partial(RequestRouter, gateway, create_http_protocol, unrouted, readers)
     listener = TlsListener(
         listening_socket, context, create_router, admission.admit_connection, MAX_HANDSHAKE_COUNT
     )

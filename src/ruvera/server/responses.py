@@ -43,10 +43,12 @@ def parse_integer(name: str, text: str, minimum: int = 0, maximum: int = MAX_IND
 
 @web.middleware
 async def convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Give every refusal an ErrorResponse body."""
+    """Answer preflight requests, and give every refusal an ErrorResponse body."""
     try:
         if REFUSAL_KEY in request:
             raise request.pop(REFUSAL_KEY)
+        if request.method == "OPTIONS":  # A browser's CORS preflight.
+            return web.Response(status=204, headers={"Access-Control-Allow-Headers": "*"})
         return await handler(request)
     except ApiError as error:
         response = build_json_response(ErrorResponse(error.code, str(error)), error.status)
@@ -59,6 +61,23 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         if "Allow" in error.headers:
             response.headers["Allow"] = error.headers["Allow"]
     return response
+
+
+class JsonErrorHandler(web.RequestHandler):
+    """An HTTP connection whose errors outside the middlewares also have an ErrorResponse body."""
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        reason = super().handle_error(request, status, exc, message).reason
+        body = ErrorResponse(reason.lower().replace(" ", "_"), message or reason)
+        response = build_json_response(body, status)
+        response.force_close()
+        return response
 
 
 async def add_common_headers(
