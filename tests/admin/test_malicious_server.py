@@ -97,6 +97,13 @@ async def test_result_compares_all_servers(
     assert message in result.stderr and ("60.0%" in result.stdout) == (exit_code == 0)
 
 
+async def test_comparison_of_all_servers_fails_on_an_invalid_result(ledger, bodies, run_command):
+    result = build_result_response(ledger, [4, 6])
+    bodies["/v1/result"] = [replace(result, counts=(6, 4))] + [result] * 4
+    output = await asyncio.to_thread(run_command, "result --election election --all-servers", 1)
+    assert "[6, 4] on server-0" in output.stderr
+
+
 async def test_comparison_of_all_servers_needs_agreement(ledger, bodies, run_command):
     bodies["/v1/result"] = [build_result_response(ledger, [6, 4])] + [NO_RESULT] * 4
     result = await asyncio.to_thread(run_command, "result --election election --all-servers", 1)

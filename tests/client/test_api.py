@@ -205,7 +205,7 @@ async def test_address_that_drops_packets_does_not_hide_the_next(ledger, monkeyp
             await asyncio.Event().wait()
         await connect_socket(client_socket, address)
 
-    monkeypatch.setattr(loop, "getaddrinfo", resolve_host)
+    monkeypatch.setattr("ruvera.client.transport.resolve_host", resolve_host)
     monkeypatch.setattr(loop, "sock_connect", connect_unless_silent)
     connection = await asyncio.wait_for(open_websocket(replace(server, host="localhost")), 20)
     await connection.close()

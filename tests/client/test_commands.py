@@ -228,6 +228,25 @@ def test_vote_ends_while_a_write_of_its_state_stalls(ledger, tmp_path, monkeypat
     assert result.exit_code == 3 and "does not finish" in caplog.text
 
 
+def test_vote_exits_while_a_name_lookup_hangs(ledger, tmp_path):
+    script = """
+import socket, threading
+from ruvera.cli.main import main
+from ruvera.client import voter
+
+def resolve_never(host, port, family=0, type=0, proto=0, flags=0):
+    if flags & socket.AI_NUMERICHOST:
+        raise socket.gaierror
+    threading.Event().wait()
+
+socket.getaddrinfo, voter.CAST_TIMEOUT_S = resolve_never, 1
+main()
+"""
+    options = ["--election", tmp_path, "--state", tmp_path, "--code", UNKNOWN_CODE]
+    command = [sys.executable, "-c", script, "vote", *options, "--choice", "option 1"]
+    assert subprocess.run(command, timeout=60, check=False).returncode == 3
+
+
 def test_unwritable_output_directory_is_reported_before_the_vote(ledger, tmp_path, monkeypatch):
     monkeypatch.setattr("os.access", lambda _path, mode: not mode & os.W_OK)
     result = run_command(tmp_path, "vote", "--output", tmp_path / "receipt.json")

@@ -1,16 +1,23 @@
 """What `ruvera receipt` says after a reissue or a recovery, against scripted servers."""
 
 import asyncio
+from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 
+from ruvera.client.api import ApiClient
+from ruvera.client.state_store import open_file_store
+from ruvera.client.voter import VoterClient
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.credentials import format_code
 from ruvera.election.receipt import encode_receipt
+from ruvera.protocol.frames import Counted
 from ruvera.server.api_types import ErrorResponse, RollMembership
 from tests.client import test_api
 from tests.client.test_commands import run_command
-from tests.support.clusters import LocalVoter, create_receipt, grant_code
+from tests.client.test_failover import MockConnection
+from tests.support.clusters import LocalVoter, create_receipt, create_welcome, grant_code
 
 ledger, responses = test_api.ledger, test_api.responses
 
@@ -51,3 +58,31 @@ async def test_file_is_compared_with_the_ledger(
     responses.append((200, write_receipt(ledger, tmp_path / "receipt.json")))
     result = await run_receipt(tmp_path / "receipt.json")
     assert result.exit_code == exit_code and message in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("denial_count", "exit_code", "message"),
+    [(1, 0, "saved and counts"), (2, 3, "not in the count")],
+)
+async def test_resume_saves_no_receipt_that_the_ledger_lacks(
+    ledger, responses, tmp_path, monkeypatch, denial_count, exit_code, message
+):
+    async def open_connection(_server):
+        return MockConnection([welcome], 0)
+
+    directory, path = tmp_path / "election", tmp_path / "output.json"
+    ledger.election.write(directory)
+    voter, welcome = LocalVoter(ledger, 0), create_welcome(ledger)
+    receipt = write_receipt(ledger, tmp_path / "receipt.json")
+    voter.deliver_frame(Counted(receipt))
+    with open_file_store(directory / "config/ruvera", ledger.manifest, 0) as store:
+        store.save(voter.state)
+    monkeypatch.setattr(
+        "ruvera.cli.vote.VoterClient", partial(VoterClient, connector=open_connection)
+    )
+    monkeypatch.setattr(ApiClient, "is_on_roll", AsyncMock(return_value=True))
+    responses += [(404, ErrorResponse("no_receipt", ""))] * denial_count + [(200, receipt)]
+    options = ["--code", format_code(ledger.election.credentials[0]), "--resume", "--output", path]
+    result = await asyncio.to_thread(run_command, directory, "vote", *options)
+    assert (result.exit_code, path.exists()) == (exit_code, exit_code == 0)
+    assert message in result.output

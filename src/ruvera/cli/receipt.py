@@ -98,7 +98,7 @@ def show_receipt(
     try:
         if receipt is not None:
             source_name = "ledger" if record_path is None else "record"
-            _check_receipt_is_counted(manifest, source, source_name, receipt, credential)
+            check_receipt_is_counted(manifest, source, source_name, receipt, credential)
             print_line(f"The {source_name} counts the ballot of {receipt_file}.", err=True)
         elif voter_index is not None:
             receipt = _fetch_receipt(manifest, source, voter_index, credential)
@@ -161,7 +161,7 @@ def _load_voter_receipt(path: Path, expected_voter_index: int | None) -> Receipt
     return receipt
 
 
-def _check_receipt_is_counted(
+def check_receipt_is_counted(
     manifest: Manifest,
     source: LedgerSource,
     source_name: str,

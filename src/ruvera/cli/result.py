@@ -13,7 +13,7 @@ from ruvera.cli.client_support import (
     print_json,
     print_line,
 )
-from ruvera.client.api import ApiClient, ApiError
+from ruvera.client.api import ApiClient, ApiError, verify_result
 from ruvera.election.manifest import Manifest
 from ruvera.election.result import compute_vote_percentages
 from ruvera.errors import RuveraError, VerificationError
@@ -52,10 +52,14 @@ def show_result(
     print_line(result.outcome.summary)
 
 
-async def _fetch_result(manifest: Manifest, server_index: int | None) -> ResultResponse:
+async def _fetch_result(
+    manifest: Manifest, server_index: int | None, should_verify: bool = True
+) -> ResultResponse:
     async with ApiClient(manifest, server_index) as api:
         try:
-            return await api.get_result_response()
+            if should_verify:
+                return await api.get_result_response()
+            return await api.fetch_json("/v1/result", ResultResponse)
         except ApiError as error:
             if error.status != HTTPStatus.CONFLICT:
                 raise
@@ -72,7 +76,8 @@ async def _compare_results(manifest: Manifest) -> ResultResponse:
     async def record_result(server_index: int) -> None:
         name = manifest.servers[server_index].name
         try:
-            result = await _fetch_result(manifest, server_index)
+            # An invalid result is a disagreement, and must not count as no answer.
+            result = await _fetch_result(manifest, server_index, should_verify=False)
         except RuveraError as error:
             print_line(f"{name}: {error}", err=True)
         else:
@@ -86,12 +91,13 @@ async def _compare_results(manifest: Manifest) -> ResultResponse:
             f"{list(result.counts)} on {', '.join(sorted(names))}"
             for result, names in names_by_result.items()
         )
-        raise VerificationError(f"the servers report different counts: {'; '.join(reports)}")
+        raise VerificationError(f"the servers report different results: {'; '.join(reports)}")
     result, names = names_by_result.popitem()
     if len(names) <= manifest.fault_limit:
         raise RuveraError(
             f"{manifest.fault_limit + 1} servers must agree, but the only results are from "
             f"{', '.join(sorted(names))}"
         )
+    verify_result(manifest, result)
     print_line(f"{len(names)} of {manifest.server_count} servers report this result.", err=True)
     return result

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Thread
 
@@ -16,16 +16,24 @@ from ruvera.cli.client_support import (
     print_line,
     prompt_code,
 )
-from ruvera.cli.receipt import output_option, print_receipt, save_receipt, summarize_receipt
-from ruvera.client.failover import cancel_tasks
+from ruvera.cli.ledger_source import open_ledger_source
+from ruvera.cli.receipt import (
+    check_receipt_is_counted,
+    output_option,
+    print_receipt,
+    save_receipt,
+    summarize_receipt,
+)
+from ruvera.client.failover import UnreachableError, cancel_tasks
 from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import CastProgress, VoterClient
-from ruvera.election.credentials import parse_code
+from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest, normalize_label
-from ruvera.errors import InputError, RuveraError
+from ruvera.election.receipt import Receipt
+from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.protocol.device import Stage
-from ruvera.protocol.outcome import CastResult, Outcome
+from ruvera.protocol.outcome import CastResult, Outcome, build_result
 from ruvera.time_format import format_time
 
 EXIT_CODES = {
@@ -95,12 +103,29 @@ def cast_vote(
                 raise RuveraError(
                     "interrupted before a receipt arrived; continue with `ruvera vote --resume`"
                 ) from None
-    _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
     is_unconfirmed = resume and result.reason == "unconfirmed_receipt"
     receipt = client.device.stored_receipt if is_unconfirmed else result.receipt
+    if is_unconfirmed and receipt is not None and client.device.is_receipt_omitted:
+        with suppress(UnreachableError):
+            result = _check_stored_receipt(manifest, credential, receipt)
+            receipt = result.receipt
+    _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
     if receipt is not None and output_path is not None:
         save_receipt(receipt, output_path)
     raise click.exceptions.Exit(EXIT_CODES[result.outcome])
+
+
+def _check_stored_receipt(
+    manifest: Manifest, credential: Credential, receipt: Receipt
+) -> CastResult:
+    summarize_receipt(manifest, receipt)  # A damaged receipt is not a dropped one.
+    try:
+        check_receipt_is_counted(
+            manifest, open_ledger_source(manifest), "ledger", receipt, credential
+        )
+    except VerificationError:
+        return build_result("dropped_receipt")
+    return build_result("already_voted", receipt)
 
 
 def _find_label(labels: tuple[str, ...], text: str, description: str) -> int:

@@ -42,7 +42,7 @@ from ruvera.server.api_types import (
     TurnoutResponse,
 )
 
-__all__ = ["ApiClient", "ApiError", "MissingEvidenceError", "UnreachableError"]
+__all__ = ["ApiClient", "ApiError", "MissingEvidenceError", "UnreachableError", "verify_result"]
 
 T = TypeVar("T")
 V = TypeVar("V")
@@ -231,17 +231,12 @@ class ApiClient:
     async def get_result_response(self) -> ResultResponse:
         """Return the result of `get_result`, with the end of the grace and its ballot count."""
 
-        def check_result(result: ResultResponse) -> None:
-            expected = build_result(self._manifest, result.counts, result.member_count)
-            if result != msgspec.structs.replace(result, **msgspec.structs.asdict(expected)):
-                raise VerificationError("its result does not follow from the manifest and counts")
-
         def find_agreed_result(results: list[ResultResponse]) -> ResultResponse | None:
             is_agreed = results.count(results[-1]) >= self.required_agreement_count
             return results[-1] if is_agreed else None
 
         return await self.fetch_agreed_value(
-            "/v1/result", ResultResponse, check_result, find_agreed_result
+            "/v1/result", ResultResponse, partial(verify_result, self._manifest), find_agreed_result
         )
 
     async def get_evidence(self, cluster_id: bytes) -> bytes:
@@ -452,6 +447,13 @@ class ApiClient:
         if status >= HTTPStatus.INTERNAL_SERVER_ERROR or status == HTTPStatus.TOO_MANY_REQUESTS:
             raise ConnectionError(message)
         raise ApiError(status, body.error, message)
+
+
+def verify_result(manifest: Manifest, result: ResultResponse) -> None:
+    """Verify that every derived field of `result` follows from `manifest` and its counts."""
+    expected = build_result(manifest, result.counts, result.member_count)
+    if result != msgspec.structs.replace(result, **msgspec.structs.asdict(expected)):
+        raise VerificationError("the result does not follow from the manifest and counts")
 
 
 def _describe_connect_error(server: ServerInfo, error: aiohttp.ClientConnectorError) -> str:

@@ -1,7 +1,6 @@
 """The connection between a device and its gateway."""
 
 import asyncio
-import socket
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -15,6 +14,7 @@ from ruvera.client.tls import format_authority, get_pinned_context
 from ruvera.election.manifest import ServerInfo
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import HELLO_HEADER, encode_hello_header
+from ruvera.server.resolver import resolve_host
 from ruvera.tcp_options import delay_acknowledgements, reset_on_close
 from ruvera.websocket import WebSocketProtocol
 
@@ -172,10 +172,10 @@ async def _connect_tcp(server: ServerInfo) -> tuple[asyncio.Transport, _Receiver
         connection[0].abort()
 
     try:
-        records = await loop.getaddrinfo(server.host, server.port, type=socket.SOCK_STREAM)
+        records = await resolve_host(server.host, server.port)
         addresses = [replace(server, host=str(address[0])) for *_, address in records]
         if len(addresses) == 1:
             return await connect_address(addresses[0])
         return await run_hedged(addresses, connect_address, close_unused, batch_factor=2)
-    except (UnicodeError, UnreachableError) as error:
+    except UnreachableError as error:
         raise ConnectionError(f"cannot connect to host {server.host!r}: {error}") from error

@@ -164,6 +164,11 @@ class Device:
         return self._state.receipt or self._state.earlier_receipt
 
     @property
+    def is_receipt_omitted(self) -> bool:
+        """Whether a Welcome has lacked the stored receipt. Its gateway may only be lagging."""
+        return None in self._agreeing_servers
+
+    @property
     def has_failed_cast(self) -> bool:
         """Whether an earlier cast sent a join and ended without a receipt."""
         return len(self._state.commitment_digests) > len(self._state.cast_digests)

@@ -41,6 +41,11 @@ _RESULTS = {
         "This device has a receipt, but the servers do not confirm that its ballot is still in the "
         "count. Check with `ruvera receipt`, or vote again; you cannot be counted twice.",
     ),
+    "dropped_receipt": (
+        Outcome.VOTE_AGAIN,
+        "This device has a receipt, but its ballot is not in the count: a recovery has dropped it. "
+        "Vote again while voting is open.",
+    ),
     "too_few_voters": (
         Outcome.VOTE_AGAIN,
         "Your ballot is not saved: too few members were voting to keep it secret. "

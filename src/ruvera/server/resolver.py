@@ -24,6 +24,6 @@ async def resolve_host(host: str, port: int) -> Sequence[AddressInfo]:
         try:
             return socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
         except (OSError, UnicodeError) as error:
-            raise OSError(f"cannot resolve {host}: {error}") from error
+            raise ConnectionError(f"cannot resolve {host}: {error}") from error
 
     return await asyncio.wrap_future(start_daemon_thread(f"resolve {host}", run_lookup))
