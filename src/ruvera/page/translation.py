@@ -23,6 +23,7 @@ _RETIRED_KEYS = {
     "check.valid",
     "code.error.unknown",
     "conduct.grace_ballots",
+    "failure.storage.text",
     "failure.unreachable.text",
     "failure.unreachable.title",
     "result.percentages",

@@ -48,7 +48,9 @@ export class Connection {
     signal: AbortSignal,
     firstFrame: Uint8Array | null,
   ): Promise<Connection> {
-    if (countRecentFailures(server) >= MAX_UNPROBED_FAILURE_COUNT) {
+    // Overloaded servers would defer another browser's `fetch`, but not its WebSocket.
+    const isFirefox = navigator.userAgent.includes("Gecko/");
+    if (isFirefox && countRecentFailures(server) >= MAX_UNPROBED_FAILURE_COUNT) {
       await fetch(`${server.url}/v1/status`, { signal, credentials: "omit", cache: "no-store" });
       signal.throwIfAborted();
     }

@@ -116,6 +116,8 @@ export class Device {
   isActive = false;
   /** The driver sets this to the name of the server whose frames it passes. */
   gatewayName = "";
+  /** The driver sets this once the count is final. No cast then waits for its deadline. */
+  isCountFinal = false;
   readonly #agreeingServers = new Map<string, Set<string>>();
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
   #state: DeviceState;
@@ -182,7 +184,13 @@ export class Device {
    */
   getCastDurationMs(): number {
     if (!this.isCasting) return 0;
+    if (this.isCountFinal) return CAST_TIMEOUT_MS;
     return Math.min(Math.round(performance.now() - this.#castStartedMs), CAST_TIMEOUT_MS);
+  }
+
+  /** Returns whether the voter began before the closing time, by a Welcome or by this clock. */
+  hasBegunInTime(): boolean {
+    return this.#getBeginTimeS() < this.#closesAtS || this.#state.began_in_time;
   }
 
   /** Replaces the state, which another tab may have changed, and records when the voter began. */
@@ -252,9 +260,7 @@ export class Device {
     this.#castStartedMs = confirmation?.timeMs ?? performance.now();
     state.cast_at_s = (Date.now() - (performance.now() - this.#castStartedMs)) / 1000;
     // Only a Welcome can show whether a voter who began after the closing time is too late.
-    if (this.#getBeginTimeS() < this.#closesAtS || state.began_in_time) {
-      await this.#startAttempt();
-    }
+    if (this.hasBegunInTime()) await this.#startAttempt();
     return { state: encodeDeviceState(state) };
   }
 

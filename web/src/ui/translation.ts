@@ -12,9 +12,20 @@ function selectTranslation() {
   ];
   const candidates = preferences.flatMap((tag) => [
     ...translations.filter(({ language }) => language === tag),
+    ...translations.filter(({ language }) => getScriptTag(language) === getScriptTag(tag)),
     ...translations.filter(({ language }) => getPrimarySubtag(language) === getPrimarySubtag(tag)),
   ]);
   return candidates[0] ?? translations[0];
+}
+
+/** Returns the language and its likely script, such as "zh-Hant" for "zh-TW". */
+function getScriptTag(tag: string): string {
+  try {
+    const { language, script } = new Intl.Locale(tag).maximize();
+    return [language, script].join("-");
+  } catch {
+    return tag; // The URL or the browser has a malformed tag.
+  }
 }
 
 function getPrimarySubtag(tag: string): string {

@@ -39,10 +39,12 @@ export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps)
   const time = formatDateTime(group === "not_open" ? manifest.opensAtS : closesAtS);
   const title = translate(`failure.${isOver ? "closed" : group}.title`);
   const isLate = group === "too_few_voters" && (period === "grace" || period === "closed");
+  const textKey =
+    group === "storage" ? "failure.storage.unknown" : (`failure.${group}.text` as const);
   return (
     <Screen badge={{ tone: "warning", icon }} title={title}>
       <p>
-        {translate(isLate ? "failure.too_few_voters.grace" : `failure.${group}.text`, {
+        {translate(isLate ? "failure.too_few_voters.grace" : textKey, {
           time,
           reason,
         })}

@@ -2,6 +2,7 @@
 
 import { bytesToHex } from "../bytes.ts";
 import { ServerRotation } from "../client/failover.ts";
+import { fetchCertificate } from "../client/final-data.ts";
 import { fetchFinalStatus } from "../client/final-lookup.ts";
 import { Lookup } from "../client/lookup.ts";
 import { sleep } from "../client/timers.ts";
@@ -27,6 +28,8 @@ const CODE_SUFFIX_LENGTH = 4;
 const FINAL_LOOKUP_INTERVAL_MS = 15_000;
 // A slow phone has its status by then, unless the servers are overloaded or unreachable.
 const STATUS_TIMEOUT_MS = 4000;
+// A grace lasts at most an hour, and outages pause it for at most another.
+const MAX_PAUSED_GRACE_S = 7200;
 
 /** `open` and `cast` report their progress and their outcome to `updateState`. */
 export class VoterSession {
@@ -62,6 +65,7 @@ export class VoterSession {
       this.#leaveIdleView();
       const runner = await this.#selectMember(code);
       runner.confirmedCastId = castId;
+      void this.#detectFinalCount(runner);
       const outcome = await runner.resume();
       minimizeStates(runner.storageKey).catch(console.error);
       await this.#showOutcome(runner, outcome);
@@ -145,6 +149,13 @@ export class VoterSession {
     return this.#runner;
   }
 
+  /** Ends a resumed cast if the site has its final files, since the servers may be gone. */
+  async #detectFinalCount({ client }: VoterRunner): Promise<void> {
+    if (Date.now() < 1000 * this.manifest.closesAtS) return;
+    const certificate = await fetchCertificate(this.manifest, this.siteUrl).catch(() => null);
+    client.device.isCountFinal = certificate !== null;
+  }
+
   /** Shows `outcome`, or else the ballot, for as long as the servers still allow a cast. */
   async #showOutcome(runner: VoterRunner, outcome: SessionView | null): Promise<void> {
     if (outcome) this.#showView(outcome);
@@ -179,7 +190,7 @@ export class VoterSession {
       });
     this.#statusRequest.abort();
     const controller = (this.#statusRequest = new AbortController());
-    void this.#showBallotAfterTimeout(idleView, controller.signal);
+    void this.#showBallotAfterTimeout(runner, idleView, controller.signal);
     const [status, isFinal] = await Promise.race([
       client
         .open(showStatus)
@@ -208,11 +219,16 @@ export class VoterSession {
    * Overloaded servers cannot afford a handshake for every page, and a choice needs none. A later
    * status, or the cast, still reports any refusal or earlier receipt.
    */
-  async #showBallotAfterTimeout(ballotView: SessionView, signal: AbortSignal): Promise<void> {
+  async #showBallotAfterTimeout(
+    { client }: VoterRunner,
+    ballotView: SessionView,
+    signal: AbortSignal,
+  ): Promise<void> {
     const startS = Date.now() / 1000;
     await sleep(STATUS_TIMEOUT_MS, signal);
     const { closesAtS } = this.#reportedSchedule ?? this.manifest;
-    const isOpen = this.manifest.opensAtS <= startS && startS < closesAtS;
+    const graceS = startS >= closesAtS && client.device.hasBegunInTime() ? MAX_PAUSED_GRACE_S : 0;
+    const isOpen = this.manifest.opensAtS <= startS && startS < closesAtS + graceS;
     if (isOpen && !signal.aborted && this.#lastView?.kind === "loading") this.#showView(ballotView);
   }
 

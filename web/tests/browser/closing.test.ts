@@ -9,6 +9,7 @@ import {
   checkScreen,
   clickButton,
   downloadFile,
+  joinLobby,
   launchBrowser,
   openDevice,
   prependWorkerSource,
@@ -54,6 +55,9 @@ test("an added member votes in the grace, and finds the receipt after the server
 
   await reviewChoice(idlePage, election.allocateVoter(site.url).link, 1);
   await abandonCast(failedPage, election.allocateVoter(site.url).link);
+  const [closedPage, closedLink] = [await openTab(), election.allocateVoter(site.url).link];
+  await joinLobby(closedPage, closedLink);
+  await closedPage.goto("about:blank");
   await latePage.goto(replacedVoter.link);
   await latePage.getByText("It was revoked or replaced").waitFor();
   await reviewChoice(page, addedLink, 1);
@@ -107,6 +111,9 @@ test("an added member votes in the grace, and finds the receipt after the server
   await latePage.goto(addedLink);
   await waitForHeading(latePage, "You have already voted");
   expect(await latePage.locator(".receipt").textContent()).toBe(facts);
+  await prependWorkerSource(closedPage, `Date.now = () => ${1000 * closesAtS};`);
+  await closedPage.goto(closedLink);
+  await closedPage.getByText("No ballot has been saved with this code.").waitFor();
   const nextElectionPage = await openTab();
   await prependWorkerSource(nextElectionPage, NEXT_ELECTION_SOURCE);
   await nextElectionPage.route("**/final/**", (route) => sleep(500).then(() => route.continue()));

@@ -303,6 +303,27 @@ describe("voter page", () => {
     expect(frames.join()).not.toContain("hello");
   });
 
+  test("blocked site data leaves open whether the member has a receipt", async () => {
+    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+    await prependWorkerSource(
+      page,
+      'indexedDB.open = () => { throw new DOMException("", "SecurityError"); };',
+    );
+    await page.goto(voter.link);
+    await waitForHeading(page, "This browser cannot store data");
+    expect(await page.innerText("main")).toContain("could not confirm whether");
+  });
+
+  test("a member who began in time gets the ballot in an outage after the closing time", async () => {
+    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+    await reviewChoice(page, voter.link, 0);
+    const clockSource = `Date.now = () => ${1000 * (election.closesAtS + 600)};`;
+    await prependWorkerSource(page, `${clockSource} WebSocket = class { close() {} };`);
+    await page.reload();
+    await confirmOwner(page);
+    await waitForHeading(page, QUESTION);
+  });
+
   test("a reloaded receipt and a receipt file are compared with the ledger", async () => {
     const page = await openDevice(browser);
     await joinLobby(page, election.allocateVoter().link);
@@ -438,5 +459,18 @@ describe("voter page", () => {
     await page.getByRole("link", { name: "English" }).click();
     await waitForHeading(page, "Enter your voting code");
     await checkScreen(page, "languages");
+  });
+
+  test("the page prefers a translation in the script of the browser's language", async () => {
+    const english = await runRuvera(["page", "translation"]);
+    const options: string[] = [];
+    for (const language of ["zh-Hans", "zh-Hant"]) {
+      await writeFile(join(election.directory, language), english.replace('"en"', `"${language}"`));
+      options.push("--translation", join(election.directory, language));
+    }
+    const page = await openDevice(browser, { locale: "zh-TW" });
+    await page.goto(`${(await election.publishSite(...options)).url}?lang=@`);
+    await waitForHeading(page, "Enter your voting code");
+    expect(await page.locator("html").getAttribute("lang")).toBe("zh-Hant");
   });
 });

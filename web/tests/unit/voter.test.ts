@@ -74,6 +74,7 @@ beforeEach(() => {
   vi.spyOn(console, "info").mockReturnValue();
   vi.stubGlobal("fetch", () => Promise.reject(new TypeError("offline")));
   vi.stubGlobal("WebSocket", MockSocket);
+  vi.stubGlobal("navigator", { userAgent: "Gecko/20100101 Firefox/140.0" });
   sockets = [];
   isReachable = () => true;
   getReply = (tag) => (tag === "open" ? WELCOME : REFUSAL);
@@ -293,6 +294,16 @@ test("an outage does not raise Firefox's delay of WebSockets above 2 s", async (
     failures.set(url, { timeMs: startMs, delayMs });
   }
   expect(failures.size).toBe(manifest.servers.length);
+});
+
+test("another browser returns after an outage although the servers refuse readers", async () => {
+  vi.stubGlobal("navigator", { userAgent: "AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0" });
+  isReachable = () => Date.now() > 70_000;
+  await loadClient();
+  const result = client.cast(1, options);
+  await vi.advanceTimersByTimeAsync(70_000 + MAX_BACKOFF_MS);
+  expect(listSentTags().flat()).toContain("open");
+  await waitForResult(result, 10);
 });
 
 test("a reload keeps the deadline of the cast", async () => {
