@@ -215,3 +215,18 @@ def test_extension_that_is_signed_again_outlasts_the_deletion_of_its_first_file(
     election.recover_ledger(0)
     election.run_command("amend resume --yes")
     assert decided_paths and election.log.closes_at_s == closes_at_s
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K81: a history of 0.4.0 names no recovery"
+)
+def test_reissue_in_a_history_of_an_earlier_release_is_restored_after_a_second_recovery(election):
+    election.recover_ledger(0)
+    election.run_command("amend resume --yes")
+    election.run_command("amend revoke A1")
+    code = election.get_code("amend reissue A1")
+    amendments = json.loads(get_history_path().read_text())["amendments"]
+    get_history_path().write_text(json.dumps({"version": 1, "amendments": amendments}))
+    election.recover_ledger(1)
+    election.run_command("amend resume --yes")
+    assert election.is_working(code)

@@ -377,3 +377,18 @@ def test_shifted_row_does_not_escape_an_exclusion(run_command):
 def test_row_that_shifts_into_a_column_that_must_be_empty_is_refused(run_command):
     write_members("member_id,name,removed by\n1,Ann\n2,Berg, Eva\n3,Cy,Bo\n")
     run_command(f"{IMPORT_COMMAND} --eligible 'removed by='", 1)
+
+
+def test_stated_number_in_another_format_needs_its_own_statement(run_command):
+    write_members("member_id,shares\n1,0\n2,0.00\n3,5\n")
+    command = f"{IMPORT_COMMAND} --eligible shares!=0"
+    assert "line 3: 'shares' is '0.00'" in run_command(command, 1).stderr
+    run_command(f"{command} --eligible shares!=0.00")
+    assert [row["member_id"] for row in read_codes()] == ["3"]
+
+
+def test_byte_order_mark_contradicts_another_encoding(run_command):
+    Path("members.csv").write_text("member_id,email\n1,a@example.org\n", "utf-8-sig")
+    assert "byte order mark" in run_command(f"{IMPORT_COMMAND} --encoding cp1252", 1).stderr
+    run_command(f"{IMPORT_COMMAND} --encoding UTF8")
+    assert read_codes()[0]["member_id"] == "1"

@@ -11,6 +11,7 @@ from aiohttp import web
 from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
+from ruvera.client.failover import HEDGE_DELAY_S
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.result import build_result
 from ruvera.errors import InputError
@@ -305,3 +306,18 @@ async def test_wait_for_missing_evidence_delays_no_other_request(api, tmp_path, 
     await wait_until(lambda: len(requested_entries) == 3)
     export.cancel()
     await asyncio.wait([export])
+
+
+async def test_export_adds_no_requests_while_the_answers_are_slow(api, tmp_path, monkeypatch):
+    get_evidence, pending_entries, pending_counts = ApiClient.get_committed_evidence, [], []
+
+    async def get_evidence_slowly(client, entry):
+        pending_entries.append(entry)
+        pending_counts.append(len(pending_entries))
+        await asyncio.sleep(1.1 * HEDGE_DELAY_S)
+        pending_entries.remove(entry)
+        return await get_evidence(client, entry)
+
+    monkeypatch.setattr(ApiClient, "get_committed_evidence", get_evidence_slowly)
+    assert not await export_record(api.manifest, tmp_path / "record")
+    assert max(pending_counts) < len(pending_counts)

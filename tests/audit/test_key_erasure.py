@@ -1,6 +1,7 @@
 """`ruvera keys erase` with result proofs, and with keys that several elections use."""
 
 import json
+import signal
 
 import pytest
 
@@ -102,3 +103,15 @@ def test_repetition_of_an_interrupted_erasure_leaves_no_key(
     paths[completed_count].write_bytes(bytes(100))
     assert erase_keys(key_directory, "--proof", proof_path).exit_code == 0
     assert not [path for path in paths if path.exists()]
+
+
+def test_terminated_proof_leaves_no_file(record_path, tmp_path, monkeypatch):
+    path = tmp_path / "proof.json"
+
+    def terminate_process(*_arguments, **_options):
+        assert signal.getsignal(signal.SIGTERM) != signal.SIG_DFL
+        signal.raise_signal(signal.SIGTERM)
+
+    monkeypatch.setattr("ruvera.cli.keys.create_result_proof", terminate_process)
+    result = run_command("keys", "prove-result", "--record", record_path, "--output", path)
+    assert "Aborted" in result.stderr and not path.exists()

@@ -8,6 +8,7 @@ from itertools import count, islice
 import pytest
 
 from ruvera.election.parallel import map_in_processes
+from ruvera.errors import RuveraError
 
 # Large tasks keep the workers inside their queue reads, where an interrupt does the most harm.
 PROGRAM = """
@@ -55,3 +56,9 @@ def test_workers_exit_with_their_parent(send_signal, signal_number, expected_exi
     assert process.returncode == expected_exit_code
     assert b"KeyboardInterrupt" not in stderr
     assert expected_exit_code or b"Traceback" not in stderr
+
+
+def test_killed_worker_gives_an_error_that_names_the_cause(monkeypatch):
+    monkeypatch.setattr("ruvera.election.parallel.get_core_count", lambda: 2)
+    with pytest.raises(RuveraError, match="worker process"):
+        list(map_in_processes(os._exit, [1], 2))

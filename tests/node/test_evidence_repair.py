@@ -3,8 +3,10 @@
 import pytest
 
 from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S
+from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
 from ruvera.node.lobby import placement
+from ruvera.node.timing import TICK_INTERVAL_S
 from tests.node.test_evidence_store import (
     DELETE_ALL_EVIDENCE,
     commit_subtotal,
@@ -45,10 +47,12 @@ def test_only_copy_is_found_on_the_substitute_of_a_holder_that_has_returned(elec
     )
 
 
-def test_readiness_waits_for_the_only_source_that_has_just_stopped(election):
+@pytest.mark.parametrize("down_s", [0, 10])
+def test_readiness_waits_for_the_only_source_that_has_just_stopped(election, down_s):
     entry = commit_subtotal(election)
     source, *other_holders = list_copy_hosts(election, entry)
     source.crash()
+    election.world.run_for(down_s)
     for host in other_holders:
         host.disk.write([DELETE_ALL_EVIDENCE])
     repair = restart_without_evidence(election, other_holders[0].index)
@@ -113,3 +117,62 @@ def test_evidence_survives_every_loss_of_disks_that_the_ledger_survives():
             host.disk.write([DELETE_ALL_EVIDENCE])
         if fetch_evidence(election, 0, entry) is None:
             raise LookupError("no server has the evidence")
+
+
+def test_wiped_substitute_is_ready_only_with_its_copy(election):
+    entry = commit_subtotal(election)
+    holders = list_copy_hosts(election, entry)
+    holders[0].crash()
+    election.world.run_for(REPAIR_TIME_S)
+    [substitute] = set(list_copy_hosts(election, entry)) - set(holders)
+    repair = restart_without_evidence(election, substitute.index)
+    assert repair.is_restored and has_valid_copy(substitute, entry)
+
+
+def test_repair_over_slow_links_fetches_each_copy_once():
+    with SimulatedElection(seed=0, server_count=5) as election:
+        election.wait_until_open()
+        for _ in range(30):
+            commit_subtotal(election)
+        world, copy_ids = election.world, []
+        entry = election.ledger.subtotals[0]
+        index = next(item for item in entry.holders if item != election.find_leader())
+
+        def record_copy(_sender, receiver, message):
+            if receiver == index and isinstance(message, EvidenceResponse) and message.is_complete:
+                copy_ids.append(message.cluster_id)
+            return True
+
+        world.message_filters.append(record_copy)
+        for host in world.hosts:
+            host.uplink_bytes_per_s = 50_000
+        repair = restart_without_evidence(election, index)
+        election.wait_until(lambda: repair.is_restored, 120, "restored evidence")
+        assert len(copy_ids) == len(set(copy_ids)) > 10
+
+
+def test_holder_in_a_crash_loop_gets_a_substitute(election):
+    entry = commit_subtotal(election)
+    holders = list_copy_hosts(election, entry)
+    for _ in range(4):
+        holders[0].crash()
+        election.world.run_for(HOLDER_LOSS_TIMEOUT_S / 3)
+        holders[0].start()
+        election.world.run_for(5)
+    assert len(list_copy_hosts(election, entry)) > len(holders)
+
+
+def test_scan_of_a_slow_disk_returns_to_the_event_loop(election, monkeypatch):
+    for _ in range(3):
+        commit_subtotal(election)
+    host, read_times_s = election.world.hosts[0], []
+
+    def read_slowly(_index):
+        read_times_s.append(election.world.now_s)
+        host.runtime._monotonic_origin_s += TICK_INTERVAL_S
+
+    host.crash()
+    host.start()
+    monkeypatch.setattr(host.program.evidence_repair, "_repair_subtotal", read_slowly)
+    election.wait_until(lambda: host.program.evidence_repair.is_restored, 20, "first scan")
+    assert len(set(read_times_s)) == len(election.ledger.subtotals)

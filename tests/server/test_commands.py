@@ -367,3 +367,18 @@ async def test_status_without_a_quorum_states_no_closing_time_as_current(deploym
     await deployment.stop_server(0)
     await deployment.start_server(0)
     assert "UTC to an unknown time" in (await run_status(deployment)).stdout
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_invalid_certificate_of_a_stopped_server_is_no_blocker(
+    deployment, start_process, tmp_path
+):
+    path = tmp_path / "browser.pem"
+    write_browser_certificate(path, -1)
+    await deployment.open_election()
+    await deployment.stop_server(0)
+    process = await start_process(f"--browser-certificate={path}", f"--browser-key={path}")
+    await wait_for_conditions(deployment, 1, [], ["certificate_expired"])
+    process.kill()
+    await wait_for_conditions(deployment, 1, [], ["no_margin"])
+    assert (await run_status(deployment, "--server=1")).exit_code == 0

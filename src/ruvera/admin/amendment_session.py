@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from ruvera.admin.amendment_history import AmendmentHistory, HistoryDocument
 from ruvera.admin.restoration import HistoryComparison, compare_history, may_have_been_dropped
-from ruvera.admin.staged_file import StagedFile, lock_path
+from ruvera.admin.staged_file import StagedFile
 from ruvera.client.amendments import RETRY_DELAY_S, AmendmentRejectedError, AmendmentSubmission
 from ruvera.client.api import ApiClient, UnreachableError
 from ruvera.client.electorate_queries import fetch_amendments
@@ -25,6 +25,7 @@ from ruvera.election.amendments import (
     sign_amendment,
     sign_resumption,
 )
+from ruvera.election.files import lock_path
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.server.officer_api_types import AwaitedRecovery

@@ -59,6 +59,7 @@ class _Condition:
 
     is_eligible_by_value: dict[str, bool] = field(default_factory=dict)
     bounds: list[tuple[Callable[[Any, Any], bool], date | Decimal]] = field(default_factory=list)
+    numbers: dict[Decimal | None, str] = field(default_factory=dict)  # the stated ones
     unseen_values: set[str] = field(default_factory=set)
     ineligible_counts: ValueCounts = field(default_factory=ValueCounts)
 
@@ -143,11 +144,15 @@ class EligibilityFilter:
         if condition.is_eligible_by_value.setdefault(value, symbol == "=") != (symbol == "="):
             raise InputError(f"--eligible {statement!r} contradicts an earlier --eligible")
         condition.unseen_values.add(value)
+        if (number := _parse_number(value)) is not None:
+            condition.numbers[number] = value
 
     def _meets_condition(self, index: int, condition: _Condition, cell: str) -> bool:
         is_eligible = condition.is_eligible_by_value.get(cell.casefold())
         if is_eligible is not None:
             return is_eligible
+        if condition.numbers and (value := condition.numbers.get(_parse_number(cell))):
+            raise self._create_cell_error(index, cell, f"that number as {value!r}")
         if not condition.bounds:
             return not any(condition.is_eligible_by_value.values())
         return all(
@@ -159,13 +164,16 @@ class EligibilityFilter:
         is_date = isinstance(bound, date)
         value = _parse_date(cell, self._date_format) if is_date else _parse_number(cell)
         if value is None:
-            name = self._column_names[index]
             expected = f"a date in the --date-format {self._date_format or '%Y-%m-%d'}"
-            raise InputError(
-                f"{name!r} is {cell!r}, expected {expected if is_date else 'a plain number'}; or "
-                f"add --eligible {f'{name}={cell}'!r} or --eligible {f'{name}!={cell}'!r}"
-            )
+            raise self._create_cell_error(index, cell, expected if is_date else "a plain number")
         return value
+
+    def _create_cell_error(self, index: int, cell: str, expected: str) -> InputError:
+        name = self._column_names[index]
+        return InputError(
+            f"{name!r} is {cell!r}, expected {expected}; or add --eligible {f'{name}={cell}'!r} "
+            f"or --eligible {f'{name}!={cell}'!r}"
+        )
 
 
 def _parse_bound(text: str) -> date | Decimal | None:

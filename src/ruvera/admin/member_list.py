@@ -1,5 +1,6 @@
 """Reads the registrar's member CSV. Every row becomes a member, a note, a doubt or an error."""
 
+import codecs
 import csv
 import re
 from array import array
@@ -111,6 +112,9 @@ class _DecimalIdError(Exception):
 
 def _parse_file(path: Path, options: ReadOptions, keeps_decimals: bool) -> "_RowParser":
     with path.open(encoding=options.encoding, newline="") as stream:
+        has_mark = stream.buffer.peek().startswith(codecs.BOM_UTF8)  # type: ignore[attr-defined]
+        if has_mark and not codecs.lookup(options.encoding).name.startswith("utf-8"):
+            raise InputError("it starts with the byte order mark of UTF-8, so omit --encoding")
         columns, lines = read_columns(read_bounded_lines(stream), options.column_names)
         parser = _RowParser(columns, options, keeps_decimals)
         parser.parse_rows(lines)

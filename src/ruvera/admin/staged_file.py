@@ -1,10 +1,8 @@
-"""Files that change together with the ledger, and the lock that orders the officer's commands."""
+"""Files that change together with the ledger."""
 
-import fcntl
 import os
 import shutil
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from ruvera.election import files
@@ -51,18 +49,3 @@ class StagedFile:
     def discard_content(self) -> None:
         """Delete the staged content, if there is any."""
         self.pending_path.unlink(missing_ok=True)
-
-
-@contextmanager
-def lock_path(path: Path, on_contention: Callable[[], None]) -> Iterator[None]:
-    """Lock the file or directory `path`. Call `on_contention()`, which may raise, before a wait."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            on_contention()
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)

@@ -6,11 +6,14 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, ExitStack, aclosing, suppress
 from itertools import cycle
+from math import inf
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import TypeVar
 
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
+from ruvera.client.failover import HEDGE_DELAY_S
+from ruvera.concurrency_limit import ConcurrencyLimit
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf
 from ruvera.election.entries import (
@@ -101,7 +104,10 @@ class _ApiSource:
         self._clients = cycle(clients)
         self._entries: list[tuple[bytes, bytes]] = []
         self._evidence_timeout = MissingEvidenceTimeout()
-        self._request_slots = asyncio.Semaphore(_MAX_EVIDENCE_REQUESTS)
+        self._request_limit = ConcurrencyLimit(_MAX_EVIDENCE_REQUESTS)
+        self._request_count = 0
+        self._request_ended = asyncio.Event()
+        self._request_queue = asyncio.Lock()
         # A subtotal keeps one through an outage, but not while its evidence is missing.
         self._subtotal_slots = asyncio.Semaphore(_MAX_EVIDENCE_REQUESTS)
 
@@ -178,8 +184,7 @@ class _ApiSource:
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
         async def request_evidence(client: ApiClient) -> bytes:
             try:
-                async with self._request_slots:
-                    return await client.get_committed_evidence(entry)
+                return await self._download_evidence(client, entry)
             except MissingEvidenceError:
                 await subtotal_slot.aclose()
                 if self._evidence_timeout.should_retry(entry.subtotal.cluster_id):
@@ -196,6 +201,23 @@ class _ApiSource:
                 f"evidence of cluster {entry.subtotal.cluster_id.hex()} is unavailable; start one "
                 f"of the servers with the indexes {list(entry.holders)} and export again ({error})"
             ) from error
+
+    async def _download_evidence(self, client: ApiClient, entry: SubtotalCommitted) -> bytes:
+        async with self._request_queue:
+            while self._request_count >= self._request_limit.count:
+                self._request_ended.clear()
+                await self._request_ended.wait()
+        self._request_count += 1
+        due_s = time.monotonic() + HEDGE_DELAY_S
+        try:
+            return await client.get_committed_evidence(entry)
+        except MissingEvidenceError:
+            due_s = inf  # The servers' search was slow, and not the link.
+            raise
+        finally:
+            self._request_limit.record_download(time.monotonic() <= due_s)
+            self._request_count -= 1
+            self._request_ended.set()
 
     async def _fetch_part(self, request: Callable[[ApiClient], Awaitable[T]]) -> T:
         client = next(self._clients)

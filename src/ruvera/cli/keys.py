@@ -14,6 +14,7 @@ from ruvera.admin.key_erasure import (
 from ruvera.audit.result_proof import create_result_proof, verify_result_proof
 from ruvera.audit.verify import verify_record_is_complete
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
+from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.files import create_file, encode_json_document
 from ruvera.election.identity import (
     PUBLIC_KEYS_FILE,
@@ -71,6 +72,7 @@ def generate_keys(name: str, host: str, key_directory: Path) -> None:
 @_lost_evidence_option
 def prove_result(record_path: Path, output_path: Path, allows_lost_evidence: bool) -> None:
     """Check a record once, and write a small file for `erase --proof` on every server."""
+    interrupt_on_termination()
     with create_file(output_path) as stream:
         proof = create_result_proof(record_path, allows_lost_evidence=allows_lost_evidence)
         stream.write(encode_json_document(proof))

@@ -17,7 +17,7 @@ from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.files import (
     decode_versioned_json,
     encode_json_document,
-    lock_directory,
+    lock_path,
     read_bounded_file,
     replace_file,
 )
@@ -197,7 +197,7 @@ class FileClosingStore:
     @contextmanager
     def _lock_for_writing(self) -> Iterator[None]:
         try:
-            with lock_directory(self._path.parent):
+            with lock_path(self._path.parent):
                 yield
         except OSError as error:
             raise InputError(

@@ -5,7 +5,7 @@ import os
 import shutil
 import tempfile
 from codecs import BOM_UTF8
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -78,7 +78,7 @@ def write_new_file(path: Path, data: bytes, *, is_private: bool = False) -> None
 
 
 def replace_file(path: Path, data: bytes) -> None:
-    """Durably and atomically make `data` the content of `path`. Hold `lock_directory`."""
+    """Durably and atomically make `data` the content of `path`. Hold `lock_path`."""
     temporary_path = path.with_suffix(".tmp")
     temporary_path.unlink(missing_ok=True)
     with temporary_path.open("xb") as stream:
@@ -90,11 +90,15 @@ def replace_file(path: Path, data: bytes) -> None:
 
 
 @contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    """Exclude the other processes that lock `directory` during the block."""
-    descriptor = os.open(directory, os.O_RDONLY)
+def lock_path(path: Path, on_contention: Callable[[], None] = lambda: None) -> Iterator[None]:
+    """Lock the file or directory `path`. Call `on_contention()`, which may raise, before a wait."""
+    descriptor = os.open(path, os.O_RDONLY)
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            on_contention()
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
         yield
     finally:
         os.close(descriptor)
@@ -107,27 +111,34 @@ def stage_directory(output_directory: Path) -> Iterator[Path]:
     `output_directory` must be missing or empty. After a failure it holds no partial output, and
     the staging directory of a killed process is deleted.
     """
+
+    def refuse_to_wait() -> None:
+        raise InputError(f"another command is writing to {output_directory}; nothing was written")
+
     is_new = not output_directory.exists()
-    # The root of an empty ext4 volume holds lost+found.
-    paths = [] if is_new else [p for p in output_directory.iterdir() if p.name != "lost+found"]
-    if not all(path.name.startswith(_STAGING_PREFIX) for path in paths):
-        raise InputError(f"output directory {output_directory} is not empty; nothing was written")
-    for path in paths:
-        shutil.rmtree(path)
     create_directory(output_directory)
-    # Staging inside the output works for a mount point and for a read-only parent.
-    staging_directory = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=output_directory))
-    try:
-        yield staging_directory
-    except BaseException:
-        shutil.rmtree(staging_directory)
-        if is_new:
-            output_directory.rmdir()
-        raise
-    for path in list(staging_directory.iterdir()):
-        path.rename(output_directory / path.name)
-    staging_directory.rmdir()
-    sync_directory(output_directory)
+    with lock_path(output_directory, refuse_to_wait):
+        # The root of an empty ext4 volume holds lost+found.
+        paths = [path for path in output_directory.iterdir() if path.name != "lost+found"]
+        if not all(path.name.startswith(_STAGING_PREFIX) for path in paths):
+            raise InputError(
+                f"output directory {output_directory} is not empty; nothing was written"
+            )
+        for path in paths:
+            shutil.rmtree(path)
+        # Staging inside the output works for a mount point and for a read-only parent.
+        staging_directory = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=output_directory))
+        try:
+            yield staging_directory
+        except BaseException:
+            shutil.rmtree(staging_directory)
+            if is_new:
+                output_directory.rmdir()
+            raise
+        for path in list(staging_directory.iterdir()):
+            path.rename(output_directory / path.name)
+        staging_directory.rmdir()
+        sync_directory(output_directory)
 
 
 def create_directory(directory: Path, mode: int = 0o777) -> None:

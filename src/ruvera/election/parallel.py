@@ -6,10 +6,12 @@ import signal
 import threading
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
-from concurrent.futures import Future, ProcessPoolExecutor
+from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor
 from contextlib import contextmanager
 from itertools import islice
 from typing import TypeVar
+
+from ruvera.errors import RuveraError
 
 TaskT = TypeVar("TaskT")
 ResultT = TypeVar("ResultT")
@@ -59,6 +61,10 @@ def map_in_processes(
                 yield _wait_for_result(pending.popleft())
         while pending:
             yield _wait_for_result(pending.popleft())
+    except BrokenExecutor as error:
+        raise RuveraError(
+            "a worker process was killed, possibly for lack of memory; repeat the command"
+        ) from error
     finally:
         with _block_interrupts():
             executor.shutdown(cancel_futures=True)

@@ -190,7 +190,7 @@ class StatusBuilder:
                 "start the servers that are down with their disks, or the record will lack it"
             )
             yield Condition("evidence_missing", message)
-        yield from self._find_certificate_warnings(servers)
+        yield from self._find_certificate_warnings([item for item in servers if item.is_live])
 
     def _find_certificate_warnings(self, servers: list[ServerStatus]) -> Iterator[Condition]:
         runtime = self._context.runtime

@@ -2,6 +2,7 @@
 
 import logging
 
+from ruvera.concurrency_limit import ConcurrencyLimit
 from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
@@ -9,9 +10,9 @@ from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.live_clock import LiveClock
-from ruvera.node.timing import ROUND_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.evidence import decode_evidence
-from ruvera.runtime import call_periodically
+from ruvera.runtime import Table, call_periodically
 
 logger = logging.getLogger(__name__)
 
@@ -19,7 +20,11 @@ SUBTOTALS_PER_TICK = 160
 # The first scan is faster, because an operator waits for it before replacing another disk.
 FIRST_SCAN_SUBTOTALS_PER_TICK = 800
 MAX_CONCURRENT_FETCH_COUNT = 64
+# A slower fetch has waited in a link's queue, as the ledger's messages then do.
+MAX_FETCH_DURATION_S = PEER_TIMEOUT_S / 2
 HOLDER_LOSS_TIMEOUT_S = ROUND_TIMEOUT_S
+# A server that is live for less, as in a crash loop, does not restart that timeout.
+MIN_UPTIME_S = HOLDER_LOSS_TIMEOUT_S / 3
 RESCAN_DELAY_S = ROUND_TIMEOUT_S / 2
 
 
@@ -37,13 +42,17 @@ class EvidenceRepair:
         self._fetcher = fetcher
         self._holders = HolderDirectory(context.manifest)
         self._clock = LiveClock(context)
-        self._live_servers: tuple[int, ...] = ()
-        self._down_since_s: dict[int, float] = {}
+        self._has_been_live = False
+        # When each server was first and last seen down, with no MIN_UPTIME_S in between.
+        self._down_times_s: dict[int, tuple[float, float]] = {}
         self._lost_servers: set[int] = set()
+        # Down ever since this server started with an empty disk, so it may be their substitute.
+        self._absent_servers: set[int] = set()
         self._unscanned = range(0)
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
         self._fetching_clusters: set[bytes] = set()
+        self._fetch_limit = ConcurrencyLimit(MAX_CONCURRENT_FETCH_COUNT)
         self._is_scan_successful = False
         # On the runtime's clock, and None while the ledger is live.
         self._outage_scan_s: float | None = None
@@ -66,8 +75,11 @@ class EvidenceRepair:
 
     def _scan_subtotals(self) -> None:
         scan_count = SUBTOTALS_PER_TICK if self.is_restored else FIRST_SCAN_SUBTOTALS_PER_TICK
+        get_time_s = self._context.runtime.get_monotonic_s
+        # Reads that miss the page cache must not keep the ledger's messages waiting.
+        end_s = get_time_s() + TICK_INTERVAL_S / 2
         for ordinal in self._unscanned[:scan_count]:
-            if len(self._fetching_clusters) >= MAX_CONCURRENT_FETCH_COUNT:
+            if len(self._fetching_clusters) >= self._fetch_limit.count or get_time_s() >= end_s:
                 return
             self._unscanned = self._unscanned[1:]
             self._repair_subtotal(self._context.state.subtotal_indexes[ordinal])
@@ -124,16 +136,19 @@ class EvidenceRepair:
             self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
 
     def _update_lost_servers(self, now_s: float) -> None:
-        live_servers = self._context.replica.live_servers
-        if live_servers != self._live_servers:
-            self._live_servers = live_servers
-            servers = set(range(self._context.manifest.server_count)).difference(live_servers)
-            self._down_since_s = {item: self._down_since_s.get(item, now_s) for item in servers}
-        lost_servers = {
-            server
-            for server, since_s in self._down_since_s.items()
-            if now_s - since_s >= HOLDER_LOSS_TIMEOUT_S
-        }
+        context = self._context
+        servers = set(range(context.manifest.server_count)).difference(context.replica.live_servers)
+        if not self._has_been_live and not context.storage.scan(Table.EVIDENCE, b"", 1):
+            self._absent_servers |= servers
+        self._has_been_live = True
+        self._absent_servers &= servers
+        lost_servers = set()
+        for server in servers:
+            first_s, last_s = self._down_times_s.get(server, (now_s, now_s))
+            first_s = first_s if now_s - last_s < MIN_UPTIME_S else now_s
+            self._down_times_s[server] = (first_s, now_s)
+            if now_s - first_s >= HOLDER_LOSS_TIMEOUT_S:
+                lost_servers.add(server)
         if lost_servers - self._lost_servers:
             self._schedule_scan(now_s)
         if self.missing_clusters and self._lost_servers - lost_servers:
@@ -146,7 +161,8 @@ class EvidenceRepair:
         self._scan_times_s = self._scan_times_s or [time_s]
 
     def _is_holder(self, entry: SubtotalCommitted) -> bool:
-        holders = self._holders.list_current_holders(entry, self._lost_servers)
+        replaced_servers = self._lost_servers | self._absent_servers
+        holders = self._holders.list_current_holders(entry, replaced_servers)
         return self._context.runtime.server_index in holders
 
     def _repair_subtotal(self, index: int) -> None:
@@ -166,11 +182,17 @@ class EvidenceRepair:
 
     def _fetch_copy(self, entry: SubtotalCommitted) -> None:
         context, cluster_id = self._context, entry.subtotal.cluster_id
+        due_s = context.runtime.get_monotonic_s() + MAX_FETCH_DURATION_S
 
         def store_copy(evidence: bytes | None) -> None:
             if evidence is None:
-                self._record_failure(cluster_id, search.pending_servers)
+                silent_servers = search.pending_servers
+                self._fetch_limit.record_download(
+                    silent_servers.isdisjoint(context.replica.live_servers)
+                )
+                self._record_failure(cluster_id, silent_servers)
                 return
+            self._fetch_limit.record_download(context.runtime.get_monotonic_s() <= due_s)
             self.missing_clusters.discard(cluster_id)
             parts = decode_evidence(evidence)
             writes = build_evidence_writes(cluster_id, parts.draft, parts.completion)
