@@ -1,10 +1,12 @@
 """Old data carries no cold start, and a recovery is never hidden or undone."""
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.store import LedgerStore, initialize_storage
 from ruvera.election.closing_record import ClosingRecord
+from ruvera.errors import InputError
 from tests.consensus.test_recovery import list_recoveries
 from tests.support.replicas import ReplicaCluster, start_cluster
 
@@ -354,3 +356,14 @@ def test_status_names_the_holder_that_has_not_consented():
     cluster.recover_servers([0, 1, 2, 3])
     cluster.start_servers([4])
     assert_no_start(cluster, f"Run `ruvera recover` also on {cluster.manifest.servers[4].name}")
+
+
+@pytest.mark.parametrize("offset", [0, 150], ids=["encoding", "signature"])
+def test_damaged_commit_proof_names_its_file_and_the_remedy(offset):
+    cluster, _ = stop_cluster_after_backup()
+    store = cluster.closing_stores[0]
+    proof = bytearray(store.record.commit_proof)
+    proof[offset] ^= 0x40
+    store.record = replace(store.record, commit_proof=bytes(proof))
+    with pytest.raises(InputError, match=r"election-.*\.json .* restore it"):
+        cluster.start_servers([0])

@@ -2,11 +2,12 @@
 
 from math import inf
 
-from ruvera.consensus.branches import prove_commit
+from ruvera.consensus.branches import CommitVerifier, prove_commit
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.excerpts import build_excerpt
 from ruvera.consensus.messages import ProvedCommit
-from ruvera.election.closing_record import ExcerptKind
+from ruvera.election.closing_record import DAMAGED_RECORD_REMEDY, ExcerptKind
+from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Decoder, encode
 
 # A rollback that loses only the commits of this last interval is not detected.
@@ -16,8 +17,17 @@ RECORD_INTERVAL_S = 1.0
 def read_recorded_commit(context: ReplicaContext) -> ProvedCommit | None:
     """Return the commit in the key directory, if any."""
     data = context.closing_store.read_record().commit_proof
-    decoder = Decoder[ProvedCommit](ProvedCommit, "commit_proof in the key directory")
-    return decoder.decode(data) if data else None
+    if not data:
+        return None
+    try:
+        commit = Decoder[ProvedCommit](ProvedCommit, "commit_proof").decode(data)
+        CommitVerifier(context.manifest).verify_commit(commit)
+    except VerificationError as error:
+        raise InputError(
+            f"election-{context.manifest.digest.hex()}.json in the key directory: {error}. "
+            f"{DAMAGED_RECORD_REMEDY}"
+        ) from error
+    return commit
 
 
 class CommitRecorder:

@@ -25,6 +25,10 @@ from ruvera.errors import InputError
 from ruvera.serialization import Bytes32, Index, Term
 
 CLOSING_RECORD_VERSION = 3
+DAMAGED_RECORD_REMEDY = (
+    "If the file is damaged, restore it from the latest backup; do not delete it, since it records "
+    "what this server has signed"
+)
 _FILE_PREFIX = "election-"
 _MAX_EXCERPT_FILE_BYTES = 8 * 2**20
 
@@ -146,10 +150,7 @@ class FileClosingStore:
                 data, _StoredRecord, CLOSING_RECORD_VERSION, str(self._path)
             )
         except InputError as error:
-            raise InputError(
-                f"{error}. If the file is damaged, restore it from the latest backup; do not "
-                "delete it, since it records what this server has signed"
-            ) from error
+            raise InputError(f"{error}. {DAMAGED_RECORD_REMEDY}") from error
         is_binding = stored.version > 1 or stored.locked_term is not None
         return ClosingRecord(
             root=stored.root if is_binding else None,
