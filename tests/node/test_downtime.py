@@ -136,6 +136,54 @@ def test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks(
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=90)
 
 
+def test_second_outage_during_the_wait_for_clocks_is_recorded_separately():
+    ceremony = Ceremony(4, open_s=20, close_s=30, grace_s=300)
+    ceremony.run_until_time(50)
+    for host in ceremony.hosts:
+        host.crash()
+    ceremony.hosts[2].clock_offset_s = 3
+    for host in ceremony.hosts[:3]:
+        host.start()
+    ceremony.run_until_time(150)
+    ceremony.world.isolate_servers([0])
+    ceremony.run_until_time(160)
+    ceremony.world.heal_partitions()
+    ceremony.run_until_time(200)
+    assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in ([50, 62], [151, 161])]
+
+
+def test_restarted_server_does_not_blame_the_leader_for_an_earlier_outage(caplog):
+    ceremony = Ceremony(5, open_s=10, close_s=20, grace_s=300)
+    for start_s in (30, 130):
+        ceremony.run_until_time(start_s)
+        stall_disks(ceremony, ceremony.list_hosts_from_leader()[2:], 10)
+        ceremony.run_until_time(start_s + 50)
+        assert "further outages" not in caplog.text
+        ceremony.list_hosts_from_leader()[0].crash()
+        ceremony.world.run_for(5)
+        for host in ceremony.hosts:
+            host.start()
+
+
+@pytest.mark.parametrize("server_count", [6, 8, 9])
+def test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause(server_count):
+    ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=90)
+    manifest = ceremony.election.manifest
+    ceremony.run_until_time(50)
+    for host in ceremony.hosts[: manifest.fault_limit]:
+        host.program.clock._downtime.get_recent_downtime = lambda: None
+    for host in ceremony.hosts[manifest.quorum :]:
+        host.crash()
+    ceremony.world.isolate_servers([manifest.quorum - 1])
+    ceremony.run_until_time(160)
+    ceremony.world.heal_partitions()
+    for remaining_s in (80, 10):
+        ceremony.run_until_time(250 - remaining_s)
+        for host in ceremony.hosts[manifest.fault_limit : manifest.quorum]:
+            assert host.program.clock.get_remaining_grace_s() >= remaining_s
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=400)
+
+
 def test_downtime_of_a_minority_does_not_lengthen_its_grace():
     ceremony = Ceremony(8, open_s=20, close_s=30, grace_s=90)
     ceremony.run_until_time(35)

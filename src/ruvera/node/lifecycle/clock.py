@@ -2,7 +2,7 @@
 
 from ruvera.election.closing_record import ClosingStore
 from ruvera.election.entries import convert_to_ms
-from ruvera.ledger.outages import compute_extension_deadline_s
+from ruvera.ledger.outages import compute_extension_deadline_s, merge_periods
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.downtime import DowntimeReporter
@@ -98,5 +98,7 @@ class ElectionClock:
             if convert_to_ms(item.started_at_s) > convert_to_ms(state.manifest.opens_at_s)
             or item.ended_at_s > state.closes_at_s
         ]
-        end_s = state.compute_grace_end_s(self._downtime.list_pending_outages())
-        return compute_extension_deadline_s(end_s, outages)
+        pending_outages = self._downtime.list_pending_outages()
+        return compute_extension_deadline_s(
+            state.compute_grace_end_s(pending_outages), merge_periods(outages + pending_outages)
+        )

@@ -58,7 +58,9 @@ class DowntimeReporter:
         self._start_monotonic_s = self._return_monotonic_s = context.runtime.get_monotonic_s()
         self._query = WitnessQuery(context, time, self._build_witness)
         self._agreement_deadline_s = inf
-        # This server's reported downtimes, as far as a majority of all servers shared them.
+        # The monotonic start and end of each downtime that waits for the report of the absence.
+        self._queued_periods_s: list[tuple[float, float]] = []
+        # This server's reported downtimes, as far as enough other servers shared them.
         self._shared_downtimes: list[Outage] = []
         self._live_monotonic_s: float | None = None
         self._downtime: Outage | None = None
@@ -79,16 +81,24 @@ class DowntimeReporter:
         live_at_s = max(self._find_live_time_s(), self._context.manifest.opens_at_s)
         if now_s - live_at_s < MIN_DOWNTIME_S:
             return self._downtime
-        if self._downtime is not None and not self._is_reported:
+        if self._downtime is not None and self._is_absence_resolved and not self._is_reported:
             live_at_s = min(live_at_s, self._downtime.started_at_s)
         return Outage(live_at_s, now_s)
 
     def list_pending_outages(self) -> list[Outage]:
-        """Return the ended downtimes that further reports may still make an outage."""
+        """Return the ended downtimes that may be outages, although the ledger lacks them."""
         timeout_s = CLOCK_AGREEMENT_TIMEOUT_S + self._context.manifest.grace_s
         oldest_s = self._time.get_time_s() - timeout_s
         periods = [item for item in self._shared_downtimes if item.ended_at_s > oldest_s]
-        return [item for item in (*periods, self._downtime) if item and not self._is_recorded(item)]
+        return [
+            item for item in periods + self._list_ended_downtimes() if not self._is_recorded(item)
+        ]
+
+    def _list_ended_downtimes(self) -> list[Outage]:
+        queued = [
+            Outage(*map(self._convert_to_unix_time_s, item)) for item in self._queued_periods_s
+        ]
+        return [self._downtime, *queued] if self._downtime else queued
 
     def _is_recorded(self, period: Outage) -> bool:
         outages = self._context.state.outages
@@ -96,11 +106,15 @@ class DowntimeReporter:
         return total_s - sum_durations_s(outages, 0.0) < MIN_DOWNTIME_S
 
     def _finish_downtime(self, downtime: Outage) -> None:
-        """Keep of the reported `downtime` only what other servers' reports will make an outage."""
+        """Keep of the reported `downtime` only the parts that were an outage."""
         if not self._is_recorded(downtime):
             if (witnesses := self._query.poll_witnesses()) is None:
                 return
-            periods = find_shared_periods(downtime, witnesses, self._context.manifest.majority)
+            # A bare quorum's honest servers may be no majority, but no ledger is live without them.
+            manifest = self._context.manifest
+            honest_count = max(manifest.quorum, len(witnesses)) - manifest.fault_limit
+            min_count = min(manifest.majority, honest_count)
+            periods = find_shared_periods(downtime, witnesses, min_count)
             self._shared_downtimes = [*self._shared_downtimes, *periods][-RETAINED_REPORT_COUNT:]
         self._downtime = None
 
@@ -113,12 +127,13 @@ class DowntimeReporter:
     def _build_witness(self) -> Witness:
         if not self._store.time_s:
             return Witness(None, has_data_record=False)
-        downtimes = self._store.list_reported_downtimes()
+        downtimes = self._store.list_reported_downtimes() + self._list_ended_downtimes()
         recent_downtime = self.get_recent_downtime()
         if not self._is_absence_resolved:  # Its clock may be too slow to show the absence.
             recent_downtime = Outage(self._store.time_s, MAX_UNIX_TIME_S)
         if recent_downtime:
             downtimes.append(recent_downtime)
+        downtimes = merge_periods(downtimes)[-RETAINED_REPORT_COUNT - 1 :]
         return Witness(downtimes, self._store.is_in_data_directory)
 
     def _resolve_absence(self) -> None:
@@ -190,11 +205,14 @@ class DowntimeReporter:
         if state.phase is Phase.KEY_GENERATION or state.is_grace_blocked:
             return  # The wait for the key or for the officer is part of the outage.
         downtime, now_s = self.get_recent_downtime(), self._time.get_time_s()
-        if downtime != self._downtime or self._live_monotonic_s is None:
+        monotonic_s, last_live_s = context.runtime.get_monotonic_s(), self._live_monotonic_s
+        if last_live_s is None or (downtime != self._downtime and self._is_absence_resolved):
             self._downtime, self._is_reported = downtime, False
-            self._return_monotonic_s = context.runtime.get_monotonic_s()
+            self._return_monotonic_s = monotonic_s
             self._query.cancel_query()
-        self._live_monotonic_s = context.runtime.get_monotonic_s()
+        elif downtime != self._downtime:
+            self._queued_periods_s.append((last_live_s, monotonic_s))
+        self._live_monotonic_s = monotonic_s
         self._is_failure_recorded = False
         if dropped_downtimes := self._store.list_dropped_downtimes():
             self._submitter.submit_if_due(encode_entry(self._create_report(dropped_downtimes[0])))
@@ -206,6 +224,10 @@ class DowntimeReporter:
         if (downtime is None or self._is_reported) and (period := self._find_frozen_period()):
             self._downtime = downtime = period
             self._is_reported = False
+        if downtime is None and self._queued_periods_s:
+            self._downtime = downtime = self._list_ended_downtimes()[0]
+            self._is_reported = False
+            del self._queued_periods_s[0]
         if downtime is not None and not self._is_reported:
             if not self._store.time_s:
                 self._store.store_time(downtime.started_at_s)

@@ -36,6 +36,7 @@ class LeaderMonitor:
         self._subtotal_count = self._abort_count = 0
         self._failed_interval_counts: Counter[int | None] = Counter()
         self._outages: list[Outage] = []
+        self._start_monotonic_s = context.runtime.get_monotonic_s()
         # By leader: the Unix time at which its first pause was seen, and the pauses since then.
         self._first_pause_times_s: dict[int | None, float] = {}
         self._pause_durations_s = defaultdict[int | None, float](float)
@@ -100,8 +101,11 @@ class LeaderMonitor:
         """Detect a leader that pauses the grace with fewer outage reports than would depose it."""
         state, leader = self._context.state, self._context.replica.leader_index
         previous_outages, self._outages = self._outages, state.outages
+        # This process cannot know under which leader an outage before its start occurred.
+        uptime_s = self._context.runtime.get_monotonic_s() - self._start_monotonic_s
+        started_at_s = self._clock.get_time_s() - uptime_s
         # A follower can complete the reports of an earlier outage at any time, and in many parts.
-        since_s = max(self._first_pause_times_s.get(leader, 0.0), state.closes_at_s)
+        since_s = max(self._first_pause_times_s.get(leader, started_at_s), state.closes_at_s)
         pause_s = sum_durations_s(state.outages, since_s) - sum_durations_s(
             previous_outages, since_s
         )
