@@ -5,6 +5,8 @@ import pytest
 from ruvera.election.entries import ClusterAborted
 from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored
+from ruvera.node.lobby.messages import StartCluster
+from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.protocol.frames import Certificate, Deal, Dissolve, Proposal, Roster
 from ruvera.runtime import Table
 from ruvera.serialization import encode
@@ -108,6 +110,26 @@ def test_roster_that_reached_half_of_its_members_outlasts_the_crash_of_all_serve
     start_outage(election, "power_loss")
     election.world.run_for(outage_s)
     end_outage(election)
+    wait_for_receipts(election, devices)
+    assert election.list_exposed_voters() == []
+
+
+@pytest.mark.parametrize("condition", ["heavy_traffic", "lost_coordinator"])
+def test_partly_sent_roster_is_on_two_disks(election, network, monkeypatch, condition):
+    devices = election.add_devices(20, rtt_ms=400)
+    network.disconnect_devices(devices[:10], 0.5, Roster)
+    starts, deals = record_messages(election, StartCluster), record_frames(election, Deal)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            TrafficMeter, "is_heavy", lambda _: condition == "heavy_traffic" and bool(starts)
+        )
+        election.world.run_until(lambda: deals, 30, poll_interval_s=0.001)
+    start_outage(election, "power_loss")
+    election.world.run_for(1)
+    end_outage(election)
+    if condition == "lost_coordinator":
+        [(_, coordinator, _)] = starts
+        election.crash_server(coordinator)
     wait_for_receipts(election, devices)
     assert election.list_exposed_voters() == []
 

@@ -56,7 +56,7 @@ class TallyNode:
         self.evidence_store = EvidenceStore(context)
         self.submitter = SubtotalSubmitter(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
-        rosters = RosterCache(context, RosterStore(context, placement.traffic))
+        rosters = RosterCache(context, RosterStore(context))
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
         self.lobby = Lobby(
             context, placement, rosters, self.clock, lambda: self.gateway.is_overloaded

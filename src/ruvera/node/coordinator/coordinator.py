@@ -62,7 +62,7 @@ class Coordinator:
         self._rosters = rosters
         self._election_clock = election_clock
         self._is_overloaded = is_overloaded
-        self._standby = Standby(context)
+        self._standby = Standby(context, rosters)
         self._clock = LiveClock(context)
         self._last_live_s = context.runtime.get_monotonic_s()
         self._claims = TicketClaims(context)

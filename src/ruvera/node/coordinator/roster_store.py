@@ -3,30 +3,26 @@
 from collections.abc import Callable
 
 from ruvera.node.context import NodeContext
-from ruvera.node.lobby.traffic import RateMeter, TrafficMeter
+from ruvera.node.lobby.traffic import RateMeter
 from ruvera.node.timing import PROBE_DELAY_S
 from ruvera.runtime import Put, Table
 
-# Twice the clusters a second at which traffic becomes heavy. Any peer can send rosters.
-MAX_WRITE_RATE = 8.0
+# About the clusters a second of all servers at the planned peak. Any peer can send rosters.
+MAX_WRITE_RATE = 32.0
 # A slow disk must not make the roster stale.
 WRITE_TIMEOUT_S = PROBE_DELAY_S / 2
 
 
 class RosterStore:
-    """Has one row for each first byte of a cluster ID, so that a later roster replaces an old one.
+    """Has one row for each first byte of a cluster ID, so a later roster replaces an old one."""
 
-    It stores nothing in heavy traffic, in which exposed members find their companions.
-    """
-
-    def __init__(self, context: NodeContext, traffic: TrafficMeter) -> None:
+    def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._traffic = traffic
         self._writes = RateMeter(context.runtime)
 
     def is_writable(self) -> bool:
         """Return whether the caller may call `write_roster` now."""
-        return not self._traffic.is_heavy() and self._writes.get_rate() < MAX_WRITE_RATE
+        return self._writes.get_rate() < MAX_WRITE_RATE
 
     def write_roster(self, cluster_id: bytes, frame: bytes, on_done: Callable[[], None]) -> None:
         """Store `frame`, and call `on_done` when it is durable or after WRITE_TIMEOUT_S.

@@ -3,16 +3,19 @@
 A gateway's copy of a roster is usually lost with the coordinator's region, and lacks the ballots.
 """
 
+from contextlib import suppress
 from typing import NamedTuple
 
 from ruvera.election.entries import ClusterOpened, try_decode_entry
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import StandbyRoster
+from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
-from ruvera.serialization import Decoder
+from ruvera.protocol.roster import build_roster
+from ruvera.serialization import Decoder, encode
 
 # Applies to each sender, so a malicious one evicts only its own.
 MAX_ROSTER_COUNT = 32
@@ -32,9 +35,10 @@ class RecoveredRoster(NamedTuple):
 
 
 class Standby:
-    """Keeps the rosters of open clusters in memory, and verifies one only for a takeover."""
+    """Keeps the joins of open clusters in memory, and passes their rosters to `rosters`."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, rosters: RosterCache) -> None:
+        self._rosters = rosters
         self._context = context
         # The encoded StartCluster, by sender and cluster ID.
         self._starts: dict[tuple[int, bytes], bytes] = {}
@@ -48,14 +52,29 @@ class Standby:
         if data is None:
             return None
         try:
-            start = _decode_start(data)
-            for ticket in start.tickets:
-                verify_ticket(context, ticket)
-            joins = [ticket.join for ticket in start.tickets]
-            deals = DealCollector(context.manifest, start.nonce, joins)
+            return self._verify_start(cluster_id, data)
         except VerificationError:
             return None
-        return RecoveredRoster(start, deals) if deals.cluster.cluster_id == cluster_id else None
+
+    def _verify_start(self, cluster_id: bytes, data: bytes) -> RecoveredRoster:
+        start = _decode_start(data)
+        for ticket in start.tickets:
+            verify_ticket(self._context, ticket)
+        joins = [ticket.join for ticket in start.tickets]
+        deals = DealCollector(self._context.manifest, start.nonce, joins)
+        if deals.cluster.cluster_id != cluster_id:
+            raise VerificationError(f"the roster is not that of cluster {cluster_id.hex()}")
+        return RecoveredRoster(start, deals)
+
+    def _store_roster(self, message: StandbyRoster) -> None:
+        """Keep a copy on disk, since the coordinator may stay down after a crash of all servers."""
+
+        def build_frame() -> bytes:
+            start, deals = self._verify_start(message.cluster_id, message.start)
+            return encode(build_roster(self._context.electorate, start.nonce, deals.headers))
+
+        with suppress(VerificationError):
+            self._rosters.call_when_stored(message.cluster_id, build_frame, lambda: None)
 
     def _handle_roster(self, sender: int, message: StandbyRoster) -> None:
         if len(message.start) > MAX_ROSTER_BYTES:
@@ -66,6 +85,7 @@ class Standby:
         if message.opening is not None and (sender, message.cluster_id) not in self._starts:
             self._submit_opening(sender, message.cluster_id, message.opening)
         self._starts[sender, message.cluster_id] = message.start
+        self._store_roster(message)
         keys = [key for key in self._starts if key[0] == sender]
         for key in keys[:-MAX_ROSTER_COUNT]:
             del self._starts[key]
