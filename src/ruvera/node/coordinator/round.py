@@ -59,14 +59,14 @@ class RoundStage:
         cluster = self.round.context.state.open_clusters.get(self.round.cluster_id)
         # Members without a reservation who missed the roster have joined other clusters.
         is_unreserved = cluster is not None and not cluster.reserved_voters
-        # The ballots of a burst that has ended promise no companions.
-        has_traffic = self.round.placement.traffic.get_voter_rate() > 0
-        return is_unreserved or (has_traffic and self.has_companions())
+        return is_unreserved or self.has_companions()
 
     def has_companions(self) -> bool:
         """Return whether the members would soon find another cluster."""
         ballot_count = self.round.context.state.ballot_count
-        return ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
+        # The ballots of a burst that has ended promise no companions.
+        has_traffic = self.round.placement.traffic.get_voter_rate() > 0
+        return has_traffic and ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
 
     def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
         """Serve a reserved voter whose device has no roster."""
