@@ -19,7 +19,7 @@ def judge_exposure_proved(state: ElectionState, entry: ExposureProved, _version:
     if open_cluster.is_set_proved or (has_roster and not entry.certificate):
         return Verdict(Rejection.DUPLICATE)
     roster = _decode_roster(entry.roster)
-    cluster = verify_members(state.manifest, roster, own_position=0)
+    cluster = verify_members(state.manifest, roster, 0)
     positions = cluster.positions
     if entry.certificate:
         certificate = _decode_certificate(entry.certificate)
