@@ -2,12 +2,14 @@
 
 import pytest
 
+from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.protocol.frames import Deal
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import list_entries, record_messages
+from tests.simulation.test_amendment_scenarios import submit_amendment
 from tests.simulation.test_lobby_rules import add_steady_traffic, reload_page
 from tests.support.ledgers import add_signature, create_dissolve_proof
 
@@ -127,3 +129,19 @@ def test_reloading_voter_dissolves_the_last_roster_at_most_twice(election):
     reload_page(election, 100, duration_s=90)
     assert all(device.has_receipt for device in devices)
     assert len(list_entries(election, ClusterAborted)) <= 2
+
+
+def test_reports_in_an_earlier_grace_keep_no_voter_out_of_the_last_roster(election):
+    election.schedule_close()
+    election.wait_until(lambda: election.get_state().grace_started_index, 20, "grace")
+    replica = election.list_honest_nodes()[0].context.replica
+    for index in range(2):
+        cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
+        opening = ClusterOpened(cluster_id, index, (index,), ())
+        replica.submit(encode_entry(add_signature(election.configuration, opening, index)))
+        replica.submit(encode_entry(ClusterAborted(cluster_id, proof, (), (index,))))
+        election.world.run_for(1)
+    closes_at_s = int(election.manifest.closes_at_s) + 30
+    submit_amendment(election, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
+    election.world.run_for(5)
+    wait_for_receipts(election, election.add_devices(15, rtt_ms=70))

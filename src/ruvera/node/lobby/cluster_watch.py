@@ -6,7 +6,14 @@ from heapq import nlargest
 from math import inf
 from typing import NamedTuple
 
-from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned, Entry, Verdict
+from ruvera.election.entries import (
+    ClusterAborted,
+    ClusterOpened,
+    ClusterReassigned,
+    Entry,
+    GraceStarted,
+    Verdict,
+)
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.fault_watch import FaultWatch
 from ruvera.node.lobby.messages import Ticket
@@ -180,3 +187,6 @@ class ClusterWatch:
                 self._on_failure()
             is_grace = self._context.state.grace_started_index is not None
             self.reported_abort_count += bool(is_grace and entry.reported_voters)
+        elif isinstance(entry, GraceStarted) and verdict.is_accepted:
+            # An extension repeats the grace, and a snapshot replays the aborts before it.
+            self.reported_abort_count = 0
