@@ -2,8 +2,10 @@
 
 import pytest
 
+from ruvera.consensus.excerpts import load_excerpt
 from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.closing_record import ClosingRecord, ExcerptKind
+from ruvera.election.entries import GraceStarted
 from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.ledger.state import Phase
 from tests.node.ceremony import Ceremony
@@ -77,6 +79,36 @@ def test_one_key_directory_restores_the_close_to_older_logs(ceremony, restored_c
         ceremony.closing_stores[host.index].record = ClosingRecord()
     recover_servers(ceremony, hosts, stale_count=QUORUM)
     assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
+
+
+@pytest.mark.parametrize("has_certificate", [True, False], ids=["0.4.0", "0.3.0"])
+def test_upgrade_after_the_result_stores_the_close(ceremony, has_certificate):
+    for host, store in zip(ceremony.hosts, ceremony.closing_stores, strict=True):
+        certificate = store.record.certificate if has_certificate else None
+        store.record = ClosingRecord(root=store.record.root, certificate=certificate)
+        store.excerpts.clear()
+        host.start()
+    ceremony.world.run_for(20)
+    for host in ceremony.hosts:
+        host.crash()
+    recover_servers(ceremony, ceremony.hosts, stale_count=SERVER_COUNT)
+    assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
+
+
+def test_upgrade_of_a_long_ledger_stores_the_opening():
+    ceremony = Ceremony(3, close_s=400)
+    ceremony.wait_for_phase(Phase.OPEN)
+    for batch_index in range(10):
+        ceremony.commit_entries(*(GraceStarted(500 * batch_index + i) for i in range(500)))
+    ceremony.world.run_for(2)
+    host, store = ceremony.hosts[0], ceremony.closing_stores[0]
+    host.crash()
+    store.excerpts.clear()
+    host.start()
+    ceremony.world.run_for(20)
+    excerpt = load_excerpt(store, ceremony.election.manifest, ExcerptKind.OPENING)
+    assert excerpt is not None and excerpt.first_index == 0
+    assert excerpt.checkpoint.size > host.program.state.opened_index
 
 
 def test_damaged_copies_of_the_close_are_ignored(ceremony):

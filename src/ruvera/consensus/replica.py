@@ -19,7 +19,7 @@ from ruvera.consensus.leader import Leader
 from ruvera.consensus.links import LinkProbe, LinkReply
 from ruvera.consensus.liveness import LIVE_TIMEOUT_S
 from ruvera.consensus.lock_offers import OfferSender
-from ruvera.consensus.log import StateMachine
+from ruvera.consensus.log import CHECKPOINT_INTERVAL_ENTRIES, StateMachine
 from ruvera.consensus.messages import (
     AcknowledgementBatch,
     Append,
@@ -286,8 +286,13 @@ class Replica:
         self._commit_recorder.load_close()
         stored = load_excerpt(context.closing_store, context.manifest, kind)
         is_stored = stored and log.has_prefix(stored.checkpoint.size, stored.checkpoint.root)
-        if log.checkpoint is not None and not is_stored:
-            excerpt = build_excerpt(log, log.checkpoint, required_size)
+        # In a long ledger, only an early checkpoint lets the excerpt reach back to the opening.
+        checkpoint = (
+            log.find_checkpoint(required_size, required_size + 2 * CHECKPOINT_INTERVAL_ENTRIES)
+            or log.checkpoint
+        )
+        if checkpoint is not None and not is_stored:
+            excerpt = build_excerpt(log, checkpoint, required_size)
             if excerpt.first_index < required_size:
                 context.closing_store.write_excerpt_later(kind, encode(excerpt))
 

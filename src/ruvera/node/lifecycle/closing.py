@@ -77,6 +77,11 @@ class Closing:
 
     def _list_drafts(self) -> Iterator[StatementDraft]:
         state, clock = self._context.state, self._clock
+        if state.closed_index is not None:
+            # The close may have happened without this process, or under an earlier release.
+            if not self._is_write_started:
+                self._record_root(state.compute_closing_root())
+            return
         if state.phase is not Phase.OPEN or state.is_grace_blocked:
             return
         if state.grace_started_index is None:
