@@ -1,12 +1,27 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.crypto.group import ORDER, decode_points, encode_points, multiply_base
+from ruvera.consensus.messages import Submit
+from ruvera.crypto.group import (
+    ORDER,
+    decode_points,
+    decode_scalars,
+    encode_points,
+    encode_scalars,
+    multiply_base,
+)
 from ruvera.crypto.threshold import combine_dealings, create_dealing, prove_key_share
 from ruvera.election.entries import KeyDealt, KeyShareConfirmed, compute_key_context, decode_entry
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle import key_generation
+from ruvera.node.lifecycle.key_share_repair import (
+    KeyShareReply,
+    KeyShareRequest,
+    create_accusations,
+)
+from ruvera.runtime import call_periodically
 from tests.node.ceremony import Ceremony
+from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder, corrupt_key_share
 
 
@@ -107,24 +122,128 @@ def test_server_accuses_a_dealer_that_forged_its_confirmation(monkeypatch):
     ceremony.wait_for_phase(Phase.OPEN)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K33: only its receiver can verify a key share"
-)
-def test_server_that_was_down_until_the_opening_has_a_valid_key_share(monkeypatch):
-    ceremony = Ceremony(5, close_s=1000)
-    faulty_context = compute_key_context(ceremony.election.manifest.digest, 0)
+def open_without_last_server(ceremony, monkeypatch, offsets_by_dealer):
+    """Open while the last server is down. Each dealer adds its offsets to the receivers' shares."""
+    manifest = ceremony.election.manifest
+    offsets = {
+        compute_key_context(manifest.digest, i): item for i, item in offsets_by_dealer.items()
+    }
 
     def create_faulty_dealing(context, *arguments):
         dealing = create_dealing(context, *arguments)
-        return corrupt_key_share(dealing, 4) if context == faulty_context else dealing
+        shares = decode_scalars(dealing.encrypted_shares, manifest.server_count)
+        shares = [share + offsets.get(context, {}).get(i, 0) for i, share in enumerate(shares)]
+        return replace(dealing, encrypted_shares=encode_scalars(shares))
 
     monkeypatch.setattr(key_generation, "create_dealing", create_faulty_dealing)
     ceremony.wait_until_ready()
-    ceremony.hosts[4].crash()
+    victim = ceremony.hosts[-1]
+    victim.crash()
     ceremony.wait_for_phase(Phase.OPEN)
-    ceremony.hosts[4].start()
+    assert offsets_by_dealer.keys() <= ceremony.wait_for_leader().state.dealings.keys()
+    victim.start()
     ceremony.wait_for_phase(Phase.OPEN)
-    assert ceremony.hosts[4].program.key_generation.get_key_share() is not None
+    ceremony.world.run_for(10)
+    return victim
+
+
+@pytest.mark.parametrize(
+    ("server_count", "offsets_by_dealer"),
+    [(5, {0: {4: 1}}), (9, {0: dict.fromkeys(range(9), 1), 1: dict.fromkeys(range(8), -1)})],
+    ids=["one_dealer", "errors_cancel_for_the_others"],
+)
+def test_server_that_was_down_until_the_opening_has_a_valid_key_share(
+    monkeypatch, server_count, offsets_by_dealer
+):
+    ceremony = Ceremony(server_count, close_s=1000)
+    victim = open_without_last_server(ceremony, monkeypatch, offsets_by_dealer)
+    assert victim.index in ceremony.wait_for_leader().state.confirmed_servers
+
+
+def test_repaired_key_share_survives_a_restart_and_decrypts(monkeypatch):
+    ceremony = Ceremony(5, close_s=60)
+    victim = open_without_last_server(ceremony, monkeypatch, {0: {4: 1}})
+    ceremony.count_ballots(range(10), yes_count=4)
+    ceremony.world.message_filters.append(lambda _s, _r, item: type(item) is not KeyShareReply)
+    victim.crash()
+    victim.start()
+    for host in ceremony.hosts[:2]:
+        host.program.key_generation.get_key_share = lambda: None
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=120)
+    assert ceremony.get_distinct_counts() == {(6, 4)}
+
+
+def test_only_an_accuser_gets_shares_and_only_those_of_a_proved_dealer(monkeypatch):
+    ceremony, replies = Ceremony(5, close_s=1000), []
+    victim = open_without_last_server(ceremony, monkeypatch, {0: {4: 1}})
+    [accusation] = create_accusations(victim.program.context)
+
+    def record_reply(_sender, _receiver, message):
+        if isinstance(message, KeyShareReply):
+            replies.append(message)
+        return True
+
+    ceremony.world.message_filters.append(record_reply)
+    for sender, accusations, expected_count in [
+        (4, (), 0),
+        (4, (replace(accusation, dealer=1),), 0),
+        (4, (replace(accusation, dealer=4),), 0),
+        (4, (accusation, replace(accusation, dealer=1)), 0),
+        (3, (accusation,), 0),
+        (3, (replace(accusation, accuser=3),), 0),
+        (4, (accusation,), 1),
+    ]:
+        ceremony.hosts[sender].runtime.send(2, KeyShareRequest(accusations))
+        ceremony.world.run_for(2)
+        assert len(replies) == expected_count
+
+
+def test_repair_ignores_a_wrong_value(monkeypatch):
+    ceremony = Ceremony(5, close_s=1000)
+    runtime = ceremony.hosts[0].runtime
+    call_periodically(runtime, 0.001, lambda: runtime.send(4, KeyShareReply(bytes(32), None)))
+    victim = open_without_last_server(ceremony, monkeypatch, {0: {4: 1}})
+    assert victim.index in ceremony.wait_for_leader().state.confirmed_servers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33: the last dealer sees the key")
+def test_last_dealer_cannot_choose_a_bit_of_the_election_key():
+    last_bits = set()
+    for seed in range(16):
+        ledger = LedgerBuilder(create_test_election(5, 10))
+        ledger.rng.seed(seed)
+        for dealer in range(2):
+            ledger.append_dealing(dealer)
+        while True:
+            dealing = ledger.create_dealing(2)
+            key = combine_dealings((*ledger.state.dealings.values(), dealing)).public_key
+            if key.encode()[-1] % 2 == 0:
+                break
+        ledger.append_dealing(2, dealing)
+        last_bits.add(ledger.state.get_joint_key().public_key.encode()[-1] % 2)
+    assert last_bits == {0, 1}
+
+
+@pytest.mark.parametrize(
+    "is_attacked",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=TimeoutError, reason="K33: a leader may merely be slow"
+            ),
+        ),
+    ],
+)
+def test_leader_cannot_delay_the_election_key(is_attacked):
+    ceremony = Ceremony(5, close_s=1000)
+    leader = ceremony.wait_for_leader().context.runtime.server_index
+    if is_attacked:
+        ceremony.world.message_filters.append(
+            lambda _sender, receiver, message: receiver != leader or type(message) is not Submit
+        )
+    ceremony.wait_for_phase(Phase.OPEN, timeout_s=10)
 
 
 def test_wiped_servers_recover_their_shares_from_the_log():

@@ -1,6 +1,6 @@
 """Shamir sharing over the scalar field, and its counterpart on commitments."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from math import gcd, lcm, prod
 from random import Random
@@ -44,6 +44,16 @@ def compute_inverse_lagrange_weights(positions: tuple[int, ...]) -> tuple[int, .
     """Return the modular inverse of each weight of `compute_lagrange_weights(positions)`."""
     fractions = _compute_weight_fractions(positions)
     return tuple(_divide(denominator, numerator) for numerator, denominator in fractions)
+
+
+def interpolate_scalars(values: Mapping[int, int], target_position: int) -> int:
+    """Return the value at `target_position` of the polynomial that has `values`, by position."""
+    total = 0
+    for position, value in values.items():
+        others = values.keys() - {position}
+        numerator = prod(target_position - other for other in others)
+        total += value * _divide(numerator, prod(position - other for other in others))
+    return total % ORDER
 
 
 def interpolate_points(positions: tuple[int, ...], points: Sequence[Point]) -> Point:

@@ -125,6 +125,15 @@ def recover_key_share(
     return key_share % ORDER
 
 
+def verify_dealt_sum(dealings: Sequence[Dealing], server_index: int, value: int) -> None:
+    """Require that `value` is the sum of the valid shares of `dealings` for `server_index`."""
+    points = (
+        evaluate_commitments(_decode_commitments(item), server_index + 1) for item in dealings
+    )
+    if multiply_base(value) != sum_points(points):
+        raise VerificationError(f"value of server {server_index} does not match the dealings")
+
+
 def create_complaint(
     context: bytes, dealing: Dealing, server_index: int, exchange_secret: int, rng: Random
 ) -> bytes | None:

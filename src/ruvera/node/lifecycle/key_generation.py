@@ -1,7 +1,7 @@
 """One server's part in the distributed key generation.
 
 The next step is a function of the committed ledger, and the key share is a function of the ledger
-and the identity key. Nothing is stored, so a crash or an empty disk needs no special handling.
+and the identity key. So a crash or an empty disk needs no special handling.
 """
 
 import logging
@@ -9,13 +9,11 @@ from collections.abc import Iterator
 
 from ruvera.crypto.group import Point
 from ruvera.crypto.threshold import (
-    create_complaint,
     create_dealing,
     prove_key_share,
     recover_key_share,
 )
 from ruvera.election.entries import (
-    DealerAccused,
     ElectionOpened,
     Entry,
     KeyDealt,
@@ -30,6 +28,7 @@ from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lifecycle.key_share_repair import KeyShareRepair, create_accusations
 from ruvera.node.lifecycle.statements import StatementDraft, StatementExchange
 from ruvera.node.submission import RetryingSubmitter
 
@@ -48,6 +47,7 @@ CONFIRMATION_INTERVAL_S = 0.01
 COMPLAINT_WINDOW_S = 2 * timing.PEER_TIMEOUT_S
 # Until this long before the opening time, the opening waits for every server to verify its share.
 OPENING_LEAD_S = 60.0
+REPAIR_INTERVAL_S = 2 * timing.PEER_TIMEOUT_S
 
 
 class KeyGeneration:
@@ -67,6 +67,7 @@ class KeyGeneration:
         self._dealers: tuple[int, ...] = ()
         self._key_share: int | None = None
         self._response_payload: bytes | None = None
+        self._repair = KeyShareRepair(context)
         exchange.add_source(self._list_drafts)
 
     def start(self) -> None:
@@ -90,7 +91,7 @@ class KeyGeneration:
                 )
             except VerificationError as error:
                 logger.warning("%s", error)
-        return self._key_share
+        return self._key_share or self._repair.key_share
 
     def describe_blocker(self) -> str | None:
         """Return what prevents the election from opening, or None once it is open."""
@@ -117,8 +118,13 @@ class KeyGeneration:
     def _poll_ledger(self) -> None:
         state = self._context.state
         is_confirmed = self._server_index in state.confirmed_servers
+        if state.phase in (Phase.OPEN, Phase.CLOSED) and self.get_key_share() is None:
+            self._response_payload = None  # The ledger accepts no complaint after the opening.
+            self._repair.request_shares()
+            self._context.runtime.call_later(REPAIR_INTERVAL_S, self._poll_ledger)
+            return
         if state.phase is not Phase.KEY_GENERATION and (
-            is_confirmed or state.phase is not Phase.OPEN or self.get_key_share() is None
+            is_confirmed or state.phase is not Phase.OPEN
         ):
             return
         self._context.runtime.call_later(POLL_INTERVAL_S, self._poll_ledger)
@@ -164,14 +170,9 @@ class KeyGeneration:
         if key_share is not None:
             proof = prove_key_share(self._proof_context, key_share, rng)
             return KeyShareConfirmed(self._server_index, proof)
-        exchange_secret = self._context.identity.exchange_key
-        for dealer, dealing in self._context.state.dealings.items():
-            complaint = create_complaint(
-                self._proof_context, dealing, self._server_index, exchange_secret, rng
-            )
-            if complaint is not None:
-                logger.warning("server %d dealt an invalid key share", dealer)
-                return DealerAccused(self._server_index, dealer, complaint)
+        for accusation in create_accusations(self._context):
+            logger.warning("server %d dealt an invalid key share", accusation.dealer)
+            return accusation
         raise InvariantError("the key share is invalid although every dealing is valid")
 
     def _list_drafts(self) -> Iterator[StatementDraft]:
