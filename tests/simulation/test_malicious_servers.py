@@ -133,18 +133,7 @@ def test_attack_succeeds_only_without_its_rule(name):
 
 
 @patch.multiple(malicious_server, MESSAGE_INTERVAL_S=0.02, ENTRY_INTERVAL_S=0.1)
-@pytest.mark.parametrize(
-    "requires_receipts",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=ViolationError, reason="K22: an invented cluster exposes all"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("requires_receipts", [False, True])
 def test_every_message_and_entry_type_is_forged(requires_receipts):
     with create_election(FOLLOWER, Attack.FORGE, Attack.REPLAY) as election:
         devices = election.add_devices(24)
