@@ -7,7 +7,12 @@ import type { Manifest, Server } from "../election/manifest.ts";
 const AGREEMENT_TIMEOUT_MS = 20_000;
 
 interface ScheduleResponse {
-  status: Pick<Status, "period" | "closes_at_s">;
+  status: Pick<Status, "period" | "closes_at_s" | "has_quorum" | "phase">;
+}
+
+/** Returns false if the server may lack ballots or an extension that others have. */
+export function isStatusCurrent({ has_quorum, phase }: ScheduleResponse["status"]): boolean {
+  return has_quorum || phase === "closed" || phase === "decrypted";
 }
 
 /**
@@ -24,7 +29,21 @@ export async function confirmSchedule<T extends ScheduleResponse>(
   const { period, closes_at_s } = response.status;
   const isChanged = period !== null && closes_at_s !== confirmedClosesAtS;
   if (!isChanged && !needsAgreement(manifest, response)) return response;
-  return fetchAgreedValue(manifest, request, getKey, AbortSignal.timeout(AGREEMENT_TIMEOUT_MS));
+  const requestCurrent = async (server: Server, signal: AbortSignal) => {
+    const other = await request(server, signal);
+    // Servers that are cut off together agree on an outdated schedule.
+    const isOutranked = isStatusCurrent(response.status) || other.status.closes_at_s < closes_at_s;
+    if (isOutranked && !isStatusCurrent(other.status)) {
+      throw new Error(`server ${server.name} has no quorum`);
+    }
+    return other;
+  };
+  return fetchAgreedValue(
+    manifest,
+    requestCurrent,
+    getKey,
+    AbortSignal.timeout(AGREEMENT_TIMEOUT_MS),
+  );
 }
 
 /** Before the opening time, the device's clock confirms the period. */

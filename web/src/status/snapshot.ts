@@ -8,7 +8,7 @@ import { fetchCertificate, fetchFinalFile } from "../client/final-data.ts";
 import type { Server } from "../election/manifest.ts";
 import { VerificationError } from "../errors.ts";
 import { manifest, siteUrl } from "../ui/site.ts";
-import { confirmSchedule } from "./schedule.ts";
+import { confirmSchedule, isStatusCurrent } from "./schedule.ts";
 import { type SearchFailure, ServerSearch } from "./server-search.ts";
 
 const RESULT_TIMEOUT_MS = 20_000;
@@ -43,9 +43,7 @@ export function isAwaitingOfficer({ blocker_details }: Status): boolean {
 
 /** Returns false if the server may lack ballots or an extension that others have. */
 export function isCurrent({ live }: Snapshot): boolean {
-  if (!live) return true;
-  const { has_quorum, phase } = live.status;
-  return has_quorum || phase === "closed" || phase === "decrypted";
+  return !live || isStatusCurrent(live.status);
 }
 
 /** Returns null unless the site has the final files of this election. */

@@ -45,9 +45,9 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
   // A running cast keeps its tab although another member's code has been opened.
   const isSuperseded = isTabSuperseded();
   const requireOwnerConfirmation = () => {
-    if (member) setIsOwnerConfirmed(false);
+    if (member ?? content) setIsOwnerConfirmed(false);
   };
-  useInactivityTimeout(view.kind, requireOwnerConfirmation);
+  useInactivityTimeout(requireOwnerConfirmation);
   useLayoutEffect(() => {
     if (isSuperseded) requireOwnerConfirmation();
   }, [isSuperseded]);

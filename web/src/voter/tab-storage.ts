@@ -3,8 +3,9 @@
  * that member's tag, and when it changes, every tab without a running cast discards its member.
  */
 
+import { base64 } from "@scure/base";
 import { decodeLinkEscapes } from "../election/link-escapes.ts";
-import { siteUrl } from "../ui/site.ts";
+import { manifest, siteUrl } from "../ui/site.ts";
 import type { Member, SessionState } from "../worker/views.ts";
 
 const TAB_KEY = `ruvera-tab:${siteUrl}`;
@@ -78,9 +79,19 @@ export function restoreTab(isReload: boolean): TabContent | null {
   tabRecord = accessStorage(() => JSON.parse(sessionStorage.getItem(TAB_KEY) ?? "") as TabRecord);
   const content = tabRecord?.content;
   const isCurrent = !isTabSuperseded() || (isReload && isTabCasting());
-  if (content && isCurrent && (isReload || "code" in content)) return content;
+  if (
+    content &&
+    isCurrent &&
+    ("code" in content || (isReload && isThisElection(content.finalState)))
+  )
+    return content;
   clearTab();
   return null;
+}
+
+/** The next election may be published at the same URL. */
+function isThisElection({ view }: SessionState): boolean {
+  return "receipt" in view && view.receipt.fileContent.includes(base64.encode(manifest.digest));
 }
 
 export function saveTab(member: Member, content: TabContent): void {

@@ -158,11 +158,11 @@ export class VoterSession {
 
   /** Shows `outcome`, or else the ballot, for as long as the servers still allow a cast. */
   async #showOutcome(runner: VoterRunner, outcome: SessionView | null): Promise<void> {
-    if (outcome) this.#showView(outcome);
+    this.#showView(outcome ?? { kind: "loading" });
     if (outcome && (outcome.kind !== "failure" || outcome.reason === "revoked")) return;
-    // An extension supersedes these outcomes.
-    const isClosed = outcome?.reason === "closed" || outcome?.reason === "too_late";
-    this.#idleView = outcome && !isClosed ? outcome : { kind: "ballot" };
+    // The opening or an extension supersedes these outcomes.
+    const isTemporary = !outcome || ["not_open", "closed", "too_late"].includes(outcome.reason);
+    this.#idleView = isTemporary ? { kind: "ballot" } : outcome;
     await this.#followStatus(runner, this.#idleView);
   }
 

@@ -77,9 +77,12 @@ export class VoterRunner {
         },
       });
     };
+    const wait = { hasStarted: false };
     const showWait = () => {
+      wait.hasStarted = true;
       this.showProgress({ kind: "other_tab" });
     };
+    const noReceipt = { kind: "failure", reason: "no_receipt" } as const;
     try {
       const timeoutMs = Math.max(Math.round(startMs + CAST_TIMEOUT_MS - performance.now()), 0);
       const result = await this.lock.runExclusive(runLocked, showWait, timeoutMs);
@@ -88,9 +91,10 @@ export class VoterRunner {
       if (result?.reason === "saved" && this.client.device.castId !== this.confirmedCastId) {
         return describeResult({ ...result, reason: "already_voted" });
       }
-      return result && describeResult(result);
+      if (result) return describeResult(result);
+      // The other tab's cast has ended without a receipt.
+      return wait.hasStarted && this.client.device.castId !== null ? noReceipt : null;
     } catch (error) {
-      const noReceipt = { kind: "failure", reason: "no_receipt" } as const;
       if (error instanceof LockTimeoutError) return noReceipt;
       if (!(error instanceof SupersededError)) throw error;
       return (await this.resume(null, startMs)) ?? noReceipt;

@@ -79,6 +79,25 @@ test("a second tab opens no connection, and shows the first tab's receipt", asyn
   expect(sockets).toEqual([]);
 });
 
+test("a second tab says to vote again once the first tab's cast has failed in an outage", async () => {
+  const { page, voter } = await startCast();
+  const secondTab = await page.context().newPage();
+  await secondTab.goto(voter.link);
+  await secondTab.getByText("Waiting for the other tab").waitFor();
+  await election.callController("replace_frames", { welcome: null });
+  await page.workers()[0]?.evaluate("void (performance.now = () => 1e9)");
+  await waitForHeading(secondTab, "No receipt: please vote again");
+});
+
+test("the ballot replaces the refusal of a cast from before the opening", async () => {
+  const { page } = await startCast();
+  const waiting = ["refused", "not_open", null];
+  await election.callController("replace_frames", { waiting, welcome: null });
+  await waitForHeading(page, "Voting has not opened yet");
+  await election.callController("replace_frames", {});
+  await page.getByRole("radio").first().waitFor();
+});
+
 test("a second tab takes over on request, and the first continues when the second closes", async () => {
   const { page, voter } = await startCast();
   const secondTab = await page.context().newPage();

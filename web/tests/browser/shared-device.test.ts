@@ -8,10 +8,14 @@ import {
   checkScreen,
   clickButton,
   confirmOwner,
+  dropConnections,
   joinLobby,
   openDevice,
+  overrideSiteData,
+  prependWorkerSource,
   readStoredStates,
   reviewChoice,
+  trackConnections,
   waitForHeading,
   waitForPhase,
 } from "../support/browser.ts";
@@ -157,6 +161,34 @@ test("an unattended review asks whose code this is, and forgets the choice", asy
   await confirmOwner(page);
   await waitForHeading(page, QUESTION);
   expect(await page.getByRole("radio", { checked: true }).count()).toBe(0);
+});
+
+test.for([9, 11])(
+  "a ballot that opens after %i idle minutes does not restart them",
+  async (minutes) => {
+    const { page, firstVoter } = await openSite();
+    const advanceClock = (offset: number) =>
+      page.evaluate(`Date.now = () => new Date().getTime() + ${offset * 60_000}; null`);
+    await trackConnections(page);
+    // Offline and before the opening, the page keeps loading.
+    await prependWorkerSource(page, "Date.now = () => 0; self.onlineAtMs = 1;");
+    await page.goto(firstVoter.link);
+    await page.getByText(firstVoter.code.slice(-4)).first().waitFor();
+    await advanceClock(minutes);
+    await dropConnections(page, 0);
+    await page.getByRole("heading", { name: "Opening your ballot" }).waitFor({ state: "detached" });
+    await advanceClock(11);
+    await expectOwnerQuestion(page, firstVoter.code);
+  },
+);
+
+test("a reloaded receipt is not shown under the next election at the same URL", async () => {
+  const { page, firstVoter } = await openSite();
+  await joinLobby(page, firstVoter.link);
+  await completeCast(page);
+  await overrideSiteData(page, { digest: Buffer.alloc(32).toString("base64") });
+  await page.reload();
+  expect(await page.locator("h1").textContent()).toBe("Enter your voting code");
 });
 
 test("finishing clears the choice and the code in other tabs", async () => {
