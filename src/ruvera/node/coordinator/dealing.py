@@ -65,6 +65,7 @@ class CollectingDeals(RoundStage):
         self._tickets = {ticket.voter_index: ticket for ticket in message.tickets}
         self._pending_tickets = dict(self._tickets)
         self._is_last, self._may_retry = message.is_last, message.may_retry
+        self._retry_timeout_s = message.retry_timeout_ms / 1000
         self._late_deal_timeout_s = min(message.deal_timeout_ms / 1000, QUIET_PERIOD_S)
         placement = cluster_round.placement
         self._is_retry_quick = placement.traffic.is_heavy() and not placement.is_surging()
@@ -135,13 +136,15 @@ class CollectingDeals(RoundStage):
         more coordinators. A voter with a new join gets an absence, which limits its repetitions.
         """
         context, deals = self.round.context, self._deals
-        if not self._may_retry or len(deals.deals) < self._quorum:
+        has_time = self._may_retry or self.get_age_s() < self._retry_timeout_s
+        if not has_time or len(deals.deals) < self._quorum:
             return False
         state, absent_voters = context.state, set(deals.list_voters_except(deals.deals))
         barred_dealers = state.failed_reservations.list_barred_voters(
             context.runtime.server_index, self._tickets.keys() - absent_voters
         )
-        rejoined_voters = self.round.rejoined_voters if self._late_deal_timeout_s else set()
+        may_await_rejoin = self._may_retry and self._late_deal_timeout_s
+        rejoined_voters = self.round.rejoined_voters if may_await_rejoin else set()
         return any(map(state.is_free, barred_dealers)) or any(
             state.get_absence_count(voter) < MAX_ABSENCE_COUNT
             for voter in absent_voters & rejoined_voters

@@ -143,7 +143,7 @@ class Polling(RoundStage):
         own_index, start = self.round.context.runtime.server_index, roster.start
         # The first coordinator has used an unknown part of the time that the members have left.
         timeout_ms = min(start.deal_timeout_ms, int(1000 * DEVICE_TIMEOUT_S))
-        start = replace(start, deal_timeout_ms=timeout_ms, may_retry=False)
+        start = replace(start, deal_timeout_ms=timeout_ms, may_retry=False, retry_timeout_ms=0)
         if not start.is_last:
             tickets = tuple(
                 replace(item, response_time_ms=min(item.response_time_ms, MAX_RESPONSE_TIME_MS))

@@ -76,7 +76,8 @@ class StartCluster(Record, frozen=True, tag="start_cluster"):
     `needs_claim` means that too many joins may have left or have another seat. If `may_cancel`, the
     coordinator then claims the tickets, as it does when the lobby's Unix time `sent_at_s` is old.
     A last roster waits `deal_timeout_ms` for a late member. If `may_retry`, the time left suffices
-    to dissolve it for a member whom the coordinator cannot reserve.
+    to dissolve it for a member whom the coordinator cannot reserve. Otherwise that is possible only
+    within `retry_timeout_ms`.
     """
 
     nonce: Bytes32
@@ -87,6 +88,7 @@ class StartCluster(Record, frozen=True, tag="start_cluster"):
     needs_claim: bool = False
     deal_timeout_ms: Index = 0
     may_retry: bool = False
+    retry_timeout_ms: Index = 0
 
 
 class ClaimTickets(Record, frozen=True, tag="claim_tickets"):

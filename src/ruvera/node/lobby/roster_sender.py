@@ -19,10 +19,14 @@ MAX_REFUSED_CLAIM_COUNT = 2
 
 
 class LastRosterLimits(NamedTuple):
-    """How long a last roster waits for a late deal, and whether another roster could follow it."""
+    """How long a last roster waits for a late deal, and whether another roster could follow it.
+
+    Without `may_retry`, one still could after a dissolve within `retry_timeout_s`.
+    """
 
     deal_timeout_s: float = 0.0
     may_retry: bool = False
+    retry_timeout_s: float = 0.0
 
 
 class RosterSender:
@@ -40,7 +44,8 @@ class RosterSender:
 
     def send_roster(self, roster: list[WaitingVoter], limits: LastRosterLimits | None) -> None:
         """Ask a coordinator to start a cluster of `roster`. Only a last roster has `limits`."""
-        is_last, (deal_timeout_s, may_retry) = limits is not None, limits or LastRosterLimits()
+        is_last = limits is not None
+        deal_timeout_s, may_retry, retry_timeout_s = limits or LastRosterLimits()
         tickets = tuple(voter.ticket for voter in roster)
         barred = self._context.state.failed_reservations.find_barred_coordinators(
             ticket.voter_index for ticket in tickets
@@ -55,9 +60,16 @@ class RosterSender:
         refused_count = max(self._refused_claim_counts[ticket.join_id] for ticket in tickets)
         may_cancel = refused_count < MAX_REFUSED_CLAIM_COUNT
         sent_at_s, needs_claim = self._runtime.get_wall_time_s(), self._needs_claim(roster)
-        timeout_ms = int(1000 * deal_timeout_s)
         message = StartCluster(
-            nonce, tickets, is_last, sent_at_s, may_cancel, needs_claim, timeout_ms, may_retry
+            nonce,
+            tickets,
+            is_last,
+            sent_at_s,
+            may_cancel,
+            needs_claim,
+            int(1000 * deal_timeout_s),
+            may_retry,
+            int(1000 * retry_timeout_s),
         )
         self._runtime.send(coordinator, message)
 
