@@ -95,6 +95,18 @@ def test_upgrade_after_the_result_stores_the_close(ceremony, has_certificate):
     assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
 
 
+def test_server_with_only_a_signed_root_admits_no_voter_to_a_reopened_ledger():
+    ceremony = Ceremony(3, close_s=400)
+    ceremony.wait_for_phase(Phase.OPEN)
+    host, store = ceremony.hosts[0], ceremony.closing_stores[0]
+    assert not host.program.clock.has_grace_expired()
+    host.crash()
+    store.record = ClosingRecord(root=bytes(32))
+    host.start()
+    ceremony.wait_until_ready()
+    assert host.program.clock.has_grace_expired()
+
+
 def test_upgrade_of_a_long_ledger_stores_the_opening():
     ceremony = Ceremony(3, close_s=400)
     ceremony.wait_for_phase(Phase.OPEN)

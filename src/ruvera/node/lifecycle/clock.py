@@ -19,6 +19,9 @@ class ElectionClock:
         self._context = context
         self._time = MajorityTime(context)
         self._downtime = DowntimeReporter(context, self._time, closing_store)
+        # A record of 0.3.0 has no certificate, so a restored ledger can reopen despite its root.
+        record = closing_store.read_record()
+        self._has_signed_close = record.root is not None or record.decrypted_root is not None
 
     def start(self) -> None:
         """Start the timers."""
@@ -63,7 +66,7 @@ class ElectionClock:
 
     def has_grace_expired(self) -> bool:
         """Return whether no voter may be admitted or seated. An extension can reverse that."""
-        return self.get_remaining_grace_s() == 0
+        return self._has_signed_close or self.get_remaining_grace_s() == 0
 
     def is_opening_ahead(self) -> bool:
         """Return whether a majority's clocks are before the opening time, as a refusal requires."""
