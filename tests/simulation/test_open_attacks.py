@@ -2,9 +2,9 @@
 
 import pytest
 
-from ruvera.consensus.messages import Submit
+from ruvera.consensus.messages import IgnoredEntry, Submit
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
-from ruvera.election.entries import ClusterOpened, encode_entry
+from ruvera.election.entries import ClusterOpened, DowntimeReported, KeyShareConfirmed, encode_entry
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_malicious_servers import FIRST_LEADER, FOLLOWER, create_election
 from tests.support.ledgers import add_signature
@@ -51,15 +51,35 @@ def test_chosen_voter_is_counted_within_a_minute_in_steady_traffic(is_attacked):
         assert device.has_receipt
 
 
-@parametrize_attack("K21: every server stores each entry that one server submits")
-def test_ledger_does_not_grow_with_one_servers_malformed_entries(is_attacked):
+def get_ledger_bytes(election):
+    replica = election.list_honest_nodes()[-1].context.replica
+    return sum(len(payload) for payload, _ in replica.read_entries(0, replica.committed_size))
+
+
+@pytest.mark.parametrize("message_type", [Submit, IgnoredEntry])
+def test_ledger_does_not_grow_with_one_servers_malformed_entries(message_type):
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
-        for _ in range(16):
-            if is_attacked:
-                message = Submit(election.rng.randbytes(MAX_PAYLOAD_BYTES))
-                election.world.hosts[FOLLOWER].runtime.send(FIRST_LEADER, message)
-            election.world.run_for(0.2)
-        replica = election.list_honest_nodes()[-1].context.replica
-        records = replica.read_entries(0, replica.committed_size)
-        assert sum(len(payload) for payload, _ in records) < 8 * MAX_PAYLOAD_BYTES
+        term = election.get_state().term
+        for index in range(16):
+            data = election.rng.randbytes(MAX_PAYLOAD_BYTES - 100)
+            payload = encode_entry(KeyShareConfirmed(0, data), version=2) if index % 2 else data
+            election.world.hosts[FOLLOWER].runtime.broadcast(range(5), message_type(payload))
+            election.world.run_for(2)
+        assert get_ledger_bytes(election) < MAX_PAYLOAD_BYTES // 2
+        assert election.get_state().term == term
+
+
+@parametrize_attack("K21: a valid entry of one server cannot be refused")
+def test_ledger_does_not_grow_with_one_servers_valid_entries(is_attacked):
+    with create_election(FOLLOWER) as election:
+        election.wait_until_open()
+        initial_size, runtime = election.get_state().size, election.world.hosts[FOLLOWER].runtime
+        first_sequence = election.get_state().outage_log.get_report_count(FOLLOWER)
+        for index in range(1000 if is_attacked else 0):
+            entry = DowntimeReported(FOLLOWER, first_sequence + index, 0, 1)
+            payload = encode_entry(add_signature(election.configuration, entry, FOLLOWER))
+            runtime.send(FIRST_LEADER, Submit(payload))
+        election.world.run_for(3)
+        new_entries = election.ledger.entries[initial_size:]
+        assert sum(verdict.is_accepted for _, _, verdict in new_entries) < 500

@@ -8,6 +8,7 @@ from typing import get_args
 from ruvera.election.entries import (
     ENTRY_VERSION,
     ClusterReassigned,
+    ConsensusEntry,
     Entry,
     Verdict,
     decode_entry,
@@ -87,8 +88,12 @@ class ElectionMachine:
             )
 
     def is_admissible(self, payload: bytes) -> bool:
-        """Return whether `payload` passes the checks that `is_vouched` skips, in any state."""
+        """Return whether `payload` decodes, and passes the checks that `is_vouched` skips."""
         entry, version = try_decode_entry(payload), get_entry_version(payload)
+        # The answer must not depend on the state, which differs between a leader and a follower.
+        is_outdated = version < min(self.committed.manifest.version, ENTRY_VERSION)
+        if entry is None or (is_outdated and not isinstance(entry, ConsensusEntry)):
+            return False
         try:
             verify_admissibility(self.committed.manifest, entry, version)
         except VerificationError:

@@ -23,6 +23,8 @@ def judge_exposure_proved(state: ElectionState, entry: ExposureProved, _version:
     positions = cluster.positions
     if entry.certificate:
         certificate = _decode_certificate(entry.certificate)
+        if certificate.macs:  # They are unverified, and could pad the entry.
+            return Verdict(Rejection.VERIFICATION_FAILED)
         verify_certificate(cluster, certificate)
         positions = certificate.positions
     voters = tuple(roster.members[position - 1].header.voter_index for position in positions)
