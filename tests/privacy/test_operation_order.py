@@ -1,11 +1,13 @@
 """What the sequence of a device's curve operations reveals about its choice."""
 
+import sys
+from math import ceil
 from random import Random
 from unittest.mock import Mock
 
 import pytest
 
-from ruvera.crypto import group
+from ruvera.crypto import elgamal, group
 from ruvera.protocol.join import seal_ballot
 
 
@@ -33,3 +35,18 @@ def test_every_choice_makes_the_same_curve_calls(monkeypatch, option_count):
     assert ("secp256k1_ecdh", None) in first_calls
     assert ("secp256k1_ec_pubkey_tweak_mul", None) not in first_calls
     assert all(calls == first_calls for calls in other_calls)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K20: an integer's size depends on its value"
+)
+def test_every_choice_computes_with_integers_of_the_same_size(monkeypatch):
+    digit_counts = []
+    for value in (0, 1):
+        commit_secret = Mock(wraps=elgamal.commit_secret)
+        monkeypatch.setattr("ruvera.protocol.join.commit_secret", commit_secret)
+        monkeypatch.setattr("ruvera.crypto.proofs.commit_secret", commit_secret)
+        seal_ballot(group.multiply_base(7), bytes(32), [value], Random(0))
+        bit_counts = [call.args[1].bit_length() for call in commit_secret.call_args_list]
+        digit_counts.append([ceil(count / sys.int_info.bits_per_digit) for count in bit_counts])
+    assert digit_counts[0] == digit_counts[1]
