@@ -7,7 +7,7 @@
 | A new device after two sums | The ledger's count was capped at one. The third sum had 12 companions, not 20. | Fixed: no cap | `test_new_device_after_two_sums_gets_twenty_companions` |
 | The page after a replaced code | Each code has its own state. | Fixed: a state inherits the sums of the member's other states | `web/tests/browser/exposure.test.ts` |
 | The page after a recovery | A receipt deleted the state, and its count. | Fixed: the count stays, under a hash of the voter index | The same |
-| A new device, beyond the coordinator's budget | The ledger ignores the abort. | Open | `test_each_aborted_cluster_of_one_coordinator_exposes_its_voters` |
+| A new device, beyond the coordinator's budget | The ledger ignored the abort. One set had 22 exposed members and no companion. | Fixed: `ExposureProved` | `test_new_devices_get_companions_after_aborts_beyond_the_coordinators_budget` |
 | A new device after a recovery | The record of the sum is lost. | Open | `test_second_devices_get_companions_after_a_recovery_dropped_their_sum` |
 
 ## Costs
@@ -16,12 +16,29 @@
 - A browser keeps one row for each member who got a receipt in it, which shows their roll indexes. We first keyed the row by the code to hide those. A model tester
   showed that a code that is reissued after a recovery then states no exposure. Who voted is public, so the ballot's secrecy comes first.
 
+## The budget
+
+Without a budget, one server marks a whole small roll. So a real cluster must be told from an invented one, and its signed roster does that.
+
+| Option | Verdict |
+| --- | --- |
+| Gateways submit the roster of a stalled cluster, as in 0.3.0 | Not built: a crash or an evicted cache leaves the sum unrecorded. |
+| The abort's signers vouch for the roster | Not built: the same loss, and a leader could choose signers who lack it. |
+| The coordinator withholds the certificate until the budget or a committed roster covers the cluster | Chosen. A lost roster then means that no sum exists. |
+
+Older open clusters have the budget first, or a later cluster's abort could use up what an earlier one relied on. Replaying an over-budget ledger of 0.4.0 can therefore mark another of its
+concurrent clusters than 0.4.0 did. The entry has version 4. A malicious server could have stored one under 0.4.0, so the verifier accepts the verdict `malformed` for it.
+
+The proof adds one entry with the roster, which every server verifies. Its commit overlaps the confirmations.
+
+## A member who never dealt
+
+A model tester showed on real processes that a member who missed two rosters, whose clusters stalled at the release, needed 20 companions. An abort's list of absent voters is no proof, and
+names those who vanished after their deal too. The certificate is one, and devices already rely on it. So after 10 s without enough releases, the coordinator commits it in the same entry type, and the abort marks only its set.
+The tester's script now ends with a receipt; see `test_member_who_never_dealt_is_not_exposed_by_a_stalled_release`.
+Without a certificate nothing shows who is outside the set, and every reserved member is still marked.
+
 ## Why the rest is open
 
-- **The budget.** Without it, one server marks a whole small roll, and no set can ever be balanced. An honest coordinator that stopped at its budget would leave a small election without coordinators.
-  The fix is the signed roster of version 2's `RosterRecorded`, which needs a new entry version. At 2,000,000 members the budget is 20,000 voters for each coordinator.
 - **A recovery.** If every disk that knew the sum is gone, the servers and the new device are in the same state as if the voter had never cast. Treating everyone as exposed leaves no companions.
 - **The second sum itself.** Survivors cannot tell a crashed coordinator from one that has their releases. The brief requires that they can vote again, so some sets must overlap an unpublished sum.
-
-A model tester showed the cost of removing the cap on real processes, with honest servers. A member who missed two rosters whose clusters were both aborted
-needs 20 companions without ever having dealt, and stayed uncounted beside 15 last voters. 0.4.0 counted that member. This widens K1, and we keep it for secrecy.

@@ -4,7 +4,10 @@
 - **Bounded already, by reading.** Pending and deferred handshakes, descriptors, a peer's frames and send buffer, uncommitted submissions and the ticket pool all have limits. Flooding them delays voters.
 - **Reproduced.** The ledger has no limit. In the simulator, one follower's 16 malformed submissions added 3.9 MB to every ledger in 3 s.
 - **Tried and undone.** A leader that drops malformed entries. One server's complaints about them then changed the leader five times in 60 s.
-- **Considered, not built.** Dropping malformed entries changes nothing, since a well-formed, rejected one can be as large. A quota for each sender fails on the rule against censorship: a server passes
+- **Considered, not built.** A quota for each sender fails on the rule against censorship: a server passes
   an ignored entry to its peers, which submit it as their own, and depose a leader that still ignores it. The flood would use up the honest quotas, or depose every leader. A malicious leader needs no submission.
   A fix needs a signed submitter in every entry, and so a new entry version.
-- **Open.** `test_ledger_does_not_grow_with_one_servers_malformed_entries` in `tests/simulation/test_open_attacks.py` is expected to fail.
+- **Fixed: malformed entries.** A payload that does not decode, or is older than the manifest, is now inadmissible. Leaders drop it, and followers ignore complaints about it, so no leader changes.
+  The check needs no state, and no honest server submits such a payload. `test_ledger_does_not_grow_with_one_servers_malformed_entries` failed before.
+- **Open: well-formed entries.** The fix does not stop a server that adapts. A quota on rejected entries would not either: at least half of one follower's 1,000 downtime reports were accepted within 3 s.
+  `test_ledger_does_not_grow_with_one_servers_valid_entries` in `tests/simulation/test_open_attacks.py` is expected to fail.
