@@ -165,6 +165,19 @@ def test_abandoned_ballot_releases_its_connection(network, create_gateway):
     assert list_sent_types(network) == [[frames.Open], [frames.Hello]]
 
 
+def test_wait_for_status_outlasts_an_outage_longer_than_the_idle_timeout(network, create_gateway):
+    def create_connection(_server):
+        if network.clock.now_s > IDLE_TIMEOUT_S:
+            return create_gateway()
+        return MockConnection([], connect_error=ConnectionRefusedError())
+
+    async def fetch_status():
+        async with network.create_client(create_connection) as client:
+            return await client.wait_for_status()
+
+    assert network.run_coroutine(fetch_status()).refusal is None
+
+
 def test_one_refusal_from_before_the_opening_does_not_end_a_cast_after_it():
     ledger = create_open_ledger(server_count=5)
     ledger.count_ballots(range(10))

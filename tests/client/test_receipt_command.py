@@ -86,3 +86,9 @@ async def test_resume_saves_no_receipt_that_the_ledger_lacks(
     result = await asyncio.to_thread(run_command, directory, "vote", *options)
     assert (result.exit_code, path.exists()) == (exit_code, exit_code == 0)
     assert message in result.output
+
+
+async def test_code_is_not_ignored_beside_a_voter_index(ledger, responses, run_receipt, tmp_path):
+    responses.append((200, write_receipt(ledger, tmp_path / "receipt.json")))
+    result = await run_receipt("--voter", 0, "--code", format_code(ledger.election.credentials[1]))
+    assert result.exit_code == 2 and "mutually exclusive" in result.stderr

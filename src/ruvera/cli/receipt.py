@@ -88,6 +88,9 @@ def show_receipt(
     A file is verified offline. The servers, if they answer, or --record then say whether its ballot
     is in the count. With both a file and a voter or code, the file must be that voter's receipt.
     """
+    code_source = click.get_current_context().get_parameter_source("code")
+    if voter_index is not None and code_source is click.core.ParameterSource.COMMANDLINE:
+        raise click.UsageError("--voter and --code are mutually exclusive")
     source = open_ledger_source(manifest, record_path, server_index)
     credential = None
     if voter_index is None and (code is not None or receipt_file is None):

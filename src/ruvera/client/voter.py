@@ -201,7 +201,7 @@ class VoterClient:
         )
         while link.gateway is gateway:
             await self._writer.wait_until_durable()
-            if not device.is_casting and loop.time() > idle_deadline_s:
+            if device.status and not device.is_casting and loop.time() > idle_deadline_s:
                 return True
             if has_answered and not has_sent_hello and device.can_build_hello:
                 has_sent_hello = True

@@ -32,6 +32,8 @@ const IDLE_TIMEOUT_MS = 1_800_000;
 // An earlier receipt needs f further servers. The surplus covers a failed region.
 const LOOK_UP_FACTOR = 1.5;
 const DEFAULT_DEAL_TIME_MS = 300;
+// A reloaded page has measured nothing, and loses its choice if it misses its cluster.
+const SLOWEST_DEAL_TIME_MS = 2000;
 // A large deal takes about this many times as long as a join. See journal/browser-computation.md.
 const DEAL_TO_JOIN_TIME_RATIO = 4;
 
@@ -110,6 +112,7 @@ export class VoterClient {
 
   /** Continues the stored cast, and returns its result within five minutes of its start. */
   resume(options: CastOptions): Promise<CastResult> {
+    this.#dealTimeMs = SLOWEST_DEAL_TIME_MS;
     return this.#runCast(options, () => Promise.resolve(this.device.resume()));
   }
 
@@ -196,7 +199,7 @@ export class VoterClient {
     let helloConnection: Connection | null = null;
     let answeringConnection: Connection | null = null;
     try {
-      while (!link.isClosed && (device.isActive || Date.now() < idleDeadlineMs)) {
+      while (!link.isClosed && (device.isActive || !device.status || Date.now() < idleDeadlineMs)) {
         const { connection } = link;
         if (!connection) this.#reportProgress(false);
         if (connection && connection !== helloConnection) {

@@ -306,6 +306,18 @@ test("another browser returns after an outage although the servers refuse reader
   await waitForResult(result, 10);
 });
 
+test("waits for the first status through an outage of over 30 minutes", async () => {
+  getReply = () => (Date.now() > 1_900_000 ? WELCOME : encode(["retry_after", 60_000, null]));
+  await loadClient();
+  expect(await waitForResult(client.open(), 30_000)).toMatchObject({ refusal: null });
+});
+
+test("a reloaded page states the deal time of a slow phone", async () => {
+  await loadClient(getDeviceVector("roster").state, base64.decode(vectors.electionKey));
+  await waitForResult(client.resume(options));
+  expect(sockets[0]?.sent[0]?.[5]).toBeGreaterThanOrEqual(2000);
+});
+
 test("a reload keeps the deadline of the cast", async () => {
   isReachable = () => false;
   vi.stubGlobal("fetch", () => Promise.resolve(new Response(null, { status: 404 })));
