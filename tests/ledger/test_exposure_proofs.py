@@ -117,3 +117,12 @@ def test_record_verifies_with_the_verdict_of_the_release_that_stored_a_proof(
         ledger.decrypt_total()
         RecordWriter(ledger, {}).write_directory(tmp_path)
     assert verify_record(tmp_path).result.counts == (0, 0)
+
+
+def test_only_clusters_that_open_after_the_first_proof_need_one(ledger, proofs):
+    earlier_cluster_id = ledger.open_cluster([20])
+    ledger.open_cluster(VOTERS, proofs[0].cluster_id)
+    assert ledger.append_entry(proofs[0]).is_accepted
+    for cluster_id in (earlier_cluster_id, ledger.open_cluster([21])):
+        abort_cluster(ledger, cluster_id)
+    assert ledger.state.exposures.counts == {20: 1}

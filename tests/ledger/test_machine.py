@@ -74,7 +74,8 @@ def test_listener_sees_each_committed_entry_and_may_append(ledger):
 
     def record_entry(index, entry, verdict):
         assert machine.committed.size == index + 1
-        observed.append((encode_entry(entry), entries.encode_verdict(verdict)))
+        version = entries.get_entry_version(ledger.log[index][0])
+        observed.append((encode_entry(entry, version), entries.encode_verdict(verdict)))
         machine.append(TERM_STARTED)
 
     machine.subscribe(record_entry)

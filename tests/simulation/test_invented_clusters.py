@@ -2,6 +2,7 @@
 
 import pytest
 
+from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.coordinator.messages import RosterCopy
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.frames import Release
@@ -9,7 +10,8 @@ from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_open_attacks import reserve_voters
 from tests.simulation.test_ticket_claims import add_waiting_voters
-from tests.simulation.test_unavoidable_losses import add_voters, expect_loss
+from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
+from tests.support.ledgers import add_signature, create_dissolve_proof
 
 
 def test_invented_cluster_is_aborted_after_twenty_seconds(election):
@@ -43,3 +45,16 @@ def test_cluster_of_replayed_joins_is_aborted_within_a_minute(election):
     election.wait_until(lambda: election.get_state().open_clusters, 5, "opening")
     election.world.run_for(60)
     assert not election.get_state().open_clusters
+
+
+def test_reports_of_invented_clusters_keep_nobody_out_of_the_last_roster(election):
+    election.schedule_close(5)
+    voters, replica = (0, 1, 2, 3), election.world.hosts[0].program.context.replica
+    for _ in range(2):
+        cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
+        opening = ClusterOpened(cluster_id, 0, voters, ())
+        replica.submit(encode_entry(add_signature(election.configuration, opening, 0)))
+        replica.submit(encode_entry(ClusterAborted(cluster_id, proof, voters, voters)))
+        election.world.run_for(1)
+    assert election.get_state().abort_count == 2
+    assert list_uncounted_voters(election, add_voters(election, 20)) == []

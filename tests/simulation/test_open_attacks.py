@@ -26,7 +26,9 @@ def reserve_voters(election, voters):
 
 
 @parametrize_attack("K18: the servers decrypt a tally of one cluster")
-def test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster(is_attacked):
+def test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster(is_attacked, monkeypatch):
+    # A server that has seen the voters' joins can prove its roster, with the same effect.
+    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
         wait_for_receipts(election, election.add_devices(10, choice=1, rtt_ms=70))

@@ -215,7 +215,9 @@ class LedgerBuilder:
     def confirm_key_share(self, server_index: int) -> Verdict:
         context = self.get_proof_context(server_index)
         proof = threshold.prove_key_share(context, self.recover_key_share(server_index), self.rng)
-        return self.append_entry(entries.KeyShareConfirmed(server_index, proof))
+        # In its latest version, this entry would make the ledger require proofs of rosters.
+        entry = entries.KeyShareConfirmed(server_index, proof)
+        return self.append_payload(entries.encode_entry(entry, self.version))
 
     def append_opening(self) -> Verdict:
         key = self.state.get_joint_key().public_key

@@ -17,7 +17,7 @@ from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, Ter
 ENTRY_VERSION = 3
 # The entries of consensus keep this version under every manifest.
 CONSENSUS_ENTRY_VERSION = 2
-# Only ExposureProved has this version. It changes no other verdict, so it supersedes no version.
+# Only a Version4Entry has this version. It changes no other verdict, so it supersedes no version.
 EXPOSURE_ENTRY_VERSION = 4
 
 VoterIndexes = Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
@@ -256,7 +256,8 @@ _AddedInVersion2 = Amended | AbortRequested | DowntimeReported | GraceStarted | 
 Version1Entry = TermStarted | Rejoined | _CommonEntry
 Version2Entry = ConsensusEntry | _CommonEntry | _AddedInVersion2 | RosterRecorded | ClosePrepared
 Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed | OfficerWaived
-Entry = Version2Entry | Version3Entry | ExposureProved
+Version4Entry = ExposureProved | KeyShareConfirmed
+Entry = Version2Entry | Version3Entry | Version4Entry
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
 # The entries that carry several servers' signatures on `compute_statement_digest`.
@@ -331,7 +332,7 @@ _ENTRY_DECODERS: dict[int, Decoder[Entry]] = {
     1: Decoder(Version1Entry, "ledger entry"),
     2: Decoder(Version2Entry, "ledger entry"),
     3: Decoder(Version3Entry | Recovered, "ledger entry"),
-    4: Decoder(ExposureProved, "ledger entry"),
+    4: Decoder(Version4Entry, "ledger entry"),
 }
 _CONSENSUS_TYPES = frozenset(get_args(ConsensusEntry))
 _ARRAY_DECODER: Decoder[list[msgspec.Raw]] = Decoder(list[msgspec.Raw], "ledger entry")
@@ -351,7 +352,7 @@ def get_entry_fields(entry: Entry, version: int) -> dict[str, Any]:
 
 def encode_entry(entry: Entry, version: int | None = None) -> bytes:
     """Return the payload of `entry`: the byte `version`, by default its latest, and MessagePack."""
-    if version is None and isinstance(entry, ExposureProved):
+    if version is None and isinstance(entry, Version4Entry):
         version = EXPOSURE_ENTRY_VERSION
     elif version is None:
         has_nonce = isinstance(entry, Recovered) and bool(entry.nonce)

@@ -18,6 +18,7 @@ from ruvera.crypto.threshold import Dealing, JointKey, combine_dealings, combine
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, VotingResumed
 from ruvera.election.entries import (
     ENTRY_VERSION,
+    EXPOSURE_ENTRY_VERSION,
     AbortRequested,
     ClosePrepared,
     ClusterAborted,
@@ -59,6 +60,9 @@ from ruvera.serialization import Record
 
 # An abort names the most reported dealers first. Any others are reported in their next cluster.
 MAX_REPORTS_PER_ABORT = 4
+# The first ballots of the election and of its grace, whose clusters all need an ExposureProved. A
+# falsely exposed voter may find no companions then. Later, the proofs would fill the ledger.
+PROVED_BALLOT_COUNT = 1000
 
 _MUTABLE_TYPES = (
     dict,
@@ -91,7 +95,7 @@ class OpenCluster(Record, frozen=True):
     An adopted cluster has no `opening`. `prefix_digest` is that of the state at the opening, from
     which on the keys of `reserved_voters` cannot change. `number` is its key in the VoterTable.
     `proved_voters` are the reserved ones of the latest ExposureProved, and `is_set_proved` is
-    whether that entry has a certificate.
+    whether that entry has a certificate. With `needs_proof`, no budget replaces that entry.
     """
 
     coordinator: int
@@ -105,6 +109,7 @@ class OpenCluster(Record, frozen=True):
     amendment_count: int = 0
     proved_voters: tuple[int, ...] | None = None
     is_set_proved: bool = False
+    needs_proof: bool = False
 
 
 class Recovery(NamedTuple):
@@ -126,6 +131,8 @@ class ElectionState:
         self.phase = Phase.KEY_GENERATION
         # Older entries have weaker rules, so a ledger never returns to them.
         self.min_entry_version = min(manifest.version, ENTRY_VERSION)
+        # Whether an entry has shown that the coordinators run a release that submits proofs.
+        self.has_exposure_proofs = False
         self.legacy = LegacyState(manifest)
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
@@ -270,6 +277,8 @@ class ElectionState:
             return False
         if cluster.opening is None or cluster.proved_voters is not None:
             return True
+        if cluster.needs_proof:
+            return False
         coordinator = cluster.opening.coordinator
         reserved_count = sum(
             len(older.reserved_voters)
@@ -310,6 +319,7 @@ class ElectionState:
         if verdict.is_accepted:
             if version > self.min_entry_version:
                 self.min_entry_version = min(version, ENTRY_VERSION)
+                self.has_exposure_proofs |= version == EXPOSURE_ENTRY_VERSION
             # Every server applies these two twice for each cluster, and `match` is slower.
             if type(entry) is ClusterOpened:
                 self._open_cluster(entry, verdict)
@@ -407,6 +417,8 @@ class ElectionState:
             self.opening_counts[entry.coordinator] += 1
         if self.min_entry_version == 2:
             self.legacy.opening_leaders[cluster_id] = self.leader
+        is_grace = self.grace_started_index is not None
+        ballot_count = self.grace_ballot_count if is_grace else self.ballot_count
         self.open_clusters[cluster_id] = OpenCluster(
             entry.coordinator,
             0,
@@ -417,8 +429,9 @@ class ElectionState:
             number,
             self.size,
             len(self.amendments.entries),
+            needs_proof=self.has_exposure_proofs and ballot_count < PROVED_BALLOT_COUNT,
         )
-        if self.grace_started_index is not None:
+        if is_grace:
             self._grace_clusters.add(entry.cluster_id)
 
     def _reassign_cluster(self, entry: ClusterReassigned) -> None:
@@ -468,6 +481,8 @@ class ElectionState:
             self.abort_count += 1
         self._end_cluster(entry.cluster_id, cluster.reserved_voters)
         self._absences.add_incidents(opening, voters.intersection(entry.absent_voters))
+        if cluster.needs_proof:
+            voters.intersection_update(cluster.proved_voters or ())
         reported_voters = entry.reported_voters[:MAX_REPORTS_PER_ABORT]
         self._reports.add_incidents(opening, voters.intersection(reported_voters))
 

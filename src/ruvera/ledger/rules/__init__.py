@@ -107,5 +107,5 @@ _RULES_BY_VERSION: dict[int, _Rules] = {
     1: _RULES | _VERSION_1_RULES,
     2: _RULES | _VERSION_2_RULES,
     3: _RULES,
-    4: {entries.ExposureProved: (_OPEN, exposure.judge_exposure_proved)},
+    4: _RULES | {entries.ExposureProved: (_OPEN, exposure.judge_exposure_proved)},
 }

@@ -45,7 +45,8 @@ class Confirming(RoundStage):
         )
         self._replication.send_draft()
         # The commit overlaps the members' round trip. `Certifying` repeats a lost submission.
-        ExposureProver(context, cluster_round.cluster_id, self._draft).submit_if_needed()
+        self._prover = ExposureProver(context, cluster_round.cluster_id, self._draft)
+        self._prover.submit_if_needed()
         # The proposals leave first, so that verification overlaps the members' round trip.
         context.runtime.call_later(FLUSH_DELAY_S, self._verify_draft)
 
@@ -114,7 +115,9 @@ class Confirming(RoundStage):
     def _certify_set(self) -> None:
         self._verify_draft()
         if self.round.stage is self:
-            self.round.enter_stage(Certifying(self.round, self._replication, self._confirmations))
+            self.round.enter_stage(
+                Certifying(self.round, self._replication, self._confirmations, self._prover)
+            )
 
     def _list_reported_positions(self) -> list[int]:
         return [

@@ -19,12 +19,15 @@ class Certifying(RoundStage):
         cluster_round: Round,
         replication: EvidenceReplication,
         confirmations: ConfirmationCollector,
+        prover: ExposureProver | None = None,
     ) -> None:
         super().__init__(cluster_round)
         self._replication = replication
         self._confirmations = confirmations
         draft = replication.verified_draft.draft
-        self._prover = ExposureProver(cluster_round.context, cluster_round.cluster_id, draft)
+        self._prover = prover or ExposureProver(
+            cluster_round.context, cluster_round.cluster_id, draft
+        )
 
     def advance(self) -> None:
         self._prover.submit_if_needed()
