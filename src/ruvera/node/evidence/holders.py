@@ -16,7 +16,13 @@ class HolderDirectory:
     def __init__(self, manifest: Manifest) -> None:
         self._regions = [server.region for server in manifest.servers]
         self._holder_count = compute_holder_count(manifest)
+        self._archive_count = manifest.server_count - manifest.quorum + 1
         self._servers_outside: dict[frozenset[int], list[int]] = {}
+
+    def is_archive(self, entry: SubtotalCommitted, server: int) -> bool:
+        """Return whether `server` keeps a further copy, so that every quorum includes one."""
+        offset = (server - int.from_bytes(entry.subtotal.cluster_id)) % len(self._regions)
+        return self._holder_count < self._archive_count > offset
 
     def find_backup(self, entry: SubtotalCommitted) -> int | None:
         """Return the server that copies the evidence of `entry` into a further region, if any.

@@ -162,8 +162,10 @@ class EvidenceRepair:
 
     def _is_holder(self, entry: SubtotalCommitted) -> bool:
         replaced_servers = self._lost_servers | self._absent_servers
-        holders = self._holders.list_current_holders(entry, replaced_servers)
-        return self._context.runtime.server_index in holders
+        own_index = self._context.runtime.server_index
+        return self._holders.is_archive(entry, own_index) or (
+            own_index in self._holders.list_current_holders(entry, replaced_servers)
+        )
 
     def _repair_subtotal(self, index: int) -> None:
         context = self._context
