@@ -2,6 +2,7 @@
 
 - **Found by** a model tester, by reading; reproduced in the simulator. `/readyz` thus allowed the next disk's replacement too early.
 - **Cause.** After a start, a server waits 60 s before it substitutes for a holder that is down, although it may have done so before.
-- **Fix.** A server that starts without evidence substitutes at once for those that are down.
+- **Fix.** A server that starts substitutes at once for those that are down.
+- **Failed attempt.** Doing so only with an empty disk missed backups, and restarts during the repair, as a model tester showed.
 - **Failed attempt.** Counting those servers as lost would also excuse their silence, and bring back [K108](k108-ready-without-evidence.md).
 - **Test.** `test_wiped_substitute_is_ready_only_with_its_copy` in `tests/node/test_evidence_repair.py`.

@@ -224,3 +224,11 @@ def test_total_row_is_doubtful_if_the_id_is_not_the_first_column(run_command, ro
 def test_ids_that_start_at_zero_are_no_totals(run_command):
     Path("members.csv").write_text("member_id\n" + "".join(f"{index}\n" for index in range(12)))
     assert "12 members" in run_command(CHECK_COMMAND).stdout
+
+
+def test_subtotals_are_doubtful_in_any_language(run_command):
+    rows = [f"Person {index},,{1000 + index}" for index in range(20)]
+    rows = [*rows[:12], "Nord Anzahl,,12", *rows[12:], "Ann,,#N/A", "Süd Anzahl,,9", "Alle,,21"]
+    rows = ["name,email,member_id", *rows, "Total members,,77", "Exported,,2027-01-09"]
+    Path("members.csv").write_text("\n".join(rows), "utf-8")
+    assert "20 members" in run_command(f"{CHECK_COMMAND} --skip non-member --skip no-id").stdout

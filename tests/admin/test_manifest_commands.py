@@ -338,3 +338,12 @@ def test_second_election_on_an_amended_roll_is_refused(run_command, election):
     assert "revoked codes would work again" in run_command(command, 1).stderr
     shutil.copytree("election", f"{FIRST}/next", dirs_exist_ok=True)
     run_command(command)
+
+
+@pytest.mark.parametrize("suffix", [".json", ".pending"])
+def test_history_of_an_earlier_release_may_have_amended_any_roll(run_command, election, suffix):
+    election.run_command("amend remove A1")
+    [path] = Path(FIRST).glob("amendments-*.json")
+    document = {"version": 1, "amendments": json.loads(path.read_text())["amendments"]}
+    Path(path.name).with_suffix(suffix).write_text(json.dumps(document))
+    assert "move that file" in run_command(CREATE_COMMAND, 1).stderr

@@ -347,16 +347,19 @@ def test_row_that_shifts_into_a_last_column_that_others_omit_is_refused(run_comm
 
 
 @pytest.mark.parametrize("condition", ["status=active", "status!=left"])
-def test_omitted_last_cells_do_not_change_who_is_eligible(run_command, condition):
+def test_rows_that_only_look_shifted_can_be_kept(run_command, condition):
     rows = "1,active\n2,left,active\n3,left\n4,active,left\n5,active,\n"
     write_members(f"member_id,status,former status\n{rows}")
-    run_command(f"{IMPORT_COMMAND} --eligible {condition}")
+    command = f"{IMPORT_COMMAND} --eligible {condition}"
+    assert "--keep shifted" in run_command(command, 1).stderr
+    run_command(f"{command} --keep shifted")
     assert [row["member_id"] for row in read_codes()] == ["1", "4", "5"]
 
 
 @pytest.mark.parametrize("header", ["member_id,name,city", "Medlemsnummer,Person,Ort"])
-def test_title_that_names_the_id_does_not_silently_become_the_header(run_command, header):
-    write_members(f"Sorted by,ID,\n{header}\n1,Ann,Lund\n2,Bo,Ume\n")
+@pytest.mark.parametrize("title", ["Sorted by,ID,", "Sorted by,ID,Name"])
+def test_title_that_names_the_id_does_not_silently_become_the_header(run_command, title, header):
+    write_members(f"{title}\n{header}\n1,Ann,Lund\n2,Bo,Ume\n")
     assert "line 2: [header]" in run_command(f"{IMPORT_COMMAND} --eligible all", 1).stderr
 
 
@@ -366,9 +369,16 @@ def test_member_with_a_cell_that_names_the_id_is_no_second_header(run_command):
     assert len(read_codes()) == 2
 
 
-def test_shifted_row_does_not_escape_an_exclusion(run_command):
-    write_members("member_id,name,status,note\n1,Ann,active\n2,Berg, Eva,left\n3,Cy,left\n")
-    assert "line 3: 'left'" in run_command(f"{IMPORT_COMMAND} --eligible status!=left", 1).stderr
+@pytest.mark.parametrize("row", ["Berg, Eva,1,left", "Berg, Eva,,left", "Berg, Eva,left,active"])
+def test_shifted_row_does_not_change_who_is_eligible(run_command, row):
+    write_members(f"member_id,name,door,status,note\n1,Ann,,\n2,{row}\n3,Cy,,left\n4,Di,,active\n")
+    assert "line 3: " in run_command(f"{IMPORT_COMMAND} --eligible status!=left", 1).stderr
+
+
+def test_omitted_last_cells_need_no_decision(run_command):
+    write_members("member_id,active,left\n1,yes\n2,no,2029-01-01\n3,yes,\n")
+    run_command(f"{IMPORT_COMMAND} --eligible active=yes")
+    assert [row["member_id"] for row in read_codes()] == ["1", "3"]
 
 
 @pytest.mark.xfail(
@@ -380,10 +390,10 @@ def test_row_that_shifts_into_a_column_that_must_be_empty_is_refused(run_command
 
 
 def test_stated_number_in_another_format_needs_its_own_statement(run_command):
-    write_members("member_id,shares\n1,0\n2,0.00\n3,5\n")
+    write_members("member_id,shares\n1,0\n2,0.0000\n3,5\n")
     command = f"{IMPORT_COMMAND} --eligible shares!=0"
-    assert "line 3: 'shares' is '0.00'" in run_command(command, 1).stderr
-    run_command(f"{command} --eligible shares!=0.00")
+    assert "line 3: 'shares' is '0.0000'" in run_command(command, 1).stderr
+    run_command(f"{command} --eligible shares!=0.0000")
     assert [row["member_id"] for row in read_codes()] == ["3"]
 
 

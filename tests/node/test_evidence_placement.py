@@ -90,7 +90,8 @@ def test_surging_region_spreads_its_attesters(election, monkeypatch):
     assert list_region_offsets(election, commit_subtotal(election).holders).count(1) == 1
 
 
-def test_evidence_survives_the_loss_of_both_of_its_holders_regions(election):
+def test_evidence_survives_the_loss_of_both_of_its_holders_regions(election, monkeypatch):
+    monkeypatch.setattr(HolderDirectory, "is_archive", lambda *_: False)
     entry, hosts = commit_subtotal(election), election.world.hosts
     [backup] = [
         host.index

@@ -3,10 +3,12 @@
 import pytest
 
 from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S
+from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
 from ruvera.node.lobby import placement
 from ruvera.node.timing import TICK_INTERVAL_S
+from ruvera.runtime import Put, Table
 from tests.node.test_evidence_store import (
     DELETE_ALL_EVIDENCE,
     commit_subtotal,
@@ -99,34 +101,47 @@ def test_holders_that_are_down_share_one_timeout():
     with SimulatedElection(seed=0, server_count=17) as election:
         election.wait_until_open()
         entry = commit_subtotal(election)
+        holders = HolderDirectory(election.manifest).list_holders(entry)
         for host in list_copy_hosts(election, entry):
-            host.crash()
+            host.disk.write([DELETE_ALL_EVIDENCE])
+            if host.index in holders:
+                host.crash()
         election.world.run_for(10)
         start_s = election.world.now_s
         assert fetch_evidence(election, election.find_leader(), entry) is None
         assert election.world.now_s - start_s < 2 * REQUEST_TIMEOUT_S
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="K12: only the holders have evidence")
 def test_evidence_survives_every_loss_of_disks_that_the_ledger_survives():
     with SimulatedElection(seed=0, server_count=17) as election:
         election.wait_until_open()
         entry = commit_subtotal(election)
         tolerated_count = election.manifest.server_count - election.manifest.quorum
-        for host in list_copy_hosts(election, entry)[:tolerated_count]:
+        hosts = sorted(list_copy_hosts(election, entry), key=lambda h: h.index not in entry.holders)
+        for host in hosts[:tolerated_count]:
             host.disk.write([DELETE_ALL_EVIDENCE])
-        if fetch_evidence(election, 0, entry) is None:
-            raise LookupError("no server has the evidence")
+        assert fetch_evidence(election, 0, entry) is not None
 
 
-def test_wiped_substitute_is_ready_only_with_its_copy(election):
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="K12: not every server has the evidence")
+def test_evidence_survives_a_recovery_from_any_one_disk(election):
+    entry = commit_subtotal(election)
+    if len(list_copy_hosts(election, entry)) < len(election.world.hosts):
+        raise LookupError("a disk with the subtotal lacks its evidence")
+
+
+@pytest.mark.parametrize("other_rows", [[], [Put(Table.EVIDENCE, b"other", b"copy")]])
+def test_wiped_substitute_is_ready_only_with_its_copy(election, other_rows):
     entry = commit_subtotal(election)
     holders = list_copy_hosts(election, entry)
     holders[0].crash()
     election.world.run_for(REPAIR_TIME_S)
     [substitute] = set(list_copy_hosts(election, entry)) - set(holders)
-    repair = restart_without_evidence(election, substitute.index)
-    assert repair.is_restored and has_valid_copy(substitute, entry)
+    substitute.crash()
+    substitute.disk.write([DELETE_ALL_EVIDENCE, *other_rows])
+    substitute.start()
+    election.wait_until(lambda: substitute.program.evidence_repair.is_restored, 25, "readiness")
+    assert has_valid_copy(substitute, entry)
 
 
 def test_repair_over_slow_links_fetches_each_copy_once():

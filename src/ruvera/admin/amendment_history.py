@@ -85,17 +85,20 @@ class AmendmentHistory(StagedFile):
 
 def check_roll_is_unamended(directory: Path, manifest: Manifest) -> None:
     """Raise InputError if another election's history in `directory` amends `manifest`'s roll."""
-    for path in sorted(directory.glob(f"amendments-{'[0-9a-f]' * 16}.json")):
+    own_stem = AmendmentHistory(directory, manifest).path.stem
+    for path in sorted(directory.glob(f"amendments-{'[0-9a-f]' * 16}.*")):
+        if path.stem == own_stem or path.suffix not in (".json", PENDING_SUFFIX):
+            continue
         document = _read_document(path)
-        if (
-            path != AmendmentHistory(directory, manifest).path
-            and document.roll_root == manifest.roll_root
-            and any(item.kind is not AmendmentKind.EXTEND for item in document.amendments)
+        # A history of version 1 names no roll.
+        if document.roll_root in (manifest.roll_root, b"") and any(
+            item.kind is not AmendmentKind.EXTEND for item in document.amendments
         ):
             raise InputError(
                 f"{path} shows that another election has amended this roll, so its replaced and "
                 "revoked codes would work again, and its new codes would not. Import the member "
                 "list again, into a new election directory and a new codes file"
+                + ("" if document.roll_root else ". If you have done so, move that file elsewhere")
             )
 
 

@@ -21,6 +21,7 @@ _COMPARISONS = {">=": operator.ge, "<=": operator.le, ">": operator.gt, "<": ope
 _OPERATOR_PATTERN = re.compile(r" ?(!=|>=|<=|=|>|<) ?(.*)")
 # With three digits after the separator, 1.234 could be either of two numbers.
 _NUMBER_PATTERN = re.compile(r"-?[0-9]{1,18}([.,][0-9]{1,2})?")
+_ZERO_DECIMALS_PATTERN = re.compile(r"[.,]0+$")
 
 
 class ValueCounts:
@@ -151,7 +152,9 @@ class EligibilityFilter:
         is_eligible = condition.is_eligible_by_value.get(cell.casefold())
         if is_eligible is not None:
             return is_eligible
-        if condition.numbers and (value := condition.numbers.get(_parse_number(cell))):
+        if condition.numbers and (
+            value := condition.numbers.get(_parse_number(_ZERO_DECIMALS_PATTERN.sub("", cell)))
+        ):
             raise self._create_cell_error(index, cell, f"that number as {value!r}")
         if not condition.bounds:
             return not any(condition.is_eligible_by_value.values())

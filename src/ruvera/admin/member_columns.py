@@ -64,7 +64,6 @@ class MemberColumns:
         """Return whether `cells` may be the real header, and `header` a title that names the ID."""
         return (
             line_number <= MAX_HEADER_LINE_NUMBER
-            and not _names_several_fields(self.header)
             and not any(map(is_email_address, cells))
             and any(find_cells(cells, _SPELLINGS[name]) for name in ("member_id", "email"))
             and not any(map(str.isdigit, self.split_row(cells)[0].member_id))
@@ -110,13 +109,9 @@ def _find_unambiguous_header(
     with suppress(InputError):
         header, data_lines = find_header(iter(lines), tuple(_SPELLINGS), _SPELLINGS, chosen_names)
         may_be_member = header.first_line_number > 1 and any(map(is_email_address, header.cells))
-        if _names_several_fields(header) and not may_be_member:
+        if sum(column in _SPELLINGS for column in header.columns) > 1 and not may_be_member:
             return header, data_lines
     return None
-
-
-def _names_several_fields(header: Header) -> bool:
-    return sum(column in _SPELLINGS for column in header.columns) > 1
 
 
 def _contains_words(text: str, words: str) -> bool:

@@ -133,7 +133,11 @@ class _RowParser:
         self._filter = EligibilityFilter(
             options.eligibility_statements, columns.other_names, options.date_format
         )
-        self._shifted_rows = ShiftedRows(self._filter.get_stated_values())
+        self._shifted_rows = [
+            ShiftedRows(*item) for item in self._filter.get_stated_values().items()
+        ]
+        if options.decisions.keeps_kind("shifted"):
+            self._shifted_rows.clear()
         self._value_counts = {index: ValueCounts() for index in columns.unknown_indexes}
         self._errors: list[str] = []
         # The first lines of the members' rows with at least the header's cells, by cell count.
@@ -168,8 +172,9 @@ class _RowParser:
             ]
         self._errors += [
             f"line {line_number}: {value!r} may be in the wrong column; put quotation marks around "
-            f"a value that contains {self._header.delimiter!r}, or name {cell!r} in an --eligible"
-            for line_number, cell, value in self._shifted_rows.list_rows()[:MAX_LISTED_ROWS]
+            f"a value that contains {self._header.delimiter!r}, or pass --keep shifted if none does"
+            for column in self._shifted_rows
+            for line_number, value in column.list_rows()[:MAX_LISTED_ROWS]
         ]
         if self._errors:
             raise InputError("\n  ".join(["correct these rows:", *self._errors]))
@@ -244,16 +249,17 @@ class _RowParser:
                 raise _DecimalIdError
             member = Member(re.sub(r"\D", "", match[1]), member.name, member.email)
             self._line_numbers_by_note["IDs whose number format was removed"].append(line_number)
+        self._id_totals.add_id(member.member_id)
         if doubt := self._find_invalid_id(member, len(cells)):
             self.table.add_row(line_number, member, other_cells, [doubt])
             return
         validate_member(member, "".join(other_cells))
         self._row_count += 1
-        self._id_totals.add_id(member.member_id)
         has_address = is_email_address(member.email)
-        is_total = self._id_totals.ends_with_total and not has_address
-        self._total_line_number = line_number if is_total else None
-        self._shifted_rows.add_row(line_number, len(cells), other_cells)
+        may_be_total = self._id_totals.may_be_total and not has_address
+        self._total_line_number = line_number if may_be_total else None
+        for column in self._shifted_rows:
+            column.add_row(line_number, len(cells), other_cells)
         if len(cells) >= len(self._header.columns):
             if not self._header.cells[-1] and cells[len(self._header.cells) - 1].strip():
                 self._unnamed_value_lines.append(line_number)
@@ -273,7 +279,7 @@ class _RowParser:
         if self._columns.may_be_header(line_number, cells):
             description = f"if this is the header, delete line {self._header.first_line_number}"
             doubts.append(Doubt("header", description))
-        if not has_address and has_total_label(cells[0]):
+        if not has_address and (self._id_totals.is_total or has_total_label(cells[0])):
             doubts.append(Doubt("non-member", f"{cells[0]!r} may be the label of a total"))
         if member.email and not has_address:
             doubts.append(Doubt("email", f"{member.email!r} is not one email address"))

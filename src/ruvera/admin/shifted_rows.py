@@ -1,37 +1,41 @@
 """Finds rows that an unquoted delimiter has shifted, in a list whose rows omit empty last cells.
 
-Such a row has no surplus cell. It has a stated value to the right of that value's column, and in
-the column a value that no shorter row has.
+Such a row has no surplus cell. But it is longer than others, and has one of a column's values in
+the next column.
 """
 
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterable, Sequence
+from math import inf
+
+_MAX_VALUE_COUNT = 10_000
 
 
 class ShiftedRows:
-    """`stated_values` has, by column index, the folded values that decide on eligibility."""
+    """Checks the column at `index`, for which the officer has named the folded `stated_values`."""
 
-    def __init__(self, stated_values: Mapping[int, Set[str]]) -> None:
-        self._stated_values = {index: values for index, values in stated_values.items() if values}
-        # The fewest cells of a row with this (column index, value).
-        self._min_cell_counts: dict[tuple[int, str], int] = {}
-        # The first row with this (column index, value) and a stated value to its right.
-        self._candidates: dict[tuple[int, str], tuple[int, str, str]] = {}
+    def __init__(self, index: int, stated_values: Iterable[str]) -> None:
+        self._index = index
+        self._values = set(stated_values)
+        self._min_cell_count: float = inf
+        # The first line with each (value in the next column, cell count).
+        self._line_numbers: dict[tuple[str, int], int] = {}
 
     def add_row(self, line_number: int, cell_count: int, cells: Sequence[str]) -> None:
         """Note a row that had `cell_count` cells in the file."""
-        for index, values in self._stated_values.items():
-            key = (index, cells[index].casefold())
-            self._min_cell_counts[key] = min(cell_count, self._min_cell_counts.get(key, cell_count))
-            if key[1] not in values:
-                for cell in cells[index + 1 :]:
-                    if cell.casefold() in values:
-                        self._candidates.setdefault(key, (line_number, cells[index], cell))
+        value, next_value, *_ = [*map(str.casefold, cells[self._index : self._index + 2]), ""]
+        if value:
+            self._min_cell_count = min(self._min_cell_count, cell_count)
+            if len(self._values) < _MAX_VALUE_COUNT:
+                self._values.add(value)
+        if next_value not in ("", value) and (
+            next_value in self._values or len(self._line_numbers) < _MAX_VALUE_COUNT
+        ):
+            self._line_numbers.setdefault((next_value, cell_count), line_number)
 
-    def list_rows(self) -> list[tuple[int, str, str]]:
-        """Return the line number, the column's cell and the stated value of each suspect row."""
-        min_cell_count = min(self._min_cell_counts.values(), default=0)
+    def list_rows(self) -> list[tuple[int, str]]:
+        """Return the first line number of each value that may be in the wrong column, with it."""
         return [
-            row
-            for key, row in self._candidates.items()
-            if self._min_cell_counts[key] > min_cell_count
+            (line_number, value)
+            for (value, cell_count), line_number in self._line_numbers.items()
+            if value in self._values and cell_count > self._min_cell_count
         ]

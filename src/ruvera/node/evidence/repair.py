@@ -12,7 +12,7 @@ from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.evidence import decode_evidence
-from ruvera.runtime import Table, call_periodically
+from ruvera.runtime import call_periodically
 
 logger = logging.getLogger(__name__)
 
@@ -42,12 +42,11 @@ class EvidenceRepair:
         self._fetcher = fetcher
         self._holders = HolderDirectory(context.manifest)
         self._clock = LiveClock(context)
-        self._has_been_live = False
         # When each server was first and last seen down, with no MIN_UPTIME_S in between.
         self._down_times_s: dict[int, tuple[float, float]] = {}
         self._lost_servers: set[int] = set()
-        # Down ever since this server started with an empty disk, so it may be their substitute.
-        self._absent_servers: set[int] = set()
+        # Down ever since this server started, so it may have been their substitute.
+        self._absent_servers: set[int] | None = None
         self._unscanned = range(0)
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
@@ -138,10 +137,9 @@ class EvidenceRepair:
     def _update_lost_servers(self, now_s: float) -> None:
         context = self._context
         servers = set(range(context.manifest.server_count)).difference(context.replica.live_servers)
-        if not self._has_been_live and not context.storage.scan(Table.EVIDENCE, b"", 1):
-            self._absent_servers |= servers
-        self._has_been_live = True
-        self._absent_servers &= servers
+        self._absent_servers = (
+            servers if self._absent_servers is None else servers & self._absent_servers
+        )
         lost_servers = set()
         for server in servers:
             first_s, last_s = self._down_times_s.get(server, (now_s, now_s))
@@ -161,7 +159,7 @@ class EvidenceRepair:
         self._scan_times_s = self._scan_times_s or [time_s]
 
     def _is_holder(self, entry: SubtotalCommitted) -> bool:
-        replaced_servers = self._lost_servers | self._absent_servers
+        replaced_servers = self._lost_servers.union(self._absent_servers or ())
         own_index = self._context.runtime.server_index
         return self._holders.is_archive(entry, own_index) or (
             own_index in self._holders.list_current_holders(entry, replaced_servers)
