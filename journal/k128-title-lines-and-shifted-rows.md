@@ -6,7 +6,7 @@
 - **Failed attempt.** That alone made the member `Eva,eva@example.org,ID,Email` the header, as a second model tester showed. Only line 1 may now have an address.
 - **Shifted rows.** A value under an unnamed last column is an error if most rows have none. A sparse unnamed column of notes now needs a name.
 - **Named last column.** If rows omit it, `2,Berg, Eva,active` has no surplus cell. A row is refused if it is longer than others, and has a value of a condition's column
-  in the next one. `--keep shifted` overrides that. Refusing every list with rows of unequal length would refuse ordinary files of spreadsheets.
+  in the next one, where no short row has it. `--keep shifted` overrides that. Refusing every list with rows of unequal length would refuse ordinary files of spreadsheets.
 - **Failed attempt.** We first spared a row if a short row had the same value in that column. A model tester showed that this missed shifted empty cells, and left one valid list without a remedy.
 - **No fix.** If the only condition is an empty cell, `2,Berg, Eva` under `member_id,name,removed by` equals a valid row byte for byte. The summary lists `Eva` as not eligible.
 - **Tests.** `test_header_is_the_first_record_that_is_no_data` and the three on shifted rows in `tests/admin/test_roll_commands.py`, of which one is expected to fail.

@@ -376,7 +376,7 @@ def test_shifted_row_does_not_change_who_is_eligible(run_command, row):
 
 
 def test_omitted_last_cells_need_no_decision(run_command):
-    write_members("member_id,active,left\n1,yes\n2,no,2029-01-01\n3,yes,\n")
+    write_members("member_id,active,paid,left\n1,yes,yes\n2,no,yes,2029-01-01\n3,yes,no\n")
     run_command(f"{IMPORT_COMMAND} --eligible active=yes")
     assert [row["member_id"] for row in read_codes()] == ["1", "3"]
 
