@@ -5,4 +5,7 @@
 - **Tried and undone.** A score of 1 for a cluster with surplus reservations. A ledger of ten clusters with one dropout each then replayed to 76 ballots instead of 190.
 - **Considered, not built.** The scores decide the verdict `suspended`, so any new score changes the verdicts of stored ledgers, and needs a new entry version. Surplus reservations also look like dropouts, so voters could have
   honest servers suspended. Dropped tickets and rosters leave no entry to score.
-- **Open.** `test_coordinator_that_keeps_reserving_surplus_voters_is_suspended` in `tests/ledger/test_suspension_rules.py` is expected to fail.
+- **Fixed: surplus reservations.** The roster tells them from dropouts. A gateway whose roster lacks a reserved voter submits it as `ExposureProved`, which suspends the coordinator that signed the opening.
+  No stored ledger has that entry, so no verdict changes. `tests/simulation/test_surplus_reservations.py` failed before. Each gateway decodes each of its rosters once more.
+- **Open.** The proof must commit before the cluster ends, and before a proof of its set. So `test_coordinator_that_keeps_reserving_surplus_voters_is_suspended` in `tests/ledger/test_suspension_rules.py` is expected to fail.
+  A dropped ticket or roster, and a successor's stall, look like lost messages and dropouts, so no proof of them exists.

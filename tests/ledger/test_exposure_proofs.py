@@ -89,6 +89,7 @@ def test_proof_needs_the_clusters_roster_and_certificate(ledger, proofs):
         replace(set_proof, voter_indexes=VOTERS[2:]),
         replace(set_proof, voter_indexes=VOTERS[2:], certificate=encode(smaller_set)),
         replace(set_proof, certificate=encode(fewer_signers)),
+        replace(set_proof, certificate=encode(replace(certificate, macs=bytes(16)))),
     ]:
         verdict = ledger.append_payload(encode_entry(forged))
         assert verdict.rejection == Rejection.VERIFICATION_FAILED

@@ -55,7 +55,7 @@ def test_fourth_dissolve_suspends_a_coordinator():
     assert ledger.state.suspended_servers == {1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K32: only an abort raises a score")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K32: no roster has proved them")
 def test_coordinator_that_keeps_reserving_surplus_voters_is_suspended():
     ledger = create_ledger()
     for first_voter in range(0, 800, 50):

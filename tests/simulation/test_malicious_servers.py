@@ -9,8 +9,10 @@ import pytest
 from ruvera.election.entries import (
     ClusterOpened,
     Entry,
+    GraceStarted,
     SubtotalCommitted,
     Version3Entry,
+    encode_entry,
 )
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.placement import Placement
@@ -167,7 +169,7 @@ def test_split_after_the_result_stops_no_server_and_changes_no_result():
         counts, hosts = election.get_state().counts, election.list_honest_hosts()
         heal_split = election.fork_ledger({2, 3})
         for host in hosts:
-            host.program.context.replica.submit(b"late entry %d" % host.index)
+            host.program.context.replica.submit(encode_entry(GraceStarted(host.index)))
         election.world.run_for(10)
         heal_split()
         election.world.run_for(60)

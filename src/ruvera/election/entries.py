@@ -17,7 +17,7 @@ from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, Ter
 ENTRY_VERSION = 3
 # The entries of consensus keep this version under every manifest.
 CONSENSUS_ENTRY_VERSION = 2
-# Only a Version4Entry has this version. It changes no other verdict, so it supersedes no version.
+# Only a Version4Entry has this version. It changes no other rule, so it supersedes no version.
 EXPOSURE_ENTRY_VERSION = 4
 
 VoterIndexes = Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]

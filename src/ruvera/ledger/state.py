@@ -52,6 +52,7 @@ from ruvera.ledger.suspensions import (
     DISSOLVE_SCORE,
     STALL_SCORE,
     SUBTOTALS_PER_DISCOUNT,
+    SUSPENSION_SCORE,
     FailureScores,
 )
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
@@ -447,6 +448,10 @@ class ElectionState:
         self.open_clusters[entry.cluster_id] = replace(
             cluster, proved_voters=voters, is_set_proved=bool(entry.certificate)
         )
+        has_surplus = not entry.certificate and voters != cluster.reserved_voters
+        if has_surplus and cluster.opening and self.legacy.find_forger(cluster.opening) is None:
+            coordinator = cluster.opening.coordinator
+            self._failure_scores = self._failure_scores.add_failure(coordinator, SUSPENSION_SCORE)
 
     def _count_subtotal(self, entry: SubtotalCommitted) -> None:
         subtotal, cluster_id = entry.subtotal, entry.subtotal.cluster_id

@@ -7,11 +7,13 @@ could neither finish nor dissolve, and all of its members would be exposed.
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
+from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.election.limits import compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, RosterRequest
 from ruvera.node.coordinator.roster_store import RosterStore
+from ruvera.node.coordinator.surplus_reservations import report_surplus_reservations
 from ruvera.node.lobby.rule import SPARE_COUNT
 from ruvera.node.timing import TICKET_REFRESH_INTERVAL_S
 from ruvera.protocol.digests import compute_join_id
@@ -34,11 +36,13 @@ class RosterCache:
         self._request_times_s: dict[bytes, float] = {}
         context.runtime.subscribe(RosterRequest, self._handle_request)
         context.runtime.subscribe(RosterCopy, self._handle_copy)
+        context.machine.subscribe(self._handle_opening, ClusterOpened)
 
     def add_roster(self, cluster_id: bytes, frame: bytes) -> None:
         """Keep the unverified `frame` in memory only, since a peer can put shares into it."""
         if len(frame) <= MAX_ROSTER_BYTES and cluster_id not in self._frames:
             self._insert_frame(cluster_id, frame)
+            report_surplus_reservations(self._context, cluster_id, frame)
 
     def call_when_stored(
         self, cluster_id: bytes, build_frame: Callable[[], bytes], callback: Callable[[], None]
@@ -119,6 +123,14 @@ class RosterCache:
         if cluster_id not in self._request_times_s:
             self._request_times_s[cluster_id] = now_s
             context.runtime.broadcast(context.replica.live_servers, RosterRequest(cluster_id))
+
+    def _handle_opening(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if (
+            isinstance(entry, ClusterOpened)
+            and verdict.is_accepted
+            and (frame := self._frames.get(entry.cluster_id))
+        ):
+            report_surplus_reservations(self._context, entry.cluster_id, frame)
 
     def _handle_request(self, sender: int, message: RosterRequest) -> None:
         cluster_id = message.cluster_id

@@ -1,0 +1,28 @@
+"""A coordinator that adds voters who never joined to the opening of a real cluster."""
+
+import pytest
+
+from ruvera.election.entries import ClusterOpened
+from ruvera.node.coordinator.exposure_prover import ExposureProver
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.observers import list_entries
+from tests.simulation.test_coordinator_rules import BEFORE_DEAL
+
+
+@pytest.mark.parametrize("surplus_voters", [(), (900,)])
+def test_gateways_get_a_coordinator_suspended_for_a_surplus_reservation(
+    election, monkeypatch, surplus_voters
+):
+    def create_opening(cluster_id, coordinator, voters, *fields):
+        return ClusterOpened(cluster_id, coordinator, voters + surplus_voters, *fields)
+
+    monkeypatch.setattr("ruvera.node.coordinator.dealing.ClusterOpened", create_opening)
+    # The coordinator submits no proof against itself.
+    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
+    monkeypatch.setattr(ExposureProver, "submit_if_needed", lambda _: None)
+    election.add_devices(2, vanish_at=BEFORE_DEAL, rtt_ms=70)
+    wait_for_receipts(election, election.add_devices(18, rtt_ms=200))
+    [opening] = list_entries(election, ClusterOpened)
+    expected_servers = {opening.coordinator} if surplus_voters else set()
+    assert election.get_state().suspended_servers == expected_servers
+    finish_election(election)
