@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, ExposureProved, Verdict
-from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -23,7 +23,7 @@ from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import LiveClock
-from ruvera.node.lobby.messages import StartCluster, Ticket
+from ruvera.node.lobby.messages import CancelRoster, StartCluster, Ticket
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
@@ -121,6 +121,12 @@ class Coordinator:
         cluster_id = deals.cluster.cluster_id
         is_known = cluster_id in self.rounds or cluster_id in context.state.open_clusters
         if is_known or not self._is_responsible(cluster_id):
+            return
+        # A roster that another has overtaken cannot finish, and may not even dissolve.
+        unavailable = tuple(voter for voter in voters if not context.state.is_free(voter))
+        quorum = compute_confirmation_quorum(context.manifest, len(voters))
+        if len(voters) - len(unavailable) < quorum:
+            context.runtime.send(lobby, CancelRoster(message.nonce, unavailable))
             return
         cluster_round = self._create_round(cluster_id, message.tickets)
         stage = CollectingDeals(cluster_round, lobby, message, deals)
