@@ -86,6 +86,7 @@ class RosterBuilder:
         is_grace = self._clock.period is Period.GRACE
         can_retry = not is_grace or self._clock.get_remaining_grace_s() >= ROOT_TURN_S
         can_retry &= self._clusters.reported_abort_count < MAX_GRACE_DISSOLVE_COUNT
+        remaining_s = min(self._get_remaining_time_s(), MAX_HOLD_AGE_S - oldest_age_s)
         limits = LastRosterLimits(
             min(
                 self.get_late_member_timeout_s(),
@@ -94,6 +95,7 @@ class RosterBuilder:
                 max(LAST_SEAT_WAIT_S - oldest_age_s, 0.0),
             ),
             may_retry=self._has_time_to_retry() and oldest_age_s < MAX_HOLD_AGE_S - ROOT_TURN_S,
+            retry_timeout_s=max(remaining_s - DEVICE_TIMEOUT_S, 0.0),
         )
         candidates = self._list_candidates(now_s, max_report_count=int(can_retry))
         policy = SeatingPolicy(
@@ -106,8 +108,10 @@ class RosterBuilder:
 
     def _has_time_to_retry(self) -> bool:
         """Return whether the grace outlasts a last roster that dissolves, and its successor."""
-        remaining_s = max(self._clock.get_time_until_close_s(), 0.0)
-        return remaining_s + self._clock.get_remaining_grace_s() >= CLOSING_PERIOD_S
+        return self._get_remaining_time_s() >= CLOSING_PERIOD_S
+
+    def _get_remaining_time_s(self) -> float:
+        return max(self._clock.get_time_until_close_s(), 0.0) + self._clock.get_remaining_grace_s()
 
     def _list_candidates(self, now_s: float, max_report_count: int) -> list[WaitingVoter]:
         """Return the voters whose backoff has passed, or in the grace those with few reports."""
