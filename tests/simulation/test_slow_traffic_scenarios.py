@@ -53,7 +53,7 @@ def test_hold_for_close_respects_the_timeout_of_the_three_oldest_voters(
 def test_voters_who_cast_together_in_an_outage_are_not_held_for_close(
     election: SimulatedElection,
 ) -> None:
-    election.schedule_close(delay_s=205)
+    election.schedule_close(delay_s=305)
     start_outage(election, "kill")
     devices = election.add_devices(30)
     election.world.run_for(50)

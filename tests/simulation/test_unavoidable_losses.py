@@ -45,8 +45,10 @@ def test_survivors_of_a_cluster_that_lost_nine_of_twenty_are_counted(election, n
     assert list_uncounted_voters(election, devices[9:]) == []
 
 
-@expect_loss("K2: fewer than ten voters arrive after the last cluster")
-@pytest.mark.parametrize("pause_s", [30, 300])
+@pytest.mark.parametrize(
+    "pause_s",
+    [30, 165, pytest.param(300, marks=expect_loss("K2: the earlier casts cannot wait that long"))],
+)
 def test_five_voters_after_a_pause_in_the_traffic_are_counted(election, pause_s):
     election.schedule_close(pause_s + 70)
     add_voters(election, 12)
@@ -62,6 +64,14 @@ def test_member_who_is_offline_for_a_minute_in_the_last_cluster_is_counted(elect
     assert list_uncounted_voters(election, devices) == []
 
 
+@expect_loss("K3: with over an hour and 500 members left, a roster waits only 2.5 s")
+def test_member_who_is_offline_for_five_seconds_early_in_the_election_is_counted(election, network):
+    devices = election.add_devices(12, rtt_ms=70)
+    network.disconnect_devices(devices[:1], 5, Deal)
+    election.wait_for_devices(devices)
+    assert devices[0].has_receipt
+
+
 @expect_loss("K88: no waiting cast may expire in the hold for those that have just expired")
 def test_casts_that_expire_one_after_another_at_the_end_of_an_outage_are_counted(election):
     election.schedule_close(75)
@@ -75,8 +85,9 @@ def test_casts_that_expire_one_after_another_at_the_end_of_an_outage_are_counted
     assert list_uncounted_voters(election, election.devices) == []
 
 
-@expect_loss("K95: every coordinator is barred, and the grace has no time for a second roster")
-@pytest.mark.parametrize("grace_s", [20])
+@pytest.mark.parametrize(
+    "grace_s", [20, pytest.param(10, marks=expect_loss("K95: no time is left for a second roster"))]
+)
 def test_members_who_bar_every_coordinator_are_counted_in_a_short_grace(election):
     for index in range(5):
         bar_coordinator(election, index, voter_index=index)
@@ -116,15 +127,18 @@ def test_voter_with_two_false_reports_is_counted_in_the_last_cluster(election, m
     assert list_uncounted_voters(election, add_voters(election, 15)) == []
 
 
-@expect_loss("K4: a member who has dealt in another cluster cannot sign this one's dissolve")
-def test_members_of_a_roster_that_another_has_overtaken_are_counted(election):
+@pytest.mark.parametrize(
+    "delay_s",
+    [0.3, pytest.param(0.05, marks=expect_loss("K4: the ledger lacks the first roster's opening"))],
+)
+def test_members_of_a_roster_that_another_has_overtaken_are_counted(election, delay_s):
     election.schedule_close(5)
     tickets = add_waiting_voters(election, 30)
     for coordinator, members in ((1, tickets[:20]), (2, tickets[10:])):
         # Without a claim, as for a roster that is delayed after its claim.
         message = StartCluster(election.rng.randbytes(32), members, False, may_cancel=False)
         election.world.hosts[0].runtime.send(coordinator, message)
-        election.world.run_for(0.3)
+        election.world.run_for(delay_s)
     assert list_uncounted_voters(election, election.devices) == []
 
 
