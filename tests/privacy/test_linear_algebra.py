@@ -35,6 +35,7 @@ def run_faulty_election(election):
     world.message_filters.append(is_not_release)
     election.add_devices(45, spread_s=2)
     world.run_for(75)
+    election.wait_until(lambda: not election.get_state().open_clusters, 100, "aborts")
     world.message_filters.remove(is_not_release)
     for _ in range(4):
         election.add_devices(24, spread_s=2)
