@@ -221,7 +221,7 @@ def test_undecodable_name_is_refused_before_the_commit(election):
 @pytest.mark.parametrize("command", ["revoke A1", "reissue A1", "add N1"])
 def test_lock_is_held_during_the_commit_and_does_not_delay_an_extension(election, command):
     def extend_voting(_amendment):
-        assert is_locked(FIRST) and is_locked(Path(FIRST, "codes.csv"))
+        assert is_locked(FIRST)
         with ThreadPoolExecutor() as executor:
             executor.submit(election.run_command, "amend extend 2100-01-01T12:00Z --yes").result()
 
@@ -334,3 +334,30 @@ def test_file_system_without_groups_allows_amendments(election, monkeypatch, err
     monkeypatch.setattr("os.chown", fail_chown)
     election.run_command("amend reissue A1 A2")
     assert AMENDMENTS_PATH.stat().st_mode & 0o777 == 0o600
+
+
+def test_damaged_code_stops_only_the_look_up_of_its_member(election):
+    code = election.get_code("amend reissue A1")
+    damaged_code = code[:-2] + ("2" if code[-2] != "2" else "3") + code[-1]
+    AMENDMENTS_PATH.write_text(AMENDMENTS_PATH.read_text().replace(code, damaged_code))
+    assert "code: valid" in election.run_command("helpdesk lookup A2").stdout
+    assert "code of 'A1' is damaged" in election.run_command("helpdesk lookup A1", 1).stderr
+
+
+def test_amendment_needs_no_exclusive_lock_on_a_read_only_file(election, monkeypatch):
+    lock_file = fcntl.flock
+
+    def lock_like_nfs(descriptor, operation):
+        if not Path(f"/proc/self/fd/{descriptor}").is_dir():
+            raise OSError(errno.EBADF, os.strerror(errno.EBADF))
+        lock_file(descriptor, operation)
+
+    monkeypatch.setattr("fcntl.flock", lock_like_nfs)
+    assert election.is_working(election.get_code("amend reissue A1"))
+
+
+def test_codes_files_in_another_directory_are_locked_too(election, run_command):
+    lock_states = []
+    election.submission_hooks = [lambda _: lock_states.extend(map(is_locked, (FIRST, SECOND)))]
+    run_command(f"amend reissue A1 --election {SECOND}/election --codes {FIRST}/codes.csv")
+    assert lock_states == [True, True]

@@ -139,3 +139,10 @@ async def test_invalid_websocket_upgrade_gets_a_json_error(deployment):
     await deployment.start_server(0)
     async with deployment.session.get(deployment.build_url("/v1/vote")) as response:
         assert (response.status, (await response.json())["error"]) == (400, "bad_request")
+
+
+async def test_target_with_an_invalid_host_closes_the_connection(streams):
+    reader, writer = streams
+    writer.write(b"GET http://xn--a/ HTTP/1.1\r\nHost: test\r\n\r\n")
+    with pytest.raises((asyncio.IncompleteReadError, ConnectionError)):
+        await asyncio.wait_for(reader.readuntil(b"200 OK"), TIMEOUT_S)

@@ -1,7 +1,7 @@
 """Commits the amendments of members, and keeps the codes files consistent with them."""
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from random import SystemRandom
 
 from msgspec.structs import replace
@@ -95,7 +95,11 @@ class Amender:
     def _open_step(self) -> Iterator[None]:
         # Two election directories have two histories, but may share the codes files.
         session = self._session
-        with session.open_step(), lock_path(self._codes.path, session.report_contention):
+        # NFS can lock a directory, but no file that is open only for reading.
+        directory = self._codes.path.resolve().parent
+        is_locked = directory.samefile(session.history.pending_path.parent)
+        lock = nullcontext() if is_locked else lock_path(directory, session.report_contention)
+        with session.open_step(), lock:
             yield
 
     def _commit_amendment(self, sign: Callable[[AmendmentLog], Amended]) -> Amended:

@@ -61,7 +61,12 @@ class CodeRow:
 
     def derive_public_key(self) -> bytes:
         """Return the public key of the code."""
-        return parse_code(self.code).derive_signing_key().public_key
+        try:
+            return parse_code(self.code).derive_signing_key().public_key
+        except InputError as error:
+            raise InputError(
+                f"the code of {self.member.member_id!r} is damaged in the codes files: {error}"
+            ) from error
 
     def is_granted(self, log: AmendmentLog) -> bool:
         """Return whether the roll or `log` ever gave the voter index to this row's code.

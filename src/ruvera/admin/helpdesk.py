@@ -1,8 +1,9 @@
 """Finds members in the codes files, and lists those who have not voted."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from enum import Enum
+from functools import cache, partial
 from itertools import islice
 from pathlib import Path
 
@@ -51,16 +52,18 @@ def search_members(codes: CodesFile, query: str) -> tuple[list[CodeRow], bool]:
     return codes.find_members(member_ids), len(rows) > MAX_MATCH_COUNT
 
 
-def get_code_status(log: AmendmentLog, row: CodeRow, unknown_indexes: Sequence[int]) -> CodeStatus:
+def get_code_status(
+    log: AmendmentLog, row: CodeRow, list_unknown_indexes: Callable[[], Sequence[int]]
+) -> CodeStatus:
     """Return the status of the code in `row` after the amendments in `log`.
 
-    `unknown_indexes` are the ascending voter indexes of the added members who have no row.
+    `list_unknown_indexes` returns the ascending indexes of the added members who have no row.
     """
     voter_index = row.find_voter_index(log)
     if voter_index is None:
         return CodeStatus.NOT_GRANTED
     if not log.is_member(voter_index):
-        removal = log.get_history(voter_index)[-1]
+        removal, unknown_indexes = log.get_history(voter_index)[-1], list_unknown_indexes()
         if unknown_indexes and log.get_history(unknown_indexes[-1])[0].sequence > removal.sequence:
             return CodeStatus.POSSIBLY_ADDED
         return CodeStatus.REMOVED
@@ -111,14 +114,14 @@ def write_non_voters(
     """Write the uncounted members with a valid code. Return the paths and all uncounted ones."""
     codes.check_parts(log.manifest.roll_size)
     status_counts: Counter[CodeStatus] = Counter()
-    unknown_indexes = list_unknown_additions(codes, log)
+    list_unknown_indexes = cache(partial(list_unknown_additions, codes, log))
 
     def generate_rows() -> Iterator[list[str]]:
         for row in codes.iterate_rows():
             voter_index = row.find_voter_index(log)
             # A member who was added after `voted_flags` was fetched has no flag.
             if voter_index is None or not any(voted_flags[voter_index : voter_index + 1]):
-                status = get_code_status(log, row, unknown_indexes)
+                status = get_code_status(log, row, list_unknown_indexes)
                 status_counts[status] += 1
                 if status is CodeStatus.VALID:
                     yield row.cells if includes_codes else remove_secrets(row.cells)

@@ -1,5 +1,6 @@
 """The `helpdesk` commands."""
 
+from functools import cache, partial
 from pathlib import Path
 
 import click
@@ -40,10 +41,10 @@ def look_up_member(
     failure, source = None, open_ledger_source(manifest, record_path)
     try:
         log = source.get_amendments()
-        unknown_indexes = list_unknown_additions(codes, log)
+        list_unknown_indexes = cache(partial(list_unknown_additions, codes, log))
         descriptions = [
             _describe_vote(
-                source, row.find_voter_index(log), get_code_status(log, row, unknown_indexes)
+                source, row.find_voter_index(log), get_code_status(log, row, list_unknown_indexes)
             )
             for row in rows
         ]

@@ -21,6 +21,7 @@ from ruvera.server.reader_connection import (
     HEADER_TERMINATOR,
     MAX_REQUEST_BYTES,
     ReaderConnection,
+    create_request,
     dispatch_request,
 )
 from ruvera.server.responses import JsonErrorHandler
@@ -130,6 +131,7 @@ async def serve_public_port(
     await runner.setup()
     if runner.server is None:
         raise InvariantError("the HTTP runner has no server after setup")
+    runner.server.request_factory = partial(create_request, runner.server.request_factory)
     runner.server.request_handler = partial(dispatch_request, runner.server.request_handler)
     create_http_protocol = partial(
         JsonErrorHandler,

@@ -84,6 +84,21 @@ class ReaderConnection(asyncio.Protocol):
             self._http_protocol.data_received(data)
 
 
+def create_request(
+    factory: Callable[..., web.BaseRequest],
+    message: object,
+    payload: object,
+    protocol: web.RequestHandler,
+    *arguments: object,
+) -> web.BaseRequest:
+    """Call aiohttp's `factory`, whose error would leave the connection open without a timeout."""
+    try:
+        return factory(message, payload, protocol, *arguments)
+    except ValueError:  # The target has an invalid host.
+        protocol.force_close()
+        raise asyncio.CancelledError from None
+
+
 async def dispatch_request(handler: RequestHandler, request: web.BaseRequest) -> web.StreamResponse:
     """Run `handler`, which routes `request`, within the limits of its connection."""
     connection = request.transport and request.transport.get_protocol()
