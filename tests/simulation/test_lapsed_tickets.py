@@ -146,3 +146,15 @@ def test_cast_whose_first_ticket_was_late_does_not_expire_in_the_hold_for_a_laps
     add_steady_traffic(election, 12, interval_s=19)
     socket._session.handle_disconnect()
     wait_for_receipts(election, devices)
+
+
+def test_hold_after_an_outage_counts_five_voters_who_return_forty_seconds_later(election):
+    start_outage(election, "power_loss")
+    election.add_devices(20, rtt_ms=70)
+    election.world.run_for(10)
+    end_outage(election)
+    election.wait_until_open()
+    for delay_s, voter_count in ((14, 2), (40, 5)):
+        election.world.run_for(delay_s)
+        election.add_devices(voter_count, rtt_ms=70)
+    wait_for_receipts(election, election.devices)

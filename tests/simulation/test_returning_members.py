@@ -167,6 +167,17 @@ def test_companions_in_the_last_two_seconds_of_the_grace_join_the_survivors(elec
     assert all(device.has_receipt for device in devices[10:])
 
 
+@pytest.mark.parametrize("grace_s", [120])
+def test_members_who_return_in_the_last_two_seconds_of_the_grace_finish_their_cluster(election):
+    election.schedule_close(5)
+    absent_devices = election.add_devices(10, rtt_ms=70, vanish_at=5 / 8)
+    election.add_devices(6, rtt_ms=70)
+    election.world.run_for(5 + 120 - 2)
+    election.cast_again(absent_devices)
+    wait_for_receipts(election, election.devices)
+    assert election.get_state().ballot_count == 16
+
+
 def test_frame_that_a_peer_calls_a_roster_reaches_no_disk(election):
     share = election.rng.randbytes(64)
     request = ForwardRequest(bytes(32), (), encode(["roster", share]), is_roster=True)
