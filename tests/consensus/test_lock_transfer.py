@@ -173,7 +173,7 @@ def test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_ti
         cluster.rewrite_messages(
             FetchReply, lambda i, reply: lie(log, reply) if i == HOLDER else reply
         )
-    cluster.recover_servers(STALE)
+    cluster.recover_servers(STALE, may_discard_commits=lie == "offer")
     timeout_s = MAX_TRANSFER_DELAY_S + 10
     if lie != "offer":  # Its certificate is valid, so only the operators can give the entries up.
         cluster.world.run_for(2 * STALL_TIMEOUT_S)
@@ -236,7 +236,7 @@ def test_server_whose_leader_withheld_the_commit_of_the_recovery_gets_it_from_a_
 @pytest.mark.parametrize("has_consent", [False, True])
 def test_dropped_commit_halts_a_consenting_server_on_the_proofs_of_f_plus_one(has_consent):
     cluster, survivors, (server, *_), _ = drop_commit()
-    cluster.recover_servers(survivors)
+    cluster.recover_servers(survivors, may_discard_commits=True)
     cluster.wait_until_live(timeout_s=20)
     leader = cluster.find_leader()
     prover, *others = (index for index in survivors if index != leader)
@@ -277,7 +277,7 @@ def recover_from_backups(has_later_terms):
         cluster.hosts[index].restore_disk(backup)
     for index in survivors[5:]:
         cluster.hosts[index].wipe_disk()
-    cluster.recover_servers(survivors)
+    cluster.recover_servers(survivors, may_discard_commits=True)
     cluster.wait_until_converged(timeout_s=40)
     cluster.commit_payloads(3)
     cluster.wait_until_converged()

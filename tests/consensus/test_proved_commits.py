@@ -255,7 +255,7 @@ def test_holder_that_serves_one_server_during_the_vote_does_not_halt_it():
     cluster.dropped_branch_servers = {HOLDER, victim}
     cluster.hosts[victim].wipe_disk()
     cluster.world.isolate_servers([HOLDER, victim])
-    cluster.recover_servers([*STALE, victim])
+    cluster.recover_servers([*STALE, victim], may_discard_commits=True)
     cluster.world.run_until(lambda: list_recoveries(cluster), 20)
     cluster.crash_servers([HOLDER])
     cluster.world.heal_partitions()

@@ -62,7 +62,7 @@ def test_recoveries_from_the_same_backups_have_different_nonces(cluster):
     for _ in range(2):
         for index, backup in zip(SURVIVORS, backups, strict=True):
             cluster.hosts[index].restore_disk(backup)
-        cluster.recover_servers(SURVIVORS)
+        cluster.recover_servers(SURVIVORS, may_discard_commits=True)
         cluster.wait_until_converged(timeout_s=20)
         nonces.update(entry.nonce for _, entry in list_recoveries(cluster))
         cluster.crash_servers(SURVIVORS)
@@ -115,7 +115,7 @@ def test_vote_without_a_signed_consent_is_not_counted(cluster):
 def test_recovery_waits_for_higher_locks_that_it_cannot_fetch(cluster):
     cluster.world.message_filters.append(lambda *args: not isinstance(args[2], LockOffer))
     cluster.hosts[1].wipe_disk()
-    cluster.recover_servers([0, 1, 5, 6, 7])
+    cluster.recover_servers([0, 1, 5, 6, 7], may_discard_commits=True)
     cluster.crash_servers([4])
     cluster.world.run_for(HIGHER_LOCK_WAIT_S)
     assert not list_recoveries(cluster)
@@ -127,6 +127,7 @@ def test_empty_disks_alone_cannot_recover(cluster):
     for index in SURVIVORS:
         cluster.hosts[index].wipe_disk()
     cluster.recover_servers(SURVIVORS)
+    cluster.start_servers(cluster.indexes)
     cluster.world.run_for(60)
     assert cluster.find_leader() is None
     assert "consent of a server with data" in cluster.get_replica(0).describe_blocker()
@@ -152,7 +153,7 @@ def drop_commit():
 
 def test_server_that_returns_with_a_dropped_commit_halts_and_keeps_it():
     cluster, survivors, lost, checkpoint = drop_commit()
-    cluster.recover_servers(survivors)
+    cluster.recover_servers(survivors, may_discard_commits=True)
     cluster.wait_until_live(timeout_s=20)
     cluster.world.expected_exits = (ForkError,)
     cluster.start_servers(lost)
@@ -233,7 +234,7 @@ def test_recovery_does_not_resume_a_log_that_restored_backups_dropped(is_first_a
 
 def test_recovery_finishes_after_its_leader_locked_a_base_without_a_needed_commit():
     cluster, survivors, (holder, *_), checkpoint = drop_commit()
-    cluster.recover_servers(survivors)
+    cluster.recover_servers(survivors, may_discard_commits=True)
 
     def count_recovery_locks():
         certificates = [replica._context.base.certificate for replica in cluster.list_replicas()]
@@ -275,7 +276,7 @@ def test_server_that_signed_a_close_consents_only_to_a_log_with_it(is_signed_by_
     cluster, survivors, _, checkpoint = drop_commit()
     if not is_signed_by_another_process:
         cluster.closing_stores[survivors[-1]].record = ClosingRecord(certificate=checkpoint)
-    cluster.recover_servers(survivors)
+    cluster.recover_servers(survivors, may_discard_commits=True)
     cluster.world.run_for(1)
     cluster.closing_stores[survivors[-1]].record = ClosingRecord(certificate=checkpoint)
     replica = cluster.get_replica(survivors[-1])

@@ -22,7 +22,7 @@ PROGRESS_TIMEOUT_S = 600
 
 def operate_until_live(cluster, servers):
     """Follow the guide: consent if the start is blocked, and replace a dropped branch's disk."""
-    world = cluster.world
+    world, may_discard_commits = cluster.world, len(servers) < len(cluster.indexes)
     next_consent_s = world.now_s + CONSENT_INTERVAL_S
 
     def is_live():
@@ -30,13 +30,13 @@ def operate_until_live(cluster, servers):
         for index in servers:
             if not cluster.hosts[index].is_running:
                 cluster.hosts[index].wipe_disk()
-                cluster.recover_servers([index])
+                cluster.recover_servers([index], may_discard_commits)
         if world.now_s > next_consent_s:
             next_consent_s += CONSENT_INTERVAL_S
             for index in servers:
                 if "contradicts" in (cluster.get_replica(index).describe_blocker() or ""):
                     cluster.hosts[index].wipe_disk()
-            cluster.recover_servers(servers)
+            cluster.recover_servers(servers, may_discard_commits)
         return all(cluster.get_replica(index).is_live for index in servers)
 
     world.run_until(is_live, PROGRESS_TIMEOUT_S, poll_interval_s=0.5)
@@ -59,7 +59,7 @@ def drop_latest_commits(cluster, backups):
     cluster.crash_servers(cluster.indexes)
     survivors = rng.sample(cluster.indexes, cluster.manifest.quorum)
     backup.restore_servers(survivors, with_keys=rng.random() < 0.7)
-    cluster.recover_servers(survivors)
+    cluster.recover_servers(survivors, may_discard_commits=True)
     operate_until_live(cluster, survivors)
     return survivors
 

@@ -7,6 +7,7 @@ from ruvera.consensus.errors import ForkError
 from ruvera.consensus.store import LedgerStore, initialize_storage
 from ruvera.election.closing_record import ClosingRecord
 from ruvera.errors import InputError
+from tests.consensus.test_lock_transfer import STALL_TIMEOUT_S
 from tests.consensus.test_recovery import list_recoveries
 from tests.support.replicas import ReplicaCluster, start_cluster
 
@@ -211,12 +212,16 @@ def test_dropped_log_of_a_later_term_blocks_no_cold_start():
     assert [host.index for host in cluster.hosts if host.exit_errors] == [4]
 
 
-def test_empty_servers_that_fetched_the_dropped_log_first_do_not_recover_with_it():
+@pytest.mark.parametrize("may_discard_commits", [False, True])
+def test_empty_servers_that_fetched_the_dropped_log_first_do_not_recover_with_it(
+    may_discard_commits,
+):
     cluster = recover_with_reused_terms()
     cluster.dropped_branch_servers = {1, 2, 3, 4}
     for index in (1, 2, 3):
         cluster.hosts[index].wipe_disk()
-    cluster.recover_servers([1, 2, 3, 4])
+        cluster.closing_stores[index].record = ClosingRecord()  # It would prevent that fetch.
+    cluster.recover_servers([1, 2, 3, 4], may_discard_commits)
     cluster.world.run_for(7)
     cluster.start_servers([0])
     cluster.world.run_for(90)
@@ -367,3 +372,45 @@ def test_damaged_commit_proof_names_its_file_and_the_remedy(offset):
     store.record = replace(store.record, commit_proof=bytes(proof))
     with pytest.raises(InputError, match=r"election-.*\.json .* restore it"):
         cluster.start_servers([0])
+
+
+def recover_without_the_holder():
+    """Only server 4, which is cut off, has the commits that all key directories prove."""
+    cluster, backup = stop_cluster_after_backup()
+    backup.restore_servers(range(4))
+    cluster.world.isolate_servers([4])
+    cluster.recover_servers(cluster.indexes)
+    cluster.world.run_for(3 * STALL_TIMEOUT_S)
+    assert f"Start {cluster.manifest.servers[4].name} " in cluster.get_replica(0).describe_blocker()
+    return cluster, backup
+
+
+@pytest.mark.parametrize("is_holder_wiped", [False, True])
+def test_recovery_that_lacks_a_recorded_commit_waits_for_every_server(is_holder_wiped):
+    cluster, backup = recover_without_the_holder()
+    if is_holder_wiped:
+        cluster.hosts[4].wipe_disk()
+        cluster.start_servers([4])
+        del cluster.committed[backup.size :]
+    size = len(cluster.committed)
+    cluster.world.heal_partitions()
+    cluster.wait_until_converged(timeout_s=20)
+    assert list_recoveries(cluster)[0][0] == size + 1
+
+
+def test_only_a_quorum_of_operators_discards_a_recorded_commit():
+    cluster, backup = recover_without_the_holder()
+    cluster.crash_servers([4])
+    cluster.recover_servers([0, 1, 2], may_discard_commits=True)
+    cluster.world.run_for(3 * STALL_TIMEOUT_S)
+    assert not list_recoveries(cluster)
+    cluster.recover_servers([3], may_discard_commits=True)
+    del cluster.committed[backup.size :]
+    cluster.wait_until_converged(timeout_s=20)
+
+
+def test_status_asks_for_no_consent_once_a_quorum_has_given_it():
+    cluster, _ = stop_cluster_after_backup()
+    cluster.recover_servers(cluster.indexes)
+    cluster.world.run_for(8)
+    assert all(r.describe_blocker().startswith("recovery: ") for r in cluster.list_replicas())

@@ -31,11 +31,11 @@ def ceremony():
     return ceremony
 
 
-def recover_servers(ceremony, hosts, stale_count):
+def recover_servers(ceremony, hosts, stale_count, may_discard_commits=False):
     for host in hosts[:stale_count]:
         host.restore_disk(ceremony.snapshots[host.index])
     for host in hosts:
-        record_recovery_consent(host.disk, ceremony.election.manifest)
+        record_recovery_consent(host.disk, ceremony.election.manifest, may_discard_commits)
         host.start()
     ceremony.world.run_for(60)
     if (leader := ceremony.find_leader()) and leader.state.unconfirmed_recovery:
@@ -66,7 +66,7 @@ def test_older_logs_yield_a_second_total_only_if_no_key_directory_has_the_close(
         store.excerpts.clear()
     for host in hosts[:restored_count]:
         ceremony.closing_stores[host.index].record = ClosingRecord()
-    recover_servers(ceremony, hosts, stale_count=QUORUM)
+    recover_servers(ceremony, hosts, stale_count=QUORUM, may_discard_commits=True)
     assert ceremony.get_distinct_counts() == {expected_counts}
     has_recovered = any(server.state.recoveries for server in ceremony.world.list_programs())
     assert has_recovered == (expected_counts is not None)
@@ -155,7 +155,7 @@ def test_recovery_from_logs_before_the_opening_keeps_the_election_key():
     election_key = ceremony.wait_for_leader().state.election_key
     for host in ceremony.hosts:
         host.crash()
-    recover_servers(ceremony, ceremony.hosts[:QUORUM], stale_count=QUORUM)
+    recover_servers(ceremony, ceremony.hosts[:QUORUM], stale_count=QUORUM, may_discard_commits=True)
     assert ceremony.wait_for_leader().state.election_key == election_key
 
 

@@ -77,9 +77,14 @@ class Operators:
         self._last_complete_s = self._world.now_s
         for host in self._hosts:
             self._election.crash_server(host.index)
-            record_recovery_consent(host.disk, self._election.manifest)
+            self._record_consent(host)
         for host in self._hosts:
             host.start()
+
+    def _record_consent(self, host: Host) -> None:
+        """A malicious server may never answer whether it has the lost commits."""
+        election = self._election
+        record_recovery_consent(host.disk, election.manifest, bool(election.malicious_servers))
 
     def _handle_tick(self) -> None:
         self._world.schedule(TICK_INTERVAL_S, self._handle_tick)
@@ -113,5 +118,5 @@ class Operators:
         ledger.servers_with_dropped_commits.discard(host.index)
         host.wipe_disk()
         if host in self._hosts:
-            record_recovery_consent(host.disk, self._election.manifest)
+            self._record_consent(host)
         host.start()

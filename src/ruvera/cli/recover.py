@@ -32,7 +32,7 @@ from ruvera.server.storage import BlockingStorage
     "--discard-unavailable-commits",
     "may_discard_commits",
     is_flag=True,
-    help="Give up committed entries that no server supplies within a minute, and their ballots.",
+    help="Give up committed entries that no reachable server supplies, and their ballots.",
 )
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 def recover_ledger(
@@ -73,7 +73,8 @@ def recover_ledger(
             click.echo(
                 f"If {manifest.quorum} operators pass --discard-unavailable-commits, the recovery "
                 "also loses entries that are known to be committed, once their transfer has made "
-                "no progress for a minute. Their receipted ballots are not counted."
+                "no progress for a minute, or if no reachable server offers them. Their receipted "
+                "ballots are not counted."
             )
         if is_officer_waived:
             click.echo(
@@ -100,7 +101,11 @@ def _report_missing_close(store: FileClosingStore, manifest: Manifest, log: LogS
     """Compare `log` with what the key directory has recorded."""
     record = store.read_record()
     if log.size < record.committed_size:
-        click.echo(f"This server had committed {record.committed_size} entries before.")
+        click.echo(
+            f"This server had committed {record.committed_size} entries before. If no running "
+            "server has them, the recovery needs an answer from every server, or "
+            "--discard-unavailable-commits."
+        )
     if record.certificate is None or log.size >= record.certificate.size:
         return
     excerpt = load_excerpt(store, manifest, ExcerptKind.CLOSE)

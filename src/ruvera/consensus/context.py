@@ -125,6 +125,12 @@ class ReplicaContext:
         """The log that this server's votes name, and that it extends as a leader."""
         return self.safety.get_base(self.log.get_end())
 
+    @property
+    def has_signed_close(self) -> bool:
+        """Whether this server has signed a close, and its log holds that."""
+        close = self.safety.required_prefix
+        return close is not None and self.log.has_prefix(*close)
+
     def get_region(self, server: int) -> int:
         """Return the region of `server`."""
         return self.manifest.servers[server].region

@@ -30,7 +30,7 @@ class OfferSender:
             or own.committed_size > request.committed_size
             or own.recovery_count > request.recovery_count
         )
-        if not has_news and not request.offer_digest:
+        if not (has_news or request.offer_digest or request.requires_offer):
             return
         offer = _build_offer(context) if context.is_running else _build_stored_offer(context)
         offer = replace(offer, lost_commit=lost_commit)

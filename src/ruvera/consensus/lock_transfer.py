@@ -25,6 +25,7 @@ from ruvera.consensus.messages import (
     FetchReply,
     FetchRequest,
     LockOffer,
+    LockRequest,
     LogRecord,
     OfferSent,
 )
@@ -104,13 +105,18 @@ class LockTransfer:
     def describe_blocker(self) -> str | None:
         """Name the holder and the number of the entries that this server waits for, if any."""
         context, target = self._context, self.offers.target
-        if target is None or self.offers.is_target_lost:
+        if target is None or (
+            self.offers.is_target_lost and not context.safety.has_recovery_consent
+        ):
             return None
         name = context.manifest.servers[target.holder].name
+        remedy = f"If this makes no progress, start {name}"
+        if self.offers.is_target_lost and (peers := self.offers.list_unanswered_peers()):
+            name = f"the key directory of {name}"
+            remedy = "Start " + ", ".join(context.manifest.servers[peer].name for peer in peers)
         description = (
             f"fetching the ledger: {name} has shown {target.lock.size} entries, and this server "
-            f"has {context.log.committed_size}. If this makes no progress, start {name} or repair "
-            "the network"
+            f"has {context.log.committed_size}. {remedy} or repair the network"
         )
         if not target.is_proved:
             return description
@@ -175,8 +181,7 @@ class LockTransfer:
     def handle_offer_sent(self, sender: int, message: OfferSent) -> None:
         """Ask again for an offer that has not arrived."""
         if self._poll_count and message.digest != (digest := self.offers.get_offer_digest(sender)):
-            request = build_lock_request(self._context)
-            request = replace(request, offer_digest=digest, lost_offer=message)
+            request = replace(self._build_request(), offer_digest=digest, lost_offer=message)
             self._context.runtime.send(sender, request)
 
     def handle_probe(self, sender: int, probe: FetchProbe) -> None:
@@ -224,9 +229,13 @@ class LockTransfer:
             context.has_leader or context.log.is_backlogged or self.offers.is_waiting_for_replay
         )
 
+    def _build_request(self) -> LockRequest:
+        requires_offer = self._context.safety.has_recovery_consent and self.offers.is_target_lost
+        return replace(build_lock_request(self._context), requires_offer=requires_offer)
+
     def _poll_peers(self) -> None:
         context, offers = self._context, self.offers
-        request = build_lock_request(context)
+        request = self._build_request()
         digests = {peer: offers.get_offer_digest(peer) for peer in context.peers}
         context.runtime.broadcast([peer for peer in digests if not digests[peer]], request)
         for peer in filter(digests.get, digests):
@@ -254,6 +263,8 @@ class LockTransfer:
     def _continue_transfer(self, source: int | None = None) -> None:
         """Adopt the targets that this log holds, and request the next, preferably from `source`."""
         context, log, offers = self._context, self._context.log, self.offers
+        if offers.is_target_lost and self._may_change_log():
+            self._restore_excerpts()
         previous_target = None
         while (target := offers.target) and target != previous_target and self._may_change_log():
             previous_target, lock = target, target.lock

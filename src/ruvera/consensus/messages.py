@@ -354,6 +354,8 @@ class LockRequest(Record, frozen=True, tag="ledger.lock_request"):
     recovery_count: Index = 0
     offer_digest: bytes = b""
     lost_offer: OfferSent | None = None
+    # The sender lacks a recorded commit, and must learn that the receiver lacks it too.
+    requires_offer: bool = False
 
 
 class LockOffer(Record, frozen=True, tag="ledger.lock_offer"):

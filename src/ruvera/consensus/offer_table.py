@@ -20,6 +20,8 @@ from ruvera.errors import VerificationError
 
 # After this many polls without a verified slice, a transfer has stalled.
 MAX_STALLED_POLLS = 60
+# Within this many polls, a peer that holds a commit without its certificate has adopted it.
+ADOPTION_POLL_COUNT = 6
 
 # A term, and the recoveries before it if they are known. All its certificates lie on one log.
 Branch = tuple[int, frozenset[bytes] | None]
@@ -65,7 +67,7 @@ class OfferTable:
     def __init__(self, context: ReplicaContext) -> None:
         # What this server must fetch before it votes in a cold start or a recovery.
         self.target: Target | None = None
-        # Whether only a key directory proves `target`. A consent to a recovery gives that up.
+        # Whether only a key directory proves `target`.
         self.is_target_lost = False
         self._context = context
         self._verifier = CommitVerifier(context.manifest)
@@ -73,6 +75,7 @@ class OfferTable:
         self._targets: dict[tuple[int, _Part], Target] = {}
         self._stall_counts: Counter[tuple[int, _Part] | bytes] = Counter()  # Also by root.
         self._replay_poll_counts: Counter[int] = Counter()
+        self._answered_poll_counts: Counter[int] = Counter()
         self._contradicting_roots: set[bytes] = set()
         missing = context.missing_entries
         if missing.commit is not None:
@@ -132,6 +135,7 @@ class OfferTable:
         self._targets.clear()
         self._stall_counts.clear()
         self._replay_poll_counts.clear()
+        self._answered_poll_counts.clear()
         self._contradicting_roots.clear()
         self.select_target()
 
@@ -152,6 +156,11 @@ class OfferTable:
         context.set_missing_entries(
             MissingEntries(commit, log.lock, log.holder) if log else MissingEntries(commit)
         )
+
+    def list_unanswered_peers(self) -> list[int]:
+        """Return the peers that may hold more than they have offered so far."""
+        counts = self._answered_poll_counts
+        return [peer for peer in self._context.peers if counts[peer] < ADOPTION_POLL_COUNT]
 
     def list_expired_targets(self) -> list[Target]:
         """Return the missing prefixes for which this server no longer waits."""
@@ -177,6 +186,9 @@ class OfferTable:
         """Count one poll against `target`, and against each peer that replays."""
         is_fetching = not self.is_waiting_for_replay
         self._replay_poll_counts.update(i for i, (o, _) in self._offers.items() if o.is_replaying)
+        self._answered_poll_counts.update(
+            i for i, (o, _) in self._offers.items() if not o.is_replaying
+        )
         if self.target is not None and is_fetching:
             root = self.target.lock.root
             keys = [key for key, item in self._targets.items() if item.lock.root == root]
@@ -222,10 +234,17 @@ class OfferTable:
             is_credible = lock.certificate is not None or context.safety.is_upgrading
             return is_credible and lock.rank > own_rank and not self.is_contradicting(target)
 
+        # No entry after the close holds a ballot.
+        is_search_over = context.safety.has_recovery_consent and (
+            context.safety.may_discard_commits
+            or context.has_signed_close
+            or not self.list_unanswered_peers()
+        )
+
         def is_given_up(part: _Part, lock: Lock) -> bool:
-            """A consent gives up a lost commit, unless this log holds it without a certificate."""
+            """This log may hold a lost commit without its certificate."""
             is_lost = part is _Part.LOST_COMMIT and not log.has_prefix(lock.size, lock.root)
-            return is_lost and context.safety.has_recovery_consent
+            return is_lost and is_search_over
 
         items = self._targets.items()
         return {k: t for k, t in items if not is_given_up(k[1], t.lock) and is_missing(t)}
@@ -233,7 +252,9 @@ class OfferTable:
     def _has_expired(self, key: tuple[int, _Part]) -> bool:
         target = self._targets[key]
         poll_count = max(self._stall_counts[key], self._stall_counts[target.lock.root])
-        may_expire = not target.is_proved or self._context.safety.may_discard_commits
+        # A peer has supplied a contradicting commit, so that one is not unavailable.
+        may_discard = self._context.safety.may_discard_commits and not self.is_contradicting(target)
+        may_expire = not target.is_proved or may_discard
         return may_expire and poll_count >= MAX_STALLED_POLLS
 
 

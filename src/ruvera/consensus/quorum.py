@@ -127,6 +127,12 @@ def describe_missing_quorum(
             f"recovery needs the consent of a server with data, but all {len(consenting)} that "
             f"consent began with an empty data directory. Run `ruvera recover` also on {remedy}"
         )
+    if len(consenting) >= manifest.quorum:
+        return (
+            f"recovery: {len(consenting)} servers consent, and wait for at least "
+            f"{COLD_START_DELAY_S:.0f} s for a more advanced log. If this lasts for minutes, a "
+            "server withholds its vote or its log"
+        )
     if consent_count := len(consenting):
         return (
             f"recovery needs the consent of {manifest.quorum} servers, one with the most "

@@ -47,8 +47,6 @@ class VotePolicy:
         context = self._context
         is_overdue = context.clock.get_time_s() - self.last_progress_s >= COLD_START_DELAY_S
         safety, base, is_fetching = context.safety, context.base, self._transfer.is_pending
-        close = safety.required_prefix
-        has_close = close is not None and context.log.has_prefix(*close)
         return VoterStatus(
             term=context.term,
             lock_term=base.term,
@@ -64,7 +62,7 @@ class VotePolicy:
             is_fetching_lock=is_fetching,
             has_old_data=context.provenance.has_old_data,
             is_initialized_late=safety.is_initialized_late,
-            may_recover_without_data=has_close or safety.may_discard_commits,
+            may_recover_without_data=context.has_signed_close or safety.may_discard_commits,
         )
 
     def has_vote_budget(self, candidate: int) -> bool:
