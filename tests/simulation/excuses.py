@@ -6,6 +6,7 @@ from math import inf
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, SubtotalCommitted
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
+from tests.simulation.attack_record import SAMPLE_INTERVAL_S
 from tests.simulation.election import SimulatedElection
 from tests.simulation.privacy_monitor import PROMISED_WEIGHTS
 
@@ -13,6 +14,8 @@ from tests.simulation.privacy_monitor import PROMISED_WEIGHTS
 JOIN_TIMEOUT_S = 10
 # The lobby seats this many while it keeps the later voters as its reserve.
 REGULAR_ROSTER_SIZE = 20
+# A lobby needs this much of the grace for the tickets, a hold and an opening.
+SEATING_TIME_S = 2 * JOIN_TIMEOUT_S
 UNEXPLAINED_CAUSES = ("unseated", "passed_over", "falsely_exposed")
 
 
@@ -57,16 +60,43 @@ class Excuses:
         if is_exposed and not exposure_count:
             return "falsely_exposed"
         if _is_balanced([exposure_count, *[0] * companion_count]):
-            return "unseated"
-        missed_times_s = list(self._list_missed_rosters(voter, exposure_count))
-        if not missed_times_s:
+            return "attacked_grace" if self._is_grace_used_up() else "unseated"
+        missed_clusters = list(self._list_missed_rosters(voter, exposure_count))
+        if not missed_clusters:
             return "exposure" if is_exposed else "too_few_voters"
         if voter in list_reported_dealers(self._election):
             return "invalid_shares"
-        return "fault" if all(map(self._is_during_fault, missed_times_s)) else "passed_over"
+        causes = [self._explain_omission(voter, cluster_id) for cluster_id in missed_clusters]
+        return "passed_over" if "passed_over" in causes else causes[-1]
 
-    def _list_missed_rosters(self, voter: int, exposure_count: int) -> Iterator[float]:
-        """Yield the time of each counted cluster that had room for `voter`, who was waiting."""
+    def _explain_omission(self, voter: int, cluster_id: bytes) -> str:
+        """Return why the subtotal of `cluster_id` lacks `voter`, although it had room."""
+        time_s = self._opening_times_s[cluster_id]
+        if self._is_during_fault(time_s):
+            return "fault"
+        if not self._election.malicious_servers:
+            return "passed_over"
+        record, start_s = self._election.attack_record, time_s - JOIN_TIMEOUT_S
+        if record.has_used_malicious_gateway(voter, start_s, self._end_times_s[cluster_id]):
+            return "malicious_gateway"
+        if cluster_id in record.list_malicious_clusters():
+            return "malicious_roster"
+        samples = (item for item in record.samples if start_s <= item.time_s < time_s)
+        return "passed_over" if all(item.is_admitting for item in samples) else "outage"
+
+    def _is_grace_used_up(self) -> bool:
+        """Return whether malicious servers' roles left less than SEATING_TIME_S of the grace."""
+        election = self._election
+        samples = election.attack_record.samples if election.malicious_servers else []
+        counts = Counter(
+            item.is_attacked
+            for item in samples
+            if item.time_s >= election.close_s and item.is_admitting
+        )
+        return counts[True] > 0 and counts[False] * SAMPLE_INTERVAL_S < SEATING_TIME_S
+
+    def _list_missed_rosters(self, voter: int, exposure_count: int) -> Iterator[bytes]:
+        """Yield each counted cluster that had room for `voter`, who was waiting."""
         election = self._election
         for subtotal in (entry.subtotal for entry in election.ledger.subtotals):
             time_s = self._opening_times_s[subtotal.cluster_id]
@@ -85,7 +115,7 @@ class Excuses:
             )
             has_room = _is_balanced([exposure_count, *map(counts.get, subtotal.voter_indexes)])
             if has_room and start_s + JOIN_TIMEOUT_S < time_s and not is_in_reserve:
-                yield time_s
+                yield subtotal.cluster_id
 
     def _get_assumed_count(self, voter: int, stated_count: int) -> int:
         return self._election.get_state().get_exposure_count(voter, stated_count)

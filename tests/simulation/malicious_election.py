@@ -7,6 +7,7 @@ from ruvera.consensus.errors import SupersededError
 from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.node.node import TallyNode
 from ruvera.runtime import Runtime, Storage
+from tests.simulation.attack_record import AttackRecord
 from tests.simulation.election import SimulatedElection
 from tests.simulation.trust_monitor import TrustMonitor
 from tests.simulation.world import Disk
@@ -34,6 +35,7 @@ class MaliciousElection(SimulatedElection):
         # The latest process of each malicious server.
         self.attackers: dict[int, MaliciousServer] = {}
         super().__init__(seed, server_count, grace_s=grace_s, fault_limit=fault_limit)
+        self.attack_record = AttackRecord(self)
 
     def duplicate_process(self, index: int, peers: set[int], disk: Disk) -> Callable[[], None]:
         """Start a second process of server `index` on `disk`. `peers` stay linked to the first.

@@ -138,8 +138,7 @@ def run_election(election: MaliciousElection) -> None:
         world.run_for(max(election.close_s + 2 * GRACE_S - world.now_s, 0))
         heal_fork()
     finish_election(election, PROGRESS_TIMEOUT_S)
-    if not election.malicious_servers:
-        count_lost_voters(election)
+    count_lost_voters(election)
     election.ledger.check_certificates(election.coalition.archive.branches)
     if rng.random() < 0.1 and operators.has_backups:
         # The key directories restore the close. The monitor permits only one total.

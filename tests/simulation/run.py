@@ -22,7 +22,7 @@ from unittest.mock import patch
 from ruvera.consensus import log
 from tests.simulation import random_attacks, random_election, sparse_election
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import count_lost_voters, list_voters_at_risk
+from tests.simulation.final_checks import list_voters_at_risk
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
@@ -52,7 +52,6 @@ def run_seed(
     planted_bug: str | None = None,
     is_traced: bool = False,
     scenario_name: str | None = None,
-    is_strict: bool = False,
 ) -> SeedReport:
     """Run the election of `seed`. Any exception, of the product or of a check, is a failure."""
     failure, start_s = None, time.process_time()
@@ -69,8 +68,6 @@ def run_seed(
             enable_tracing(election)
         try:
             scenario.run_election(election)
-            if is_strict:
-                count_lost_voters(election)
         except Exception as error:
             failure = f"at {election.world.now_s:.2f} s: {type(error).__name__}: {error}"
             if is_traced:
@@ -114,7 +111,6 @@ def main() -> int:
     parser.add_argument("--planted-bug", choices=ALL_BUGS, help="run with this bug patched in")
     parser.add_argument("--trace", action="store_true", help="log faults, entries and frames")
     parser.add_argument("--scenario", choices=SCENARIOS, help="run only this kind of election")
-    parser.add_argument("--strict", action="store_true", help="fail if an attack costs a vote")
     options = parser.parse_args()
     if min(options.seed_count, options.processes) < 1:
         parser.error("--seed-count and --processes must be at least 1")
@@ -125,7 +121,6 @@ def main() -> int:
         planted_bug=options.planted_bug,
         is_traced=options.trace,
         scenario_name=options.scenario,
-        is_strict=options.strict,
     )
     totals: Counter[str] = Counter()
     failure_count = checksum = 0

@@ -1,15 +1,23 @@
 """The final checks excuse a lost voter, receipt or copy only with evidence."""
 
+from unittest.mock import patch
+
 import pytest
 
 from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.node.lobby.placement import Placement
 from ruvera.protocol.frames import Release
 from tests.simulation.device_network import DeviceNetwork
-from tests.simulation.final_checks import count_lost_voters, finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    classify_timely_voters,
+    count_lost_voters,
+    finish_election,
+    wait_for_receipts,
+)
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.operators import Operators
-from tests.simulation.test_unavoidable_losses import add_voters
+from tests.simulation.test_unavoidable_losses import add_voters, list_uncounted_voters
 from tests.simulation.violations import ViolationError
 
 pytestmark = pytest.mark.parametrize("grace_s", [60])
@@ -86,3 +94,34 @@ def test_recovery_excuses_only_the_receipts_from_before_it(grace_s):
         devices[0].finish_s = election.world.now_s
         with pytest.raises(ViolationError, match="no subtotal holds the voter"):
             finish_election(election)
+
+
+@pytest.mark.parametrize(
+    ("malicious_server", "expected_cause"), [(2, "malicious_gateway"), (1, "passed_over")]
+)
+def test_malicious_server_excuses_only_its_own_voters(grace_s, malicious_server, expected_cause):
+    with (
+        MaliciousElection(0, 5, [malicious_server], [], grace_s) as election,
+        patch.object(Placement, "select_coordinator", lambda *_: 0),
+        patch.object(Placement, "select_root", lambda _, __, servers: min(servers)),
+    ):
+        election.wait_until_open()
+        election.schedule_close(5)
+        withhold_tickets(election, 1)
+        wait_for_receipts(election, add_voters(election, 15, region=1))
+        finish_election(election)
+        assert classify_timely_voters(election)[0] == expected_cause
+
+
+@pytest.mark.parametrize(("root", "expected_cause"), [(4, "attacked_grace"), (3, "unseated")])
+def test_unseated_voters_are_excused_only_if_malicious_roles_used_up_the_grace(
+    grace_s, monkeypatch, root, expected_cause
+):
+    with MaliciousElection(0, 5, [4], [], grace_s) as election:
+        election.wait_until_open()
+        election.world.run_for(2)
+        monkeypatch.setattr(Placement, "select_root", lambda *_: root)
+        monkeypatch.setattr(Lobby, "_seat_voters", lambda *_: None)
+        election.schedule_close(5)
+        assert list_uncounted_voters(election, add_voters(election, 12))
+        assert set(classify_timely_voters(election).values()) == {expected_cause}

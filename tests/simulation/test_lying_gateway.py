@@ -1,11 +1,12 @@
 """A gateway that works against its own voters just before the last cluster."""
 
 import pytest
+from msgspec.structs import replace
 
-from ruvera.protocol.frames import Roster, decode_server_frame
+from ruvera.protocol.frames import Deal, Roster, decode_device_frame, decode_server_frame
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.test_unavoidable_losses import add_voters, list_uncounted_voters
+from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
 
 GATEWAY = 2
 
@@ -22,4 +23,23 @@ def test_voters_keep_their_seats_after_an_invalid_roster_from_their_gateway(elec
     monkeypatch.setattr(DeviceSocket, "send_to_device", corrupt_roster)
     election.schedule_close(5)
     devices = add_voters(election, 10, region=GATEWAY) + add_voters(election, 10, region=1)
+    assert list_uncounted_voters(election, devices) == []
+
+
+@pytest.mark.parametrize(
+    "is_dropped",
+    [False, pytest.param(True, marks=expect_loss("K23: the member seems to have left"))],
+)
+def test_voters_whose_gateway_spoils_their_deals_are_counted(election, monkeypatch, is_dropped):
+    deliver_to_server = DeviceSocket.deliver_to_server
+
+    def spoil_deal(socket, data):
+        if socket.host.index != GATEWAY or not isinstance(frame := decode_device_frame(data), Deal):
+            deliver_to_server(socket, data)
+        elif not is_dropped:
+            deliver_to_server(socket, encode(replace(frame, signature=bytes(64))))
+
+    monkeypatch.setattr(DeviceSocket, "deliver_to_server", spoil_deal)
+    election.schedule_close(5)
+    devices = add_voters(election, 3, region=GATEWAY) + add_voters(election, 17, region=1)
     assert list_uncounted_voters(election, devices) == []

@@ -134,6 +134,7 @@ class CollectingDeals(RoundStage):
 
         For a barred dealer, the dissolve displaces the other members' bars, which leaves the lobby
         more coordinators. A voter with a new join gets an absence, which limits its repetitions.
+        So does one with an invalid deal, which its gateway may have corrupted.
         """
         context, deals = self.round.context, self._deals
         has_time = self._may_retry or self.get_age_s() < self._retry_timeout_s
@@ -144,10 +145,11 @@ class CollectingDeals(RoundStage):
             context.runtime.server_index, self._tickets.keys() - absent_voters
         )
         may_await_rejoin = self._may_retry and self._late_deal_timeout_s
-        rejoined_voters = self.round.rejoined_voters if may_await_rejoin else set()
+        invalid_dealers = absent_voters - self._pending_tickets.keys()
+        present_voters = self.round.rejoined_voters | invalid_dealers if may_await_rejoin else set()
         return any(map(state.is_free, barred_dealers)) or any(
             state.get_absence_count(voter) < MAX_ABSENCE_COUNT
-            for voter in absent_voters & rejoined_voters
+            for voter in absent_voters & present_voters
         )
 
     def _request_dissolve(self) -> None:
