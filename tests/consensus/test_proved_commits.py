@@ -275,3 +275,16 @@ def test_leader_that_stops_after_omitting_an_empty_server_needs_no_second_consen
     cluster.world.heal_partitions()
     cluster.world.run_for(90)
     assert all(replica.is_live for replica in cluster.list_replicas())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="K187: the first round outlasts the leader's timeout"
+)
+def test_cold_start_finishes_on_links_that_carry_a_running_ledger():
+    cluster = start_cluster(24)
+    for host in cluster.hosts:
+        host.uplink_bytes_per_s = 3 * SLOW_BYTES_PER_S
+    cluster.world.run_for(10)
+    assert all(replica.is_live for replica in cluster.list_replicas())
+    cluster.restart_servers(cluster.indexes)
+    cluster.wait_until_live(timeout_s=60)

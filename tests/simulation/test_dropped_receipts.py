@@ -8,7 +8,10 @@ from ruvera.protocol.frames import Counted
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.gateways import RawDevice
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.test_outage_monitor import falsify_rounds
+from tests.simulation.test_scripted_attacks import ScriptedElection
 from tests.support.ledgers import create_resumption
 
 MALICIOUS_SERVER = 0
@@ -58,3 +61,20 @@ def test_voters_of_dropped_ballots_can_vote_again(monkeypatch, has_stored_state)
         election.wait_for_devices(devices)
         assert all(election.get_state().get_receipt_index(voter) for voter in receipts)
         assert lies and {device.result.reason for device in devices} == {"saved"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K8: a follower believes its leader's live servers"
+)
+def test_malicious_leader_cannot_make_a_server_without_a_quorum_send_a_receipt():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24))
+        falsify_rounds(election, lambda _: range(election.manifest.server_count))
+        follower, *others = election.peers
+        for index in others:
+            election.crash_server(index)
+        election.world.run_for(30)
+        device = RawDevice(election, follower, election.create_hello(0))
+        election.world.run_for(5)
+        assert not any(isinstance(frame, Counted) for frame in device.received)
