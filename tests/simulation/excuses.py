@@ -12,6 +12,8 @@ from tests.simulation.privacy_monitor import PROMISED_WEIGHTS
 
 # A device that casts, or whose cluster or fault has ended, has a ticket within this time.
 JOIN_TIMEOUT_S = 10
+# Rosters that a lobby forms together open within this time.
+OPENING_SPREAD_S = 1
 # The lobby seats this many while it keeps the later voters as its reserve.
 REGULAR_ROSTER_SIZE = 20
 # A lobby needs this much of the grace for the tickets, a hold and an opening.
@@ -28,6 +30,7 @@ class Excuses:
         self._opening_times_s: dict[bytes, float] = {}
         self._end_times_s: dict[bytes, float] = {}
         self._dissolved_clusters: set[bytes] = set()
+        self._exposing_clusters: set[bytes] = set()
         for time_s, entry, verdict in election.ledger.entries:
             match entry if verdict.is_accepted else None:
                 case ClusterOpened():
@@ -38,6 +41,8 @@ class Excuses:
                     self._end_times_s[entry.cluster_id] = time_s
                     if verdict.is_dissolved:
                         self._dissolved_clusters.add(entry.cluster_id)
+                    else:
+                        self._exposing_clusters.add(entry.cluster_id)
         # A roster goes out before its opening commits.
         for time_s, _, cluster_id in election.outcomes.deals:
             opened_s = self._opening_times_s.get(cluster_id, inf)
@@ -58,7 +63,7 @@ class Excuses:
         is_exposed = voter in self._exposed_voters
         exposure_count = self.count_exposures(voter) if is_exposed else 0
         if is_exposed and not exposure_count:
-            return "falsely_exposed"
+            return "malicious_mark" if self._has_only_malicious_marks(voter) else "falsely_exposed"
         if _is_balanced([exposure_count, *[0] * companion_count]):
             return "attacked_grace" if self._is_grace_used_up() else "unseated"
         missed_clusters = list(self._list_missed_rosters(voter, exposure_count))
@@ -68,6 +73,25 @@ class Excuses:
             return "invalid_shares"
         causes = [self._explain_omission(voter, cluster_id) for cluster_id in missed_clusters]
         return "passed_over" if "passed_over" in causes else causes[-1]
+
+    def _has_only_malicious_marks(self, voter: int) -> bool:
+        """Return whether a malicious server caused each exposing abort that reserved `voter`."""
+        election = self._election
+        if not election.malicious_servers:
+            return False
+        clusters = {
+            entry.cluster_id
+            for _, entry, verdict in election.ledger.entries
+            if isinstance(entry, ClusterOpened) and verdict.is_accepted
+            if voter in entry.voter_indexes and entry.cluster_id in self._exposing_clusters
+        }
+        record = election.attack_record
+        return bool(clusters) and all(
+            record.has_used_malicious_gateway(
+                voter, self._opening_times_s[key] - JOIN_TIMEOUT_S, self._end_times_s[key]
+            )
+            for key in clusters - record.list_malicious_clusters()
+        )
 
     def _explain_omission(self, voter: int, cluster_id: bytes) -> str:
         """Return why the subtotal of `cluster_id` lacks `voter`, although it had room."""
@@ -137,7 +161,7 @@ class Excuses:
         release_times_s = [
             self._end_times_s.get(cluster_id, 0)
             for cluster_id, cluster in election.privacy.clusters.items()
-            if self._opening_times_s.get(cluster_id, inf) < time_s
+            if self._opening_times_s.get(cluster_id, inf) < time_s + OPENING_SPREAD_S
             and any(member.header.voter_index == voter for member in cluster.roster.members)
         ]
         return max([min(cast_times_s, default=inf), *release_times_s])

@@ -8,7 +8,7 @@ from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.frames import Release
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.test_open_attacks import reserve_voters
+from tests.simulation.test_open_attacks import reserve_joins, reserve_voters
 from tests.simulation.test_ticket_claims import add_waiting_voters
 from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
 from tests.support.ledgers import add_signature, create_dissolve_proof
@@ -58,3 +58,14 @@ def test_reports_of_invented_clusters_keep_nobody_out_of_the_last_roster(electio
         election.world.run_for(1)
     assert election.get_state().abort_count == 2
     assert list_uncounted_voters(election, add_voters(election, 20)) == []
+
+
+@pytest.mark.parametrize(
+    "requests_abort",
+    [False, pytest.param(True, marks=expect_loss("K22: the abort precedes any successor"))],
+)
+def test_voters_of_a_proved_roster_that_was_never_sent_are_counted(election, requests_abort):
+    election.schedule_close(5)
+    headers = [ticket.join.header for ticket in add_waiting_voters(election, 12)]
+    reserve_joins(election, headers, requests_abort)
+    assert list_uncounted_voters(election, election.devices) == []

@@ -4,7 +4,16 @@ import pytest
 
 from ruvera.consensus.messages import IgnoredEntry, Submit
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
-from ruvera.election.entries import ClusterOpened, DowntimeReported, KeyShareConfirmed, encode_entry
+from ruvera.election.entries import (
+    AbortRequested,
+    ClusterOpened,
+    DowntimeReported,
+    ExposureProved,
+    KeyShareConfirmed,
+    encode_entry,
+)
+from ruvera.protocol.roster import build_roster, derive_cluster
+from ruvera.serialization import encode
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_malicious_servers import FIRST_LEADER, FOLLOWER, create_election
 from tests.support.ledgers import add_signature
@@ -25,17 +34,37 @@ def reserve_voters(election, voters):
     election.world.run_for(1)
 
 
+def reserve_joins(election, headers, requests_abort=True):
+    """Let FOLLOWER open and prove a cluster of the joins `headers`, but send them no roster."""
+    context = election.world.hosts[FOLLOWER].program.context
+    voters = tuple(header.voter_index for header in headers)
+    cluster_id = derive_cluster(election.manifest, bytes(32), headers).cluster_id
+    roster = encode(build_roster(context.electorate, bytes(32), headers))
+    opening = ClusterOpened(cluster_id, FOLLOWER, voters, ())
+    context.replica.submit(encode_entry(add_signature(election.configuration, opening, FOLLOWER)))
+    context.replica.submit(encode_entry(ExposureProved(cluster_id, voters, roster, b"")))
+    election.world.message_filters.append(
+        lambda sender, _, item: sender != FOLLOWER or getattr(item, "cluster_id", b"") != cluster_id
+    )
+    if requests_abort:
+        request = add_signature(
+            election.configuration, AbortRequested(cluster_id, FOLLOWER), FOLLOWER
+        )
+        context.replica.submit(encode_entry(request))
+
+
 @parametrize_attack("K18: the servers decrypt a tally of one cluster")
-def test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster(is_attacked, monkeypatch):
-    # A server that has seen the voters' joins can prove its roster, with the same effect.
-    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
+def test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster(is_attacked):
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
         wait_for_receipts(election, election.add_devices(10, choice=1, rtt_ms=70))
-        if is_attacked:
-            reserve_voters(election, range(10, 30))
         election.schedule_close(5)
         election.add_devices(20, choice=0, rtt_ms=70)
+        election.world.run_for(1)
+        if is_attacked:
+            reserve_joins(
+                election, [item for item in election.privacy.joins if item.voter_index >= 10]
+            )
         election.wait_until(lambda: election.get_state().counts, 300, "result")
         assert election.get_state().counts != (0, 10)
 

@@ -18,9 +18,14 @@ def report_surplus_reservations(context: NodeContext, cluster_id: bytes, frame: 
     if cluster is None or cluster.proved_voters is not None:
         return
     with suppress(VerificationError):
-        roster = _decode_roster(frame)
-        voters = tuple(member.header.voter_index for member in roster.members)
-        if not set(voters).issuperset(cluster.reserved_voters):
-            verify_roster_frame(context.manifest, cluster_id, frame)
-            entry = ExposureProved(cluster_id, voters, encode(roster), b"")
-            context.replica.submit(encode_entry(entry))
+        voters = {member.header.voter_index for member in _decode_roster(frame).members}
+        if not voters.issuperset(cluster.reserved_voters):
+            submit_roster(context, cluster_id, frame)
+
+
+def submit_roster(context: NodeContext, cluster_id: bytes, frame: bytes) -> None:
+    """Submit the roster `frame` as an ExposureProved, or raise VerificationError."""
+    headers = verify_roster_frame(context.manifest, cluster_id, frame)
+    voters = tuple(header.voter_index for header in headers)
+    entry = ExposureProved(cluster_id, voters, encode(_decode_roster(frame)), b"")
+    context.replica.submit(encode_entry(entry))

@@ -272,7 +272,8 @@ class AdmittedCasts:
                 attempt.lock.release(sender, message.nonce)
 
     def _handle_request(self, sender: int, message: ForwardRequest) -> None:
-        _verify_request(message)
+        if _verify_request(message) == frames.Certificate.__struct_config__.tag:
+            self._rosters.record_certificate(message.cluster_id)
         if message.is_roster:
             if self._context.state.get_cluster_end_index(message.cluster_id):
                 return  # A deal in a cluster that has ended could only expose the device.
@@ -287,8 +288,8 @@ class AdmittedCasts:
                     self._advance_attempt(attempt)
 
 
-def _verify_request(message: ForwardRequest) -> None:
-    """Verify that the frame is a coordinator's, so that no peer can refuse or stall a voter."""
+def _verify_request(message: ForwardRequest) -> str:
+    """Return the tag of a coordinator's frame. With another, a peer could refuse a voter."""
     if len(message.frame) > frames.MAX_SERVER_FRAME_BYTES:
         raise VerificationError(f"a forwarded frame of {len(message.frame)} bytes is too large")
     tag = _decode_tagged_frame(message.frame).tag
@@ -296,3 +297,4 @@ def _verify_request(message: ForwardRequest) -> None:
         raise VerificationError(f"a coordinator cannot send the frame {tag[:32]!r}")
     if len(message.join_ids) > MAX_CLUSTER_SIZE:
         raise VerificationError(f"a request names {len(message.join_ids)} members of one cluster")
+    return tag
