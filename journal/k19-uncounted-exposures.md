@@ -26,8 +26,10 @@ Without a budget, one server marks a whole small roll. So a real cluster must be
 | The abort's signers vouch for the roster | Not built: the same loss, and a leader could choose signers who lack it. |
 | The coordinator withholds the certificate until the budget or a committed roster covers the cluster | Chosen. A lost roster then means that no sum exists. |
 
-Older open clusters have the budget first, or a later cluster's abort could use up what an earlier one relied on. Replaying an over-budget ledger of 0.4.0 can therefore mark another of its
-concurrent clusters than 0.4.0 did. The entry has version 4. A malicious server could have stored one under 0.4.0, so the verifier accepts the verdict `malformed` for it.
+Older open clusters have the budget first, or a later cluster's abort could use up what an earlier one relied on. We first applied that to ledgers of 0.4.0 too, and thought it harmless.
+A model reviewer showed that an upgrade then forgot a coordinator's only abort if an older cluster of its was open. A cluster from before the first entry of version 4 now keeps the old rule.
+
+The entry has version 4. A malicious server could have stored one under 0.4.0, so the verifier accepts the verdict `malformed` for it.
 
 A proof of 20 of 1,024 members has 6.1 KB, and costs every server 1.6 ms. Its commit overlaps the confirmations.
 

@@ -67,12 +67,25 @@ def test_abort_beyond_the_budget_exposes_only_proved_voters(
 
 
 @pytest.mark.parametrize("abort_order", list(permutations(range(3))))
-def test_later_cluster_cannot_use_the_budget_of_a_covered_one(ledger, abort_order):
+def test_later_cluster_cannot_use_the_budget_of_a_covered_one(ledger, monkeypatch, abort_order):
+    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
+    cluster = ScriptedCluster(start_voters(ledger, range(100, 110)))
+    cluster_id = ledger.open_cluster([], cluster.cluster_id)
+    proof = ExposureProved(cluster_id, tuple(range(100, 110)), encode(cluster.roster), b"")
+    assert ledger.append_payload(encode_entry(proof)).is_accepted
     cluster_ids = [ledger.open_cluster(range(start, start + 10)) for start in (0, 10, 20)]
     assert list(map(ledger.state.is_exposure_covered, cluster_ids)) == [True, True, False]
     for index in abort_order:
         abort_cluster(ledger, cluster_ids[index])
     assert list_exposed_voters(ledger, range(30)) == list(range(20))
+
+
+def test_ledger_without_proofs_keeps_its_exposures_despite_an_older_open_cluster(ledger):
+    assert not ledger.state.has_exposure_proofs
+    older_id = ledger.open_cluster(range(100, 120))
+    abort_cluster(ledger, ledger.open_cluster(VOTERS))
+    assert list_exposed_voters(ledger, range(30)) == list(VOTERS)
+    assert not ledger.state.is_exposure_covered(older_id)
 
 
 def test_proof_needs_the_clusters_roster_and_certificate(ledger, proofs):

@@ -96,7 +96,8 @@ class OpenCluster(Record, frozen=True):
     An adopted cluster has no `opening`. `prefix_digest` is that of the state at the opening, from
     which on the keys of `reserved_voters` cannot change. `number` is its key in the VoterTable.
     `proved_voters` are the reserved ones of the latest ExposureProved, and `is_set_proved` is
-    whether that entry has a certificate. With `needs_proof`, no budget replaces that entry.
+    whether that entry has a certificate. With `needs_proof`, no budget replaces that entry. With
+    `predates_proofs`, an earlier release may have run the cluster, so its rule counts the abort.
     """
 
     coordinator: int
@@ -111,6 +112,7 @@ class OpenCluster(Record, frozen=True):
     proved_voters: tuple[int, ...] | None = None
     is_set_proved: bool = False
     needs_proof: bool = False
+    predates_proofs: bool = False
 
 
 class Recovery(NamedTuple):
@@ -278,7 +280,7 @@ class ElectionState:
             return False
         if cluster.opening is None or cluster.proved_voters is not None:
             return True
-        if cluster.needs_proof:
+        if cluster.needs_proof or cluster.predates_proofs:
             return False
         coordinator = cluster.opening.coordinator
         reserved_count = sum(
@@ -288,9 +290,7 @@ class ElectionState:
             and older.opening.coordinator == coordinator
             and older.proved_voters is None
         )
-        return self.legacy.find_forger(cluster.opening) is None and self.exposures.has_budget(
-            coordinator, len(cluster.reserved_voters), reserved_count
-        )
+        return self.exposures.has_budget(coordinator, len(cluster.reserved_voters), reserved_count)
 
     def get_absence_count(self, voter_index: int) -> int:
         """Return how many clusters recorded the voter as absent."""
@@ -431,6 +431,7 @@ class ElectionState:
             self.size,
             len(self.amendments.entries),
             needs_proof=self.has_exposure_proofs and ballot_count < PROVED_BALLOT_COUNT,
+            predates_proofs=not self.has_exposure_proofs,
         )
         if is_grace:
             self._grace_clusters.add(entry.cluster_id)
@@ -495,12 +496,13 @@ class ElectionState:
         self, cluster_id: bytes, opening: ClusterOpened | None, voters: set[int]
     ) -> None:
         """Count an abort of `voters` without a dissolve proof. Proved ones need no budget."""
-        if (proved_voters := self.open_clusters[cluster_id].proved_voters) is not None:
-            self.exposures.add_incidents(None, proved_voters)
+        cluster = self.open_clusters[cluster_id]
+        if cluster.proved_voters is not None:
+            self.exposures.add_incidents(None, cluster.proved_voters)
             return
         recorded_voters = voters.intersection(self.legacy.recorded_voters.get(cluster_id, ()))
         self.exposures.add_incidents(None, recorded_voters)
-        may_count = self.min_entry_version < ENTRY_VERSION or self.is_exposure_covered(cluster_id)
+        may_count = cluster.predates_proofs or self.is_exposure_covered(cluster_id)
         if may_count and self.legacy.find_forger(opening) is None:
             self.exposures.add_incidents(opening, voters - recorded_voters)
 
