@@ -136,6 +136,30 @@ def test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks(
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=90)
 
 
+@pytest.mark.parametrize("restarted_count", [4, 6])
+def test_restart_keeps_the_pause_of_an_outage_that_lacks_reports(restarted_count):
+    ceremony = Ceremony(8, open_s=20, close_s=60, grace_s=60)
+    ceremony.run_until_time(50)
+    for host in ceremony.hosts[4:]:
+        host.crash()
+    ceremony.run_until_time(125)
+    for host in ceremony.hosts[4:6]:
+        host.clock_offset_s = 5
+        host.start()
+    ceremony.wait_until_ready()
+    ceremony.world.run_for(5)
+    for host in ceremony.hosts[:restarted_count]:
+        host.crash()
+        host.start()
+    ceremony.wait_until_ready()
+    end_s = ceremony.world.now_s + 55
+    for remaining_s in (50, 10):
+        ceremony.run_until_time(end_s - remaining_s)
+        for server in ceremony.world.list_programs():
+            assert server.clock.get_remaining_grace_s() == pytest.approx(remaining_s, abs=6)
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=120)
+
+
 def test_second_outage_during_the_wait_for_clocks_is_recorded_separately():
     ceremony = Ceremony(4, open_s=20, close_s=30, grace_s=300)
     ceremony.run_until_time(50)
@@ -166,7 +190,10 @@ def test_restarted_server_does_not_blame_the_leader_for_an_earlier_outage(caplog
 
 
 @pytest.mark.parametrize("server_count", [6, 8, 9])
-def test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause(server_count):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause(
+    server_count, is_restarted
+):
     ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=90)
     manifest = ceremony.election.manifest
     ceremony.run_until_time(50)
@@ -177,6 +204,13 @@ def test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause(se
     ceremony.world.isolate_servers([manifest.quorum - 1])
     ceremony.run_until_time(160)
     ceremony.world.heal_partitions()
+    if is_restarted:  # A cold start needs the other servers too, whose reports are withheld.
+        ceremony.world.run_for(5)
+        for host in ceremony.hosts[manifest.fault_limit :]:
+            host.crash()
+            host.start()
+        for host in ceremony.hosts[manifest.quorum :]:
+            host.program.clock._downtime._submitter.submit_if_due = lambda _: None
     for remaining_s in (80, 10):
         ceremony.run_until_time(250 - remaining_s)
         for host in ceremony.hosts[manifest.fault_limit : manifest.quorum]:

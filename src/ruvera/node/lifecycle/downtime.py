@@ -89,7 +89,9 @@ class DowntimeReporter:
         """Return the ended downtimes that may be outages, although the ledger lacks them."""
         timeout_s = CLOCK_AGREEMENT_TIMEOUT_S + self._context.manifest.grace_s
         oldest_s = self._time.get_time_s() - timeout_s
-        periods = [item for item in self._shared_downtimes if item.ended_at_s > oldest_s]
+        is_resolved = self._is_absence_resolved
+        reported = self._shared_downtimes if is_resolved else self._store.list_reported_downtimes()
+        periods = [item for item in reported if item.ended_at_s > oldest_s]
         return [
             item for item in periods + self._list_ended_downtimes() if not self._is_recorded(item)
         ]
@@ -110,13 +112,15 @@ class DowntimeReporter:
         if not self._is_recorded(downtime):
             if (witnesses := self._query.poll_witnesses()) is None:
                 return
-            # A bare quorum's honest servers may be no majority, but no ledger is live without them.
-            manifest = self._context.manifest
-            honest_count = max(manifest.quorum, len(witnesses)) - manifest.fault_limit
-            min_count = min(manifest.majority, honest_count)
-            periods = find_shared_periods(downtime, witnesses, min_count)
-            self._shared_downtimes = [*self._shared_downtimes, *periods][-RETAINED_REPORT_COUNT:]
+            self._add_shared_periods(downtime, witnesses)
         self._downtime = None
+
+    def _add_shared_periods(self, downtime: Outage, witnesses: list[Witness]) -> None:
+        # A bare quorum's honest servers may be no majority, but no ledger is live without them.
+        manifest = self._context.manifest
+        honest_count = max(manifest.quorum, len(witnesses)) - manifest.fault_limit
+        periods = find_shared_periods(downtime, witnesses, min(manifest.majority, honest_count))
+        self._shared_downtimes = [*self._shared_downtimes, *periods][-RETAINED_REPORT_COUNT:]
 
     def _find_live_time_s(self) -> float:
         """Return the last Unix time at which this server knows that the ledger was live."""
@@ -146,6 +150,8 @@ class DowntimeReporter:
             return
         if (witnesses := self._query.poll_witnesses()) is None:
             return
+        for downtime in self._store.list_reported_downtimes():  # Those of earlier processes.
+            self._add_shared_periods(downtime, witnesses)
         ended_at_s = self._convert_to_unix_time_s(self._start_monotonic_s)
         absence = Outage(min(self._store.time_s, ended_at_s), ended_at_s)
         started_at_s: float = context.manifest.opens_at_s
