@@ -352,7 +352,7 @@ async def wait_for_casts(election):
     await asyncio.sleep(3)  # Every server commits the last subtotal, and stores its evidence.
 
 
-@register_scenario(server_count=5, load_s=3, startup_s=15, close_s=330, grace_s=30)
+@register_scenario(server_count=5, load_s=3, startup_s=15, close_s=150, grace_s=30)
 async def recover_and_drop_receipts(election):
     """Every disk returns to a backup. Each voter then casts again, on a new device."""
     leader, _ = await election.find_leader()

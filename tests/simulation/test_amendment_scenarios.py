@@ -58,7 +58,7 @@ def test_extension_in_the_grace_reopens_voting():
         election.wait_until_open()
         election.schedule_close()
         election.wait_until(lambda: election.get_state().grace_started_index, 20, "grace")
-        closes_at_s = int(election.manifest.closes_at_s) + 320
+        closes_at_s = int(election.manifest.closes_at_s) + 200
         submit_amendment(election, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
         election.world.run_for(60)
         devices = election.add_devices(25)

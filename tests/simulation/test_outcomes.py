@@ -163,9 +163,12 @@ def test_timeout_is_no_refusal_without_a_read_barrier(election, monkeypatch):
 
 
 @pytest.mark.parametrize("action", ["partition", "power_loss"])
-@pytest.mark.parametrize("outage_s", [245, 255])
-def test_wait_that_ends_just_after_an_outage_is_not_blamed_on_too_few_voters(
-    election, action, outage_s
+@pytest.mark.parametrize(
+    ("outage_s", "expected_reason"),
+    [(30, "too_few_voters"), (245, "no_receipt"), (255, "no_receipt")],
+)
+def test_wait_is_blamed_on_too_few_voters_only_long_after_an_outage(
+    election, action, outage_s, expected_reason
 ):
     devices = election.add_devices(5, rtt_ms=70)
     election.world.run_for(2)
@@ -173,7 +176,7 @@ def test_wait_that_ends_just_after_an_outage_is_not_blamed_on_too_few_voters(
     election.world.run_for(outage_s)
     end_outage(election)
     election.wait_for_devices(devices)
-    assert {device.result.reason for device in devices} == {"no_receipt"}
+    assert {device.result.reason for device in devices} == {expected_reason}
 
 
 def test_late_heartbeat_marks_the_ticket_and_does_not_withdraw_it(election):

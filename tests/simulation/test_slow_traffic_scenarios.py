@@ -53,10 +53,24 @@ def test_hold_for_close_respects_the_timeout_of_the_three_oldest_voters(
 def test_voters_who_cast_together_in_an_outage_are_not_held_for_close(
     election: SimulatedElection,
 ) -> None:
-    election.schedule_close(delay_s=305)
+    election.schedule_close(delay_s=205)
     start_outage(election, "kill")
     devices = election.add_devices(30)
     election.world.run_for(50)
     end_outage(election)
     wait_for_receipts(election, devices, timeout_s=30)
     finish_election(election)
+
+
+@pytest.mark.parametrize(("close_delay_s", "outage_s"), [(235, 15), (150, 100)])
+def test_outage_in_the_grace_costs_no_cast_of_the_minutes_before_the_close(
+    election: SimulatedElection, close_delay_s: float, outage_s: float
+) -> None:
+    election.schedule_close(close_delay_s)
+    devices = election.add_devices(30)
+    election.world.run_for(close_delay_s + 15)
+    start_outage(election, "kill")
+    election.world.run_for(outage_s)
+    end_outage(election)
+    election.wait_until_open()
+    wait_for_receipts(election, devices)

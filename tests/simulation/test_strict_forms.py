@@ -68,7 +68,7 @@ def test_voters_of_an_outage_have_receipts_30_s_after_the_last_return(election):
     check_receipts_after(election, 30)
 
 
-@expect_loss("K48: the lobby holds its voters for 20 s after a fault")
+@expect_loss("K48: the failover takes just over 10 s, and the hold after a fault adds 13 s")
 @pytest.mark.parametrize("server_count", [8])
 def test_devices_that_fail_over_do_not_delay_receipts_beyond_ten_seconds(election):
     election.add_devices(22, rtt_ms=70)

@@ -17,8 +17,8 @@ import {
 import { CLUSTER_SIZE, startElection } from "../support/election.ts";
 import { runRuvera } from "../support/python.ts";
 
-// 100 s for both clusters. In the last 240 s, the lobby holds a reserve until the closing time.
-const DURATION_S = 340;
+// 100 s for both clusters. In the last minute, the lobby holds a reserve until the closing time.
+const DURATION_S = 160;
 
 test("browsers vote alone and with Python devices, survive a killed server, and the record verifies", async () => {
   const browser = await launchBrowser();
@@ -69,4 +69,4 @@ test("browsers vote alone and with Python devices, survive a killed server, and 
   await latePage.goto(election.allocateVoter(siteUrl).link);
   await waitForHeading(latePage, "Voting has closed");
   await checkScreen(latePage, "closed");
-}, 540_000);
+}, 360_000);

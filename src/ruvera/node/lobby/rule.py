@@ -62,8 +62,7 @@ class SeatingRule:
         """Line 2: a new ticket raises the hold, and by more if the voters arrive slowly."""
         factor = SLOW_HOLD_FACTOR if longest_wait_s > ARRIVAL_SPREAD_S else HOLD_FACTOR
         until_s = arrived_s + min(max(ARRIVAL_SPREAD_S, factor * longest_wait_s), MAX_TICKET_HOLD_S)
-        can_await_close = arrived_s + MAX_HOLD_AGE_S >= self.closes_at_s + QUIET_PERIOD_S
-        if can_await_close:
+        if until_s >= self.closes_at_s - CLOSING_PERIOD_S:
             grace_wait_s = min(longest_wait_s, arrived_s - self.closes_at_s)
             until_s = arrived_s + max(ARRIVAL_SPREAD_S, HOLD_FACTOR * grace_wait_s)
             until_s = max(until_s, self.closes_at_s + QUIET_PERIOD_S)
