@@ -12,6 +12,7 @@ from tests.simulation.gateways import restrict_gateways
 from tests.simulation.observers import list_roster_sizes
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.test_lobby_rules import add_steady_traffic, send_hello
+from tests.simulation.violations import ViolationError
 
 
 @pytest.mark.parametrize("is_root_fixed", [False, True])
@@ -157,4 +158,27 @@ def test_hold_after_an_outage_counts_five_voters_who_return_forty_seconds_later(
     for delay_s, voter_count in ((14, 2), (40, 5)):
         election.world.run_for(delay_s)
         election.add_devices(voter_count, rtt_ms=70)
+    wait_for_receipts(election, election.devices)
+
+
+@pytest.mark.parametrize(
+    "waiting_count",
+    [
+        20,
+        pytest.param(
+            14,
+            marks=pytest.mark.xfail(
+                strict=True, raises=ViolationError, reason="K182: an unproven age uses no reserve"
+            ),
+        ),
+    ],
+)
+def test_old_casts_that_resume_before_the_close_are_seated_in_time(election, waiting_count):
+    election.schedule_close(262)
+    with restrict_gateways(election, []):
+        election.add_devices(3, rtt_ms=70)
+        election.world.run_for(225)
+    election.add_devices(waiting_count, rtt_ms=70)
+    election.world.run_for(50)
+    election.add_devices(2, rtt_ms=70, clock_offset_s=-60)
     wait_for_receipts(election, election.devices)

@@ -104,10 +104,12 @@ class RuleDriver:
         stated_s = now_s - voters[0].cast_s if voters else 0.0
         if is_voter_expected and stated_s < self._compute_expiry_age_s(stated_s) - ROSTER_TIMEOUT_S:
             return
+        needs_companions = any(voter.exposure_count for voter in voters)
+        if len(voters) // 2 > self._count_companions(now_s) and not needs_companions:
+            age_s = stated_s  # The younger half remains a reserve, even if this age is overstated.
         if overdue_count := self.rule.count_overdue_voters(len(voters), age_s):
             if overdue_count == len(voters):
                 self.rosters.waive_absences(now_s)
-            needs_companions = any(voter.exposure_count for voter in voters)
             excluded = () if needs_companions else voters[overdue_count:]
             self.rosters.seat_everyone(now_s, age_s, excluded)
 
