@@ -19,6 +19,11 @@ from tests.simulation.observers import (
     record_messages,
 )
 from tests.simulation.outages import end_outage, start_outage
+from tests.simulation.violations import ViolationError
+
+EXPECT_LATER_ABORT = pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="K1: an abort after 30 s strands returning members"
+)
 
 
 @pytest.fixture
@@ -85,7 +90,14 @@ def test_stalled_cluster_is_aborted_early_if_its_companions_suffice(election, ne
 
 @pytest.mark.parametrize(
     ("voter_count", "close_delay_s", "grace_s", "expected_s"),
-    [(32, 1, 60, 30), (32, 1, 200, 105), (20, 1, 300, 170), (20, 3600, 300, 170)],
+    [
+        pytest.param(32, 1, 300, 30, marks=EXPECT_LATER_ABORT),
+        (32, 1, 300, 170),
+        (32, 1, 60, 30),
+        (32, 1, 200, 105),
+        (20, 1, 300, 170),
+        (20, 3600, 300, 170),
+    ],
 )
 def test_cluster_whose_members_never_return_is_aborted(
     election, network, voter_count, close_delay_s, expected_s
@@ -131,6 +143,21 @@ def test_partly_sent_roster_is_on_two_disks(election, network, monkeypatch, cond
     if condition == "lost_coordinator":
         [(_, coordinator, _)] = starts
         election.crash_server(coordinator)
+    wait_for_receipts(election, devices)
+    assert election.list_exposed_voters() == []
+
+
+@pytest.mark.parametrize("close_delay_s", [1, 3600])
+def test_adopted_cluster_waits_for_the_members_who_missed_its_roster(
+    election, network, close_delay_s
+):
+    election.schedule_close(close_delay_s)
+    devices = election.add_devices(20, rtt_ms=400)
+    network.disconnect_devices(devices[:10], 80, Roster)
+    rosters = record_frames(election, Roster)
+    election.world.run_until(lambda: rosters, 30, poll_interval_s=0.001)
+    start_outage(election, "power_loss")
+    end_outage(election)
     wait_for_receipts(election, devices)
     assert election.list_exposed_voters() == []
 

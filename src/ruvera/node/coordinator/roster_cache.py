@@ -96,15 +96,18 @@ class RosterCache:
 
     def broadcast_roster(self, cluster_id: bytes) -> None:
         """Send the roster of a cluster without reservations to its members, on any gateway."""
+        context = self._context
+        if join_ids := self.list_awaited_joins(cluster_id):
+            request = ForwardRequest(cluster_id, join_ids, self._frames[cluster_id], True)
+            context.runtime.broadcast(context.replica.live_servers, request)
+
+    def list_awaited_joins(self, cluster_id: bytes) -> tuple[bytes, ...]:
+        """Return the join IDs of the roster's free voters, if these suffice to dissolve it."""
         context, join_ids = self._context, self._list_join_ids(cluster_id)
         free_join_ids = tuple(join_ids[voter] for voter in join_ids if context.state.is_free(voter))
         # With too few members left for a dissolve, a deal would only expose the dealer.
-        if (
-            len(free_join_ids)
-            >= compute_dissolve_quorum(context.manifest, len(join_ids)) + SPARE_COUNT
-        ):
-            request = ForwardRequest(cluster_id, free_join_ids, self._frames[cluster_id], True)
-            context.runtime.broadcast(context.replica.live_servers, request)
+        required_count = compute_dissolve_quorum(context.manifest, len(join_ids)) + SPARE_COUNT
+        return free_join_ids if len(free_join_ids) >= required_count else ()
 
     def has_joins(self, cluster_id: bytes, voters: Iterable[int]) -> bool:
         """Return whether a valid roster has `voters`. If it is missing, request it."""

@@ -57,9 +57,11 @@ class RoundStage:
         if self.round.clock.get_time_s() - self._stall_start_s < self.stall_timeout_s:
             return False
         cluster = self.round.context.state.open_clusters.get(self.round.cluster_id)
-        # Members without a reservation who missed the roster have joined other clusters.
+        # Members without a reservation who missed the roster may have joined other clusters.
         is_unreserved = cluster is not None and not cluster.reserved_voters
-        return is_unreserved or self.has_companions()
+        return self.has_companions() or (
+            is_unreserved and not self.round.rosters.list_awaited_joins(self.round.cluster_id)
+        )
 
     def has_companions(self) -> bool:
         """Return whether the members would soon find another cluster."""

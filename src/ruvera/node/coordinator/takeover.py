@@ -116,8 +116,9 @@ class Polling(RoundStage):
         ):
             self.round.enter_stage(Dissolving(self.round))
         elif is_idle and self.get_age_s() >= self._next_broadcast_age_s:
+            age_s = self.get_age_s()
             # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
-            self._next_broadcast_age_s = 2 * self.get_age_s() + PEER_TIMEOUT_S
+            self._next_broadcast_age_s = age_s + min(age_s + PEER_TIMEOUT_S, DEVICE_TIMEOUT_S)
             if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
                 self.round.rosters.broadcast_roster(self.round.cluster_id)
 

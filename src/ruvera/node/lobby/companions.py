@@ -27,7 +27,7 @@ class CompanionWatch:
     def is_abort_useful(self, cluster_id: bytes) -> bool:
         """Return whether to abort the stalled `cluster_id` before CLUSTER_TIMEOUT_S."""
         cluster = self._context.state.open_clusters.get(cluster_id)
-        if cluster is None or not cluster.reserved_voters:
+        if cluster is None or (cluster.opening is not None and not cluster.reserved_voters):
             return True
         age_s = self._context.runtime.get_monotonic_s() - self._received_s
         return age_s < ANNOUNCEMENT_LIFETIME_S or self._traffic.is_heavy()
