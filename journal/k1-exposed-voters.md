@@ -15,3 +15,36 @@ rosters [lost in a crash](k4-lost-rosters.md).
 
 Both are expected failures of `test_survivors_of_a_cluster_that_lost_nine_of_twenty_are_counted`. Such a voter is refused as `too_few_voters`: too
 few members were voting to keep the ballot secret.
+
+## The loss of 16 of 45 voters
+
+A model tester found it with random faults across the close, on real processes, and on 0.4.0 too. We traced every frame. Times are from the close.
+
+| Voters | History | Result |
+| --- | --- | --- |
+| 16 | Lost their network at -11 s, with the roster. Came back at 69 s with the same joins, and never dealt. | Marked by the ledger; they needed 64 companions |
+| 4 | Dealt in that cluster, which was aborted at 23 s. | Counted with the next 25 |
+| 25 | Waited in the reserve, and so caused the abort. | Counted at 60 s, with 90 s of grace unused |
+
+**Cause.** Ten companions ended the wait for absent members, although 20 exposed members need 80.
+
+**Fix.** The abort comes early only for enough companions, or when these [cannot wait longer](../docs/lobby-and-close.md#stalled-clusters). The tester's run now counts 45 of 45.
+The same mistake was in two more places:
+
+- Any 50 ballots counted as a promise of companions, even those of a burst that had ended. A cluster must now have opened in the last 4 s.
+- A cluster whose opening was lost in a crash was aborted after 20 s. It now waits while enough of its members are free to dissolve it.
+
+**A failed attempt.** Our first version also waited for invented clusters, and three tests with a malicious server lost voters. A cluster without a roster keeps the old timeouts.
+
+**Numbers.** We simulated the tester's faults, in which up to 70% of a cluster is offline for up to 80 s. With its grace of 150 s, the first 24 seeds lost 130 of 879 voters before,
+113 of them exposed, and 15 afterwards, none exposed. Of 120 seeds, four still lost 52 exposed voters, who returned after half of the grace, and two lost 3 in adopted clusters, before that fix.
+Ten more lost 44 as in [K3](k3-slow-device.md).
+
+**Tests.** In `test_returning_members.py`: `test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few`, `..._after_a_burst`, and
+`test_adopted_cluster_waits_for_the_members_who_missed_its_roster`.
+
+**Cost.** If the members never return, the reserve and the survivors wait up to 120 s longer. A malicious coordinator of a real roster can cause that too.
+Two tests required the abort after 30 s. Their old limits remain as expected failures, since no server can tell their dropouts from these 16.
+
+**Not built.** A device deals once for each join, so a later deal with the aborted roster's join shows that the first sum lacks its ballot. Ignoring the mark for such a join would count
+members who return after the abort. A copied or restored device state breaks that argument, and the mark exists for exactly such devices.

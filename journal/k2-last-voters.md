@@ -15,6 +15,11 @@ So the five have no sum of ten, unless every group is refused and told to return
 condition in `SeatingRule.record_ticket`, and the tester's script counted 50 of 50. We did not keep it: 10 to 31 voters would wait up to 260 s
 instead of 5 s, in any election of a few minutes, and the same loss occurs with a burst that is a little earlier.
 
+**The second attempt (K190).** We landed that hold in 4755f3f. Of 24 simulated bursts with up to nine later voters, 18 had stranded 85 voters, and then none did.
+A model that checks changed tests showed its price: 30 voters cast 235 s before the close, an outage of 15 s followed in the grace, and all 30 casts expired. Without the hold
+they had receipts in 7 s. They were counted only if they voted again. We had also moved the closing times of four tests, and four reproductions no longer reached their faults.
+We undid it in 0542c7f. `test_outage_in_the_grace_costs_no_cast_of_the_minutes_before_the_close` keeps that case.
+
 Both are expected failures of `test_five_voters_after_a_pause_in_the_traffic_are_counted`.
 
 ## The sweeps

@@ -13,4 +13,5 @@ The election day test no longer patches the deal timeout.
 **Cost.** A dropout delays such a cluster by 7.5 to 10 s more.
 
 **Remainder.** No server can tell a slow device from one that has left, so any timeout omits someone. That test is expected to fail.
-With over an hour and 500 members left, the wait is still 2.5 s, which keeps a burst's target of 11 s. The omitted voter then needs nine later ones.
+With over an hour and 500 members left, the wait is still 2.5 s, and the omitted voter needs nine later ones. We tried 10 s there too. Nine of 325 tests failed, seven of them
+a burst's limit of 11 s with dropouts, so we did not keep it. `test_member_who_is_offline_for_five_seconds_early_in_the_election_is_counted` is expected to fail.

@@ -4,16 +4,20 @@ It was in our records. A model tester showed it by killing all servers with 10 o
 
 **Cause.** Rosters were only in memory, and a member without one cannot sign `Dissolve`.
 
-**Fix.** Outside heavy traffic, the coordinator fsyncs a roster before it sends it, waiting at most 0.25 s. Gateways [no longer](k125-share-on-disk.md) store their copies.
+**Fix.** The coordinator fsyncs a roster before it sends it, waiting at most 0.25 s. Its standby verifies the joins and stores a copy, since the coordinator may stay down.
+Our first version stored nothing in heavy traffic, which may end with the crash. Gateways [no longer](k125-share-on-disk.md) store their copies.
 A successor fetches one as before. Each server has 256 rows for them, which hold public headers only.
 
-**Test.** `test_roster_that_reached_half_of_its_members_outlasts_the_crash_of_all_servers`.
+A roster that was delayed after its claim could also find its members in another cluster, and then neither finished nor dissolved. Its coordinator now cancels it
+unless the ledger shows a confirmation quorum of them as free.
 
-**Cost.** One fsync before each such roster, and about 6 MB of disk.
+**Tests.** `test_roster_that_reached_half_of_its_members_outlasts_the_crash_of_all_servers`, `test_partly_sent_roster_is_on_two_disks` and
+`test_members_of_a_roster_that_another_has_overtaken_are_counted`.
+
+**Cost.** One fsync before each roster, a second verification of its joins, and about 6 MB of disk.
 
 ## Open
 
-A roster that is delayed after its claim can find that too many members have dealt in another cluster. It then neither finishes nor dissolves.
-A deal elsewhere proves that its join never releases here, but counting it as a `Dissolve` changes the proof that the ledger, both devices and the
-verifier check. We did not attempt that. `test_members_of_a_roster_that_another_has_overtaken_are_counted` is expected to fail.
-In heavy traffic, or if the coordinator stays down, a crash of every server with the roster still exposes its members, who then need companions.
+Two overlapping rosters that are sent within one commit, both without a valid claim, still expose the members of one. The last test is expected to fail with a delay of 0.05 s.
+A device could sign `Dissolve` for a second roster, but its gateway relays only one cluster, and we did not build that.
+A server stores at most 32 rosters a second, about the whole planned peak, and a later roster can replace an open one's row.

@@ -16,5 +16,6 @@ The test showed a second cause: a root that had itself been paused measured an o
 
 A cast has no ticket from 275 s until its voter votes again, after 285 s. If 10 to 19 voters wait and their casts expire one after another, some
 are always in that gap when the next one is due. Line 5 then seats the rest: 19 casts over 57 s lost 4 after an outage of 282 s.
-Letting waiting casts expire too, within the hold's 60 s, should lose nobody who votes again. We did not build it, because it makes voters who
-could be counted now depend on a second cast. `test_casts_that_expire_one_after_another_at_the_end_of_an_outage_are_counted` is expected to fail.
+Letting waiting casts expire too, within the hold's 60 s, counted all 19 when we built it. It also expired timely casts in
+`test_no_cast_expires_in_the_hold_for_a_lapse` and its twin, so we did not keep it. No rule passes both: under 20 voters form one cluster, which either precedes
+the next cast's timeout or waits for a voter who may never return. `test_casts_that_expire_one_after_another_at_the_end_of_an_outage_are_counted` is expected to fail.

@@ -14,4 +14,7 @@ The same mistake left out a voter who had moved to a second device after the ros
 
 **Cost.** About 20 s for each dissolve. Accomplices can choose the coordinator of a last roster that has no time for one.
 
-**Open.** If every coordinator is barred and no time is left, a member is still lost. Its test is expected to fail.
+**If every coordinator is barred,** the roster now also dissolves with under 60 s left, since that takes under a second once all have dealt. It needs 10 s of grace,
+and no cast older than 250 s. `test_members_who_bar_every_coordinator_are_counted_in_a_short_grace` passes with a grace of 20 s.
+
+**Open.** With less time a member is still lost, since a dissolve would risk all the others. That test is expected to fail with a grace of 10 s.

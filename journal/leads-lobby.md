@@ -1,0 +1,14 @@
+# Leads on the lobby
+
+Model testers listed these. We tried them in simulation.
+
+| Lead | Verdict |
+| --- | --- |
+| An invalid ticket drops a handover; a handover exceeds the peer frame | [K180](k180-lost-handovers.md) |
+| `reported_abort_count` survives an extension | [K179](k179-reported-aborts.md) |
+| A partial network loss suspends honest servers | It does, as documented, but costs no vote. With a further server of five down, 45 later voters had receipts within 40 s: `test_suspensions_after_a_stalled_cluster_stop_no_later_voter`. |
+| `_serve_queued_cast` does not authenticate the `Hello` again | Not reproduced. Each amendment ends its voter's queued casts when it is applied, which precedes the new code's subtotal: `test_queued_cast_ends_when_its_code_is_reissued`. By reading, a snapshot replays amendments too. |
+| A division by zero in the placement | Fixed in 0c53e21: `test_gateway_selects_a_lobby_after_a_pause_has_emptied_its_rate_meters` |
+| A change of gateway outlasts the ticket | [K111](k111-gateway-change.md) |
+| An outage of 120 s splits a cluster; some devices lose their network in mid-election | [K85](k85-returning-members.md) |
+| A dead device's ticket outranks the second device | [K95](k95-barred-coordinator.md) |
