@@ -7,9 +7,9 @@
 | A leader that spoils clusters makes nobody vote again | Restored | It passed with 8 of 8 seeds. Its default seed passes on the final 0.4.0 too. |
 | A leader needs a quorum's votes | Restored in the trust monitor | It reads the manifest's quorum, so the planted majority is still caught at its replaced commit. |
 | A proved commit blocks a start without a timeout | Fixed in the product | `test_proved_commits.py` |
-| Receipts 30 s after the last voters return from an outage | Expected failure | The old hold passes, but strands more last voters. |
+| Receipts 30 s after the last voters return from an outage | Expected failure | Halving the hold only after a fault passes, but strands five voters in `test_hold_after_an_outage_counts_five_voters_who_return_forty_seconds_later`. No rule passes both. |
 | Receipts 10 s after a failover | Expected failure | The hold after a fault lets the other voters return. |
-| A `Hello` needs this gateway's signature after one absence | Expected failure | A replay still costs two clusters. We attempted no fix. |
+| A `Hello` needs this gateway's signature after one absence | Fixed in the product | The gateway verifies that signature again. |
 | Three of five servers issue receipts | Passes with `f = 0`, expected failure with `f = 1` | No fix is possible: two sets of three may share only the malicious server. |
 
 We kept both holds: they cost seconds within the promised five minutes, and shorter ones cost votes.
