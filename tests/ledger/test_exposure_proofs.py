@@ -67,8 +67,7 @@ def test_abort_beyond_the_budget_exposes_only_proved_voters(
 
 
 @pytest.mark.parametrize("abort_order", list(permutations(range(3))))
-def test_later_cluster_cannot_use_the_budget_of_a_covered_one(ledger, monkeypatch, abort_order):
-    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
+def test_later_cluster_cannot_use_the_budget_of_a_covered_one(ledger, abort_order):
     cluster = ScriptedCluster(start_voters(ledger, range(100, 110)))
     cluster_id = ledger.open_cluster([], cluster.cluster_id)
     proof = ExposureProved(cluster_id, tuple(range(100, 110)), encode(cluster.roster), b"")
@@ -131,12 +130,3 @@ def test_record_verifies_with_the_verdict_of_the_release_that_stored_a_proof(
         ledger.decrypt_total()
         RecordWriter(ledger, {}).write_directory(tmp_path)
     assert verify_record(tmp_path).result.counts == (0, 0)
-
-
-def test_only_clusters_that_open_after_the_first_proof_need_one(ledger, proofs):
-    earlier_cluster_id = ledger.open_cluster([20])
-    ledger.open_cluster(VOTERS, proofs[0].cluster_id)
-    assert ledger.append_entry(proofs[0]).is_accepted
-    for cluster_id in (earlier_cluster_id, ledger.open_cluster([21])):
-        abort_cluster(ledger, cluster_id)
-    assert ledger.state.exposures.counts == {20: 1}

@@ -20,7 +20,6 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from ruvera.consensus import log
-from ruvera.ledger import state
 from tests.simulation import random_attacks, random_election, sparse_election
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import list_voters_at_risk
@@ -37,8 +36,6 @@ PROGRESS_INTERVAL = 100
 # No seed reaches the product's snapshot interval, so every second block of seeds uses this one.
 SHORT_SNAPSHOT_INTERVAL_ENTRIES = 4
 SNAPSHOT_BLOCK_SEED_COUNT = 100
-# No seed reaches PROVED_BALLOT_COUNT either, so one in this many starts as if it had.
-BUDGET_SEED_INTERVAL = 5
 
 
 class SeedReport(NamedTuple):
@@ -60,12 +57,10 @@ def run_seed(
     failure, start_s = None, time.process_time()
     scenario = SCENARIOS[scenario_name or ("attacks" if seed % HONEST_SEED_INTERVAL else "honest")]
     has_snapshots = seed // SNAPSHOT_BLOCK_SEED_COUNT % 2 == 1
-    has_budgets = seed % BUDGET_SEED_INTERVAL == BUDGET_SEED_INTERVAL - 1
     with (
         patch.object(log, "SNAPSHOT_INTERVAL_ENTRIES", SHORT_SNAPSHOT_INTERVAL_ENTRIES)
         if has_snapshots
         else nullcontext(),
-        patch.object(state, "PROVED_BALLOT_COUNT", 0) if has_budgets else nullcontext(),
         ALL_BUGS[planted_bug]() if planted_bug else nullcontext(),
         scenario.create_election(seed) as election,
     ):

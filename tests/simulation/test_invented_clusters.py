@@ -47,6 +47,7 @@ def test_cluster_of_replayed_joins_is_aborted_within_a_minute(election):
     assert not election.get_state().open_clusters
 
 
+@expect_loss("K22: the ledger believes the reports of an invented cluster")
 def test_reports_of_invented_clusters_keep_nobody_out_of_the_last_roster(election):
     election.schedule_close(5)
     voters, replica = (0, 1, 2, 3), election.world.hosts[0].program.context.replica

@@ -90,14 +90,10 @@ def test_end_of_steady_traffic_strands_nobody(election):
     wait_for_receipts(election, add_steady_traffic(election, 305, interval_s=0.125))
 
 
-@pytest.mark.parametrize(("proved_ballot_count", "proof_delay_s"), [(0, 0), (1000, 0.15)])
-def test_mean_traffic_has_receipts_within_two_seconds_and_the_reserve(
-    election, monkeypatch, proved_ballot_count, proof_delay_s
-):
-    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", proved_ballot_count)
+def test_mean_traffic_has_receipts_within_two_seconds_and_the_reserve(election):
     add_steady_traffic(election, 160, interval_s=0.3)
     devices = add_steady_traffic(election, 140, interval_s=60 / 1400)[40:100]
-    assert compute_max_latency_s(devices) < 2 + 10 * 60 / 1400 + proof_delay_s
+    assert compute_max_latency_s(devices) < 2 + 10 * 60 / 1400
 
 
 @pytest.mark.parametrize("voter_count", [503, 513])

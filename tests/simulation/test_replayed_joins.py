@@ -214,7 +214,6 @@ def test_waiting_voter_is_seated_with_its_current_presence_proof(election):
 
 
 def test_dissolve_restarts_only_the_penalty_of_the_reported_dealer(election, monkeypatch):
-    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
     monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
     voters = (VOTER, VOTER + 1)
     for _ in range(MAX_ABSENCE_COUNT):

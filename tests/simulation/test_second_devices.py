@@ -118,15 +118,6 @@ def test_new_devices_get_companions_after_aborts_beyond_the_coordinators_budget(
     assert list_summed_sets(election) == summed_sets
 
 
-def test_first_clusters_release_no_sum_until_their_rosters_are_committed(election):
-    with patch.object(ExposureProver, "submit_if_needed"):
-        devices = election.add_devices(40, rtt_ms=70)
-        election.world.run_for(5)
-    assert election.get_state().open_clusters and not list_summed_sets(election)
-    wait_for_receipts(election, devices)
-
-
-@patch("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
 def test_no_sum_is_released_beyond_the_budget_until_its_roster_is_committed(election):
     record_messages(election, EvidenceStored, lambda item: item.is_complete)
     with (

@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from ruvera.ledger.incidents import IncidentCounts
 from ruvera.node.coordinator.dealing import CollectingDeals
 from ruvera.node.coordinator.exposure_prover import ExposureProver
 from ruvera.node.coordinator.finishing import Certifying, Releasing
@@ -32,7 +33,9 @@ def sign_without_voters(context, opening):
         pytest.param(sign_without_voters, marks=expect_loss("K19: devices check no reservation")),
     ],
 )
-def test_second_devices_enter_no_overlapping_sum(sign_opening):
+@pytest.mark.parametrize("has_budget", [True, False])
+def test_second_devices_enter_no_overlapping_sum(monkeypatch, sign_opening, has_budget):
+    monkeypatch.setattr(IncidentCounts, "has_budget", lambda *_: has_budget)
     with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
         election.wait_until_open()
         election.world.message_filters.append(

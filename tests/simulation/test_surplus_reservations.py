@@ -18,7 +18,6 @@ def test_gateways_get_a_coordinator_suspended_for_a_surplus_reservation(
 
     monkeypatch.setattr("ruvera.node.coordinator.dealing.ClusterOpened", create_opening)
     # The coordinator submits no proof against itself.
-    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
     monkeypatch.setattr(ExposureProver, "submit_if_needed", lambda _: None)
     election.add_devices(2, vanish_at=BEFORE_DEAL, rtt_ms=70)
     wait_for_receipts(election, election.add_devices(18, rtt_ms=200))

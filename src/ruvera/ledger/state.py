@@ -61,9 +61,6 @@ from ruvera.serialization import Record
 
 # An abort names the most reported dealers first. Any others are reported in their next cluster.
 MAX_REPORTS_PER_ABORT = 4
-# The first ballots of the election and of its grace, whose clusters all need an ExposureProved. A
-# falsely exposed voter may find no companions then. Later, the proofs would fill the ledger.
-PROVED_BALLOT_COUNT = 1000
 
 _MUTABLE_TYPES = (
     dict,
@@ -96,8 +93,8 @@ class OpenCluster(Record, frozen=True):
     An adopted cluster has no `opening`. `prefix_digest` is that of the state at the opening, from
     which on the keys of `reserved_voters` cannot change. `number` is its key in the VoterTable.
     `proved_voters` are the reserved ones of the latest ExposureProved, and `is_set_proved` is
-    whether that entry has a certificate. With `needs_proof`, no budget replaces that entry. With
-    `predates_proofs`, an earlier release may have run the cluster, so its rule counts the abort.
+    whether that entry has a certificate. With `predates_proofs`, an earlier release may have run
+    the cluster, so its rule counts the abort.
     """
 
     coordinator: int
@@ -111,7 +108,6 @@ class OpenCluster(Record, frozen=True):
     amendment_count: int = 0
     proved_voters: tuple[int, ...] | None = None
     is_set_proved: bool = False
-    needs_proof: bool = False
     predates_proofs: bool = False
 
 
@@ -280,7 +276,7 @@ class ElectionState:
             return False
         if cluster.opening is None or cluster.proved_voters is not None:
             return True
-        if cluster.needs_proof or cluster.predates_proofs:
+        if cluster.predates_proofs:
             return False
         coordinator = cluster.opening.coordinator
         reserved_count = sum(
@@ -418,8 +414,6 @@ class ElectionState:
             self.opening_counts[entry.coordinator] += 1
         if self.min_entry_version == 2:
             self.legacy.opening_leaders[cluster_id] = self.leader
-        is_grace = self.grace_started_index is not None
-        ballot_count = self.grace_ballot_count if is_grace else self.ballot_count
         self.open_clusters[cluster_id] = OpenCluster(
             entry.coordinator,
             0,
@@ -430,10 +424,9 @@ class ElectionState:
             number,
             self.size,
             len(self.amendments.entries),
-            needs_proof=self.has_exposure_proofs and ballot_count < PROVED_BALLOT_COUNT,
             predates_proofs=not self.has_exposure_proofs,
         )
-        if is_grace:
+        if self.grace_started_index is not None:
             self._grace_clusters.add(entry.cluster_id)
 
     def _reassign_cluster(self, entry: ClusterReassigned) -> None:
@@ -487,8 +480,6 @@ class ElectionState:
             self.abort_count += 1
         self._end_cluster(entry.cluster_id, cluster.reserved_voters)
         self._absences.add_incidents(opening, voters.intersection(entry.absent_voters))
-        if cluster.needs_proof:
-            voters.intersection_update(cluster.proved_voters or ())
         reported_voters = entry.reported_voters[:MAX_REPORTS_PER_ABORT]
         self._reports.add_incidents(opening, voters.intersection(reported_voters))
 

@@ -34,10 +34,7 @@ class ExposureProver:
         if cluster is None or cluster.is_set_proved:
             return
         if self._certificate is None:
-            # The first proof after an upgrade makes the ledger require the later ones.
-            is_needed = not (
-                state.has_exposure_proofs and state.is_exposure_covered(self._cluster_id)
-            )
+            is_needed = not state.is_exposure_covered(self._cluster_id)
         else:
             is_needed = not set(cluster.reserved_voters).issubset(self._voters)
         if is_needed:
