@@ -92,6 +92,16 @@ def generate_corruptions(history):
     refused = [replace(cast, voter_index=index, receipt=None) for index in range(50)]
     early_cast = replace(refused[0], cast_s=cast.cast_s - 60, frames=[])
     yield "timely_voters", "could have joined", replace(history, casts=[*history.casts, early_cast])
+    attacked = replace(history, casts=[*history.casts, early_cast], malicious_servers={1})
+    yield "timely_voters", "could have joined", attacked
+    recovered = replace(small_subtotal, dropped_ledger=record.rows, faults=[(0, "recover")])
+    yield "receipts", "lacks", recovered
+    restored_logs = [payload for payload, _ in record.rows]
+    yield (
+        "receipts",
+        "lacks",
+        replace(recovered, faults=[(end_s, "recover")], restored_logs=restored_logs),
+    )
     yield "timely_voters", "not counted", replace(history, casts=history.casts + refused[:10])
     yield "timely_voters", "uncounted", replace(history, casts=history.casts + refused)
     yield "deadline", "late", add_cast(began_s=end_s)

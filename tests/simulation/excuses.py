@@ -158,10 +158,11 @@ class Excuses:
             for start_s, end_s in device.cast_intervals_s
             if start_s <= time_s < end_s - JOIN_TIMEOUT_S
         ]
+        spread_s = OPENING_SPREAD_S if election.malicious_servers else 0
         release_times_s = [
             self._end_times_s.get(cluster_id, 0)
             for cluster_id, cluster in election.privacy.clusters.items()
-            if self._opening_times_s.get(cluster_id, inf) < time_s + OPENING_SPREAD_S
+            if self._opening_times_s.get(cluster_id, inf) < time_s + spread_s
             and any(member.header.voter_index == voter for member in cluster.roster.members)
         ]
         return max([min(cast_times_s, default=inf), *release_times_s])

@@ -15,6 +15,10 @@ from ruvera.simulator.uncounted import select_unpermitted_causes
 from ruvera.simulator.workload import Shard
 from tests.simulator.test_reports import SERVERS, USAGE, create_fleet_report, create_record
 
+HUNG_SERVERS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K46: servers that hang are like paused ones"
+)
+
 
 def create_refusal(voter_index, reason="too_few_voters", **fields):
     history = {"outcome": "vote_again", "reason": reason, "cluster_id": None, "finish_s": 271}
@@ -78,7 +82,13 @@ def test_lost_majority_needs_a_timeout_and_faults_that_leave_no_quorum(
 
 
 @pytest.mark.parametrize(
-    ("silent_count", "expected_cause"), [(0, "no_receipt"), (1, "no_receipt"), (2, "lost_majority")]
+    ("silent_count", "expected_cause"),
+    [
+        (0, "no_receipt"),
+        (1, "no_receipt"),
+        (2, "lost_majority"),
+        pytest.param(5, "no_receipt", marks=HUNG_SERVERS),
+    ],
 )
 def test_merge_excuses_an_outage_only_if_the_observer_reached_no_quorum(
     tmp_path, silent_count, expected_cause
