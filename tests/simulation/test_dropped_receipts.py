@@ -63,9 +63,6 @@ def test_voters_of_dropped_ballots_can_vote_again(monkeypatch, has_stored_state)
         assert lies and {device.result.reason for device in devices} == {"saved"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K8: a follower believes its leader's live servers"
-)
 def test_malicious_leader_cannot_make_a_server_without_a_quorum_send_a_receipt():
     with ScriptedElection() as election:
         election.wait_until_open()

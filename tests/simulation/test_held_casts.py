@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from ruvera.election.amendments import AmendmentKind
 from ruvera.node.gateway.admitted_casts import AdmittedCasts
-from ruvera.protocol.frames import Counted
+from ruvera.protocol.frames import Counted, Welcome
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open, limit_capacity
@@ -100,8 +100,9 @@ def test_leader_that_resumes_without_its_quorum_makes_no_receipt_current():
         for _ in range(20):
             election.world.run_for(0.2)
             devices += request_receipts(election, leader) + request_receipts(election, follower)
-        election.world.run_for(2)
-        assert all(device.is_redirected and len(device.received) == 1 for device in devices)
+        election.world.run_for(4)
+        assert all(device.is_redirected for device in devices)
+        assert not {Counted, Welcome} & {type(item) for d in devices for item in d.received}
 
 
 def test_queued_cast_ends_when_its_code_is_reissued(election, monkeypatch):

@@ -37,6 +37,7 @@ class BarrierReply(Record, frozen=True, tag="ledger.barrier_reply"):
 @dataclass(slots=True)
 class _Barrier:
     callbacks: list[Callable[[bool], None]]
+    started_s: float
     replies: dict[int, BarrierReply] = field(default_factory=dict)
 
 
@@ -48,6 +49,7 @@ class ReadBarrier:
         self._next_callbacks: list[Callable[[bool], None]] = []
         self._barriers: dict[int, _Barrier] = {}
         self._next_start_s = -inf
+        self.last_passed_s = -inf  # Monotonic.
         self._network = context.runtime
         self._probe_server: Callable[[int], None] = lambda _server: None
 
@@ -82,6 +84,7 @@ class ReadBarrier:
         """Pass each barrier in which a quorum's locks are committed here."""
         for request_id, barrier in list(self._barriers.items()):
             if self._has_passed(barrier):
+                self.last_passed_s = max(self.last_passed_s, barrier.started_s)
                 self._finish_barrier(request_id, has_passed=True)
 
     def _has_passed(self, barrier: _Barrier) -> bool:
@@ -97,7 +100,7 @@ class ReadBarrier:
     def _start_barrier(self) -> None:
         context, runtime = self._context, self._context.runtime
         request_id = runtime.rng.getrandbits(63)
-        self._barriers[request_id] = _Barrier(self._next_callbacks)
+        self._barriers[request_id] = _Barrier(self._next_callbacks, runtime.get_monotonic_s())
         self._next_callbacks = []
         self._next_start_s = runtime.get_monotonic_s() + BARRIER_INTERVAL_S
         self._network.broadcast(range(context.manifest.server_count), BarrierRequest(request_id))

@@ -7,7 +7,7 @@ from functools import partial
 from ruvera.consensus.campaign import Mandate
 from ruvera.consensus.catch_up import CatchUp
 from ruvera.consensus.clock import TICK_INTERVAL_S
-from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.context import MAX_CONTACT_GAP_S, ReplicaContext
 from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.duplicates import handle_superseded, report_successor
 from ruvera.consensus.endorsement import Endorser
@@ -171,6 +171,12 @@ class Replica:
         """Whether this server is live by a report that cannot predate a recovery."""
         context = self._context
         return self.is_live and context.clock.get_time_s() >= context.stale_reports_expire_at_s
+
+    @property
+    def has_recent_barrier(self) -> bool:
+        """Whether a read barrier has passed so recently that no recovery can have followed it."""
+        age_s = self._context.runtime.get_monotonic_s() - self._barrier.last_passed_s
+        return age_s < MAX_CONTACT_GAP_S
 
     @property
     def is_quorum_stalled(self) -> bool:

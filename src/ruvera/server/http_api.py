@@ -19,7 +19,7 @@ from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
-from ruvera.node.gateway.receipts import are_commits_current
+from ruvera.node.gateway.receipts import are_commits_current, needs_receipt_barrier
 from ruvera.node.node import TallyNode
 from ruvera.server import views
 from ruvera.server.api_types import (
@@ -251,7 +251,10 @@ class _Handlers:
         """Only a recovery changes the key or the receipt of a counted voter."""
         context = self._node.context
         is_counted = context.state.get_receipt_index(voter_index) is not None
-        if not (is_counted and are_commits_current(context)):
+        is_current = are_commits_current(context) and not needs_receipt_barrier(
+            context, voter_index
+        )
+        if not (is_counted and is_current):
             await self._reader.fetch_voter_state()
 
     async def _parse_voter_index(self, request: web.Request) -> int:

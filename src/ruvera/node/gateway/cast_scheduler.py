@@ -15,7 +15,7 @@ from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.gateway.load_control import LoadControl
 from ruvera.node.gateway.queue_balancer import QueueBalancer
-from ruvera.node.gateway.receipts import are_commits_current, build_receipt
+from ruvera.node.gateway.receipts import are_commits_current, build_receipt, needs_receipt_barrier
 from ruvera.node.gateway.session import Session
 from ruvera.node.gateway.session_state import ADMITTED, State
 from ruvera.node.gateway.session_table import SessionTable
@@ -134,7 +134,8 @@ class CastScheduler:
         return stalled_s >= MIN_CLUSTER_AGE_S
 
     def _send_receipt(self, cast: Cast, receipt: Receipt) -> None:
-        if are_commits_current(self._context):
+        context = self._context
+        if are_commits_current(context) and not needs_receipt_barrier(context, cast.voter_index):
             cast.session.finish(frames.Counted(receipt))
         else:
             cast.session.redirect()

@@ -19,7 +19,7 @@ from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.dissolve_outbox import DissolveOutbox
 from ruvera.node.gateway.idle_sessions import IdleSessions
 from ruvera.node.gateway.load_control import LoadControl
-from ruvera.node.gateway.receipts import are_commits_current, build_receipts
+from ruvera.node.gateway.receipts import are_commits_current, build_receipts, needs_receipt_barrier
 from ruvera.node.gateway.session import Connection, Session
 from ruvera.node.gateway.session_state import State
 from ruvera.node.gateway.session_table import SessionTable
@@ -180,7 +180,10 @@ class Gateway:
         with admission.end_on_refusal(self._context, session, frame.voter_index):
             admission.verify_open(context, clock, frame)
             is_current = session.state is State.WELCOME_BARRIER
-            if not is_current and admission.may_welcome_refuse(context, clock, frame):
+            if not is_current and (
+                admission.may_welcome_refuse(context, clock, frame)
+                or needs_receipt_barrier(context, frame.voter_index)
+            ):
                 self._call_after_barrier(
                     session, State.WELCOME_BARRIER, lambda: self._handle_open(session, frame)
                 )
@@ -203,6 +206,12 @@ class Gateway:
                 ):
                     raise
                 # This ledger may lack the grant of a new code.
+                self._call_after_barrier(
+                    session, State.HELLO_BARRIER, lambda: self._handle_hello(session, hello)
+                )
+                return
+            is_current = session.state is State.HELLO_BARRIER
+            if not is_current and needs_receipt_barrier(context, hello.join.header.voter_index):
                 self._call_after_barrier(
                     session, State.HELLO_BARRIER, lambda: self._handle_hello(session, hello)
                 )

@@ -26,3 +26,12 @@ def are_commits_current(context: NodeContext) -> bool:
     return replica.is_on_live_branch or (
         replica.is_ready and context.state.closed_index is not None
     )
+
+
+def needs_receipt_barrier(context: NodeContext, voter_index: int) -> bool:
+    """Return whether only the leader's word shows that no recovery dropped the voter's receipt."""
+    replica, state = context.replica, context.state
+    is_unconfirmed = replica.is_live and not replica.has_recent_barrier
+    has_key = state.amendments.has_key(voter_index)
+    is_counted = has_key and state.get_receipt_index(voter_index) is not None
+    return is_counted and is_unconfirmed and state.closed_index is None

@@ -9,9 +9,9 @@ class State(IntEnum):
     """What a session waits for."""
 
     CONNECTED = auto()  # the first frame, an Open or a Hello
-    WELCOME_BARRIER = auto()  # a read barrier, since its Welcome may refuse the voter
+    WELCOME_BARRIER = auto()  # a read barrier, since its Welcome may hold a refusal or a receipt
     IDLE = auto()  # the cast of an open page
-    HELLO_BARRIER = auto()  # a read barrier, since this ledger has no key that verifies its join
+    HELLO_BARRIER = auto()  # a read barrier, since no key verifies its join or its voter is counted
     QUEUED = auto()  # the gateway's capacity, or the end of an outage
     LOBBY = auto()  # a seat
     TIMEOUT_BARRIER = auto()  # a read barrier, since it is too late for a seat
