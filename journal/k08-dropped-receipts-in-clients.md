@@ -13,8 +13,9 @@ accepted them. Such a server cannot tell an outage from a recovery, so until the
 
 - Between the end of the grace and the close, a Welcome needed no quorum. It carried the receipt, or the refusal `closed`.
 - A paused leader that resumed listed its old followers as live for 1.5 s. After 5 s without a round, a server now waits 3 s before it trusts a round of the same term, or one that it read after its own pause.
+- A malicious leader could tell a cut-off server that it was live. A request for a stored receipt now also needs a read barrier of the last 5 s.
 
-A malicious leader of the dropped term can still tell a cut-off server that it is live.
+By reading, such a leader can still delay a commit, or the close, until after a recovery. The cut-off server then pushes that receipt to a device that has stayed connected all that time. A barrier there would delay every ballot.
 
 **Test.** `tests/client/test_receipt_command.py`, `test_interrupted_casts.py`,
 `test_server_without_a_quorum_neither_confirms_nor_denies_a_ballot`, `tests/simulation/test_held_casts.py`, and "a reloaded receipt and a receipt
@@ -23,3 +24,4 @@ file" in `pages.test.ts`.
 **Cost.** `--resume` needs servers. `receipt FILE` sends the voter index to them, and waits up to 30 s on a network that drops packets. A
 round of over 15 s costs `1.5 f` more connections, as does a repeated cast over 15 s after its look-up.
 No receipt can be fetched during an outage. A counted voter whose receipt an outage delays beyond 285 s gets `no_receipt`, and the receipt afterwards.
+A repeated cast on idle servers takes 0.56 s instead of 0.42 s (simulation, 17 servers). A server of a bare quorum that answers no barrier blocks such casts, as it could by stopping.

@@ -6,5 +6,7 @@ The cause and the fix are those of [K52](k52-slow-cold-start.md). The same scrip
 
 **Test.** `test_empty_servers_on_slow_links_report_their_transfer_before_any_election`.
 
-**Still open.** A leader whose uplink cannot even carry its heartbeats, 40 kbit/s with eight servers, stays leader while no server is live. We saw that only in the simulation, also before these fixes,
-and attempted no fix. `test_leader_whose_link_cannot_carry_its_heartbeats_is_replaced` is expected to fail.
+**Not reproduced: a leader with a saturated uplink stays leader.** That test ran bare replicas, which lack the servers' `OutageMonitor`. Whole simulated servers depose such a leader after at most 20 s without a live quorum (28 runs).
+Eight real processes replaced a leader behind 40 kbit/s after 11 s (one run). `test_leader_whose_link_cannot_carry_its_heartbeats_is_replaced` now runs whole servers, with the same link and limit.
+
+We also tried a leader that steps down after 5 s of late acknowledgements. It cut those 20 s to between 5 and 15. But with slow links everywhere, a cold start then took up to seven elections instead of one, so we removed it.

@@ -7,7 +7,15 @@ gains nothing, and a slow source does not keep a server from asking another. Tes
 
 Three delays remain, none with a loss. A malicious server that a cold start needs can force a recovery by silence, which looks like a crash; only a smaller quorum would help.
 A sole holder can give its commit to one server just as the others vote, which then needs an empty disk. A malicious leader can stop after a recovery that omits an empty server, so the operators must consent again.
-We made no attempt at the last two. Each of the three has an expected failure.
+Each of the three has an expected failure. We built a fix for each of the last two. Both pass that test, and both lose ballots, so neither is in the code.
+
+| Attempt | What it broke |
+| --- | --- |
+| Fetch nothing until a quorum answers | Three empty servers no longer copied the only log while its holder ran (`test_holder_that_returns_before_the_vote_is_fetched_despite_the_consent_to_discard`). The race also remains: `Q` others can vote while one server fetches. |
+| Keep the consent until every server has rejoined | With one of five servers lost for good, a later restore of backups recovered by itself and replaced three commits. |
+
+The halted server holds real commits, perhaps their only honest copy, so truncating them is no fix either. After the leader stops, three members and an empty disk remain. Only a new consent or a smaller quorum can start those.
+For the forced recovery, the reachable servers cannot tell the silent one from an honest holder of the only copy of a commit.
 
 **K34 and K35, not reproduced.** Servers now fetch the latest commit before any lock, and a lock that contradicts it is discarded or ignored. `test_recovery_simulation.py` crashes leaders in a recovery's first rounds,
 with dropped branches and reused terms. No seed hung or raised `InvariantError`.

@@ -13,3 +13,7 @@ Each failed interval now needs one more preemption outside the `f` most preempte
 Test: `test_one_honest_preemption_does_not_let_a_follower_depose_the_leader`. The cost: in nine simulated runs with 5 to 21 servers and few voters, a leader that preempts every cluster stayed 20 s longer in one (280 s), and equally long in the others.
 
 **Open.** Claims still force some elections, which the same leader wins. An honest server that voted for a failed candidate has no proof of its term, and ignoring it would exclude it for good. The first test has this expected failure.
+
+**Failed attempt.** The leader ignored claims while more than a quorum was live. With four liars among 21 simulated servers, the elections in 120 s fell from 7 to 0, and the time without a live quorum from 1.05 s to 0.
+But an honest server in a later term was still not live after 300 s. That follows an ordinary failed election, and is worse than one short election in 256 s.
+Signed pre-votes could prove a term. We did not build them: terms that earlier releases stored have no such proof.

@@ -13,3 +13,7 @@ Known from the simulation and from models' reviews.
 They now move only the median. Test: `test_clocks_that_are_wrong_for_under_three_regular_turns_do_not_close`.
 
 **Cost.** With 200 servers, eleven polls a second instead of one, for 80 s. A majority's brief error stops admission sooner, until the clocks are right again.
+
+**Why neither remainder has a fix.** A majority's step that lasts, and one that is undone after 100 s, give the same readings for those 100 s. A rule that closes the first within 80 s also closes the second, early and for good.
+So the expected failure and the test of wrong clocks contradict each other, and only the threshold can move.
+A restarted server that has read two of five clocks sees the same whether its own clock is wrong or those two are. Following them lets a minority move the period.

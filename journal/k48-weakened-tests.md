@@ -13,3 +13,17 @@
 | Three of five servers issue receipts | Passes with `f = 0`, expected failure with `f = 1` | No fix is possible: two sets of three may share only the malicious server. |
 
 We kept both holds: they cost seconds within the promised five minutes, and shorter ones cost votes.
+
+## The failover's 10 s
+
+We changed the lobby's holds in the simulation. The failover itself takes under 4 s; the rest is the wait for further voters.
+
+| Holds | Last receipt after the fault | Voters stranded in 20 runs at 30 casts a minute |
+| --- | --- | --- |
+| As released | 23.2 s | 0 |
+| 5 s or none after a fault | 10.4 s | Not run |
+| Every hold at most 5 s | 10.4 s | 30 |
+| Every hold at most 4 s | 8.7 s | Not run |
+| Every hold at most 1 s | 3.9 s | Not run |
+
+Only the last two pass, and even the longer limit costs votes, so the test stays an expected failure.

@@ -15,9 +15,14 @@ It keeps an earlier outage that is not yet recorded. Stored reports and their ve
 
 My first version counted the wait for the replies as downtime, so lost replies made an outage. An existing test caught that.
 
-**Open.** If a recovery leaves at most `f` current disks and also an older one, the outage starts where the older one ends. Believing the current ones would let a malicious server shorten a real outage.
+**After a recovery.** With at most `f` current disks and an older one, the outage still started where the older one ended. The key directory now keeps the server's last live time too, so a server with a lost disk is a witness.
+It also keeps the last four reports, and repeats those that a recovery dropped; otherwise the later time would hide a real outage.
+Restored keys could then have outvoted the only current disk, so servers without data can only shorten a downtime.
+
+**No fix is possible** if all but `f` servers have neither a current data directory nor a current key directory. A malicious server that denies a real outage says the same as the one honest witness.
 If only one disk survives, it is believed; its server could drop the whole ledger anyway.
 
-**Tests.** `tests/node/test_downtime.py`, with an expected failure for the open case.
+**Tests.** `test_outage_starts_at_the_failure_with_one_current_disk`, whose last case is the expected failure, and the others in `tests/node/test_downtime.py`.
 
-**Cost.** Two messages for each peer after a restart.
+**Cost.** Two messages for each peer after a restart, and a background write to the key directory every 2 s of voting.
+A recovery from backups no longer returns the grace that passed after them, so members with dropped ballots may need an extension.
