@@ -8,6 +8,7 @@ server.
 **Fix.** Labels have 1 to 63 characters, and clients skip such a server in an existing manifest. The pinned context checks no dates. A
 trailing dot no longer changes which certificate a server presents.
 
-**Test.** `test_host_with_an_invalid_label_is_refused_and_skipped` and `test_pinned_certificate_is_valid_by_any_clock`.
+**Test.** `test_host_with_an_invalid_label_is_refused_and_skipped`, `test_pinned_certificate_is_valid_by_any_clock` and
+`test_trailing_dot_does_not_change_the_certificate`.
 
 **Cost.** None.
