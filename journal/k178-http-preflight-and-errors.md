@@ -4,9 +4,8 @@
 
 **Cause.** No route took `OPTIONS`. aiohttp reads `bytes=-0` as the whole file. aiohttp's parser and picows wrote their own errors.
 
-**Fix.** A preflight gets 204, that range 416, and both kinds of error are JSON. One case remains: picows answers a request for `/v1/vote`
-that it cannot parse with a plain-text 400, before any of our code runs.
+**Fix.** A preflight gets 204, that range 416, and both kinds of error are JSON. A request that picows cannot parse goes to aiohttp.
 
-**Test.** The last three tests of `tests/server/test_request_limits.py`.
+**Test.** The tests for JSON errors and the preflight in `tests/server/test_request_limits.py`.
 
-**Cost.** Each upgrade's headers are validated twice.
+**Cost.** Each upgrade's headers are parsed and validated twice.

@@ -14,10 +14,10 @@ Model testers listed these without a script. A bug id links the lead to its file
 | Device state of 0.3.0 after an upgrade | Not reproduced | `tests/compatibility` resumes every stage of 0.1.0 to 0.4.0 |
 | The limits of 5,000 devices and 4 downloads | Not reproduced | Of six downloads, two got 503, and closing the others freed their slots. Eviction is tested only at a lower limit, in `test_gateway_scenarios.py`. |
 | `Expect` gives plain text or a 500 | Fixed, K97 | `test_unknown_expectation_gets_a_json_error` |
-| Parser errors and bad upgrades are plain text | Fixed, K178, except an unparsable request for `/v1/vote` | `tests/server/test_request_limits.py` |
+| Parser errors and bad upgrades are plain text | Fixed, K178 | `tests/server/test_request_limits.py` |
 | Pipelining logs errors; old aiohttp; closing connections are in no pool | Fixed, K96 | The same file, and `test_public_port.py` |
 | A host with a trailing dot gets the browser certificate | Fixed, K75 | `test_trailing_dot_does_not_change_the_certificate` |
-| A new state directory is not durable | Fixed | The first write syncs its parents |
+| A new state directory is not durable | Fixed | `test_first_write_makes_new_directories_durable` |
 | The question after 10 idle minutes | Fixed, K160 | `shared-device.test.ts`; 11 real minutes in Chromium |
 | A page that is open for over 30 minutes | Fixed, K184 | `voter.test.ts` |
 | Corrupt stored state | Fixed, K119, K170, K171 | `voter.test.ts`, `exposure-history.test.ts` |

@@ -61,3 +61,12 @@ def test_damaged_copy_is_never_returned(tmp_path):
         for damaged_data in (b"", data[:7], bytes(len(data))):
             store.path.write_bytes(damaged_data)
             assert store.load() == b""
+
+
+def test_first_write_makes_new_directories_durable(tmp_path, monkeypatch):
+    synced_directories = []
+    monkeypatch.setattr("ruvera.client.state_store.sync_directory", synced_directories.append)
+    with open_file_store(tmp_path / "state", MANIFEST, 0) as store:
+        store.save(b"first")
+        store.save(b"second")
+    assert synced_directories == [tmp_path, tmp_path / "state"]

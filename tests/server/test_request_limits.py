@@ -146,3 +146,11 @@ async def test_target_with_an_invalid_host_closes_the_connection(streams):
     writer.write(b"GET http://xn--a/ HTTP/1.1\r\nHost: test\r\n\r\n")
     with pytest.raises((asyncio.IncompleteReadError, ConnectionError)):
         await asyncio.wait_for(reader.readuntil(b"200 OK"), TIMEOUT_S)
+
+
+async def test_unparsable_websocket_upgrade_gets_a_json_error(deployment):
+    await deployment.start_server(0)
+    reader, writer = await deployment.open_stream()
+    writer.write(b"GET /v1/vote HTTP/1.1\r\nNo colon\r\n\r\n")
+    assert b'"error":"bad_request"' in await read_response(reader)
+    writer.transport.abort()

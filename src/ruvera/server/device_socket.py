@@ -16,7 +16,10 @@ from picows import (
     WSUpgradeResponse,
     WSUpgradeResponseWithListener,
 )
-from picows.picows import _validate_upgrade_request  # type: ignore[attr-defined]
+from picows.picows import (  # type: ignore[attr-defined]
+    _parse_http_request,
+    _validate_upgrade_request,
+)
 
 from ruvera.errors import VerificationError
 from ruvera.node.gateway.gateway import Gateway
@@ -36,6 +39,15 @@ CLOSE_TIMEOUT_S = 10.0
 # A device disconnects by itself after the last frame, which saves the close frame's two packets.
 CLOSE_DELAY_S = 1.0
 _READ_BUFFER_BYTES = 8 * 2**10
+
+
+def is_parsable_request(header: bytes) -> bool:
+    """Return False if picows would refuse `header` in plain text, before `_accept_request`."""
+    try:
+        _parse_http_request(header)
+    except RuntimeError:
+        return False
+    return True
 
 
 def create_device_protocol(gateway: Gateway) -> asyncio.BufferedProtocol:

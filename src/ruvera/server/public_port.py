@@ -16,7 +16,7 @@ from ruvera.errors import InvariantError
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.connection_pool import ConnectionPool
-from ruvera.server.device_socket import create_device_protocol
+from ruvera.server.device_socket import create_device_protocol, is_parsable_request
 from ruvera.server.reader_connection import (
     HEADER_TERMINATOR,
     MAX_REQUEST_BYTES,
@@ -74,7 +74,9 @@ class RequestRouter(asyncio.Protocol):
             self._transport.abort()
         elif HEADER_TERMINATOR not in self._request:
             return
-        elif self._request.startswith(_VOTE_REQUEST_PREFIXES):
+        elif self._request.startswith(_VOTE_REQUEST_PREFIXES) and is_parsable_request(
+            self._request.partition(HEADER_TERMINATOR)[0]
+        ):
             device_protocol = create_device_protocol(self._gateway)
             self._attach_protocol(device_protocol)
             try:
