@@ -82,3 +82,26 @@ A second model read them, and found one check weaker: a recovery excused a voter
 `test_every_message_and_entry_type_is_forged` failed after d6df5c6 shifted its seed: the malicious server coordinated the only cluster, so no subtotal existed to replay.
 A model that did not write the change read it. The old workload no longer requires a rejected subtotal if none committed, which is weaker alone. A second case waits for
 every receipt, and keeps all the old assertions.
+
+## The changes after bf7642c
+
+A model that wrote none of them read each change to an existing test, checker or excuse. It ran the old form of 13 test files against the new product.
+
+| Test | Verdict |
+| --- | --- |
+| `test_voters_who_cast_together_in_an_outage_are_not_held_for_close`, `election.test.ts` and two others | **Retimed for a hold of 240 s, and restored.** With that hold, an outage of 15 s ended 30 of 30 timely casts without a receipt. It is undone. |
+| A latency test, the small tally and others | **Eased, and restored.** They switched off a rule that required proved rosters. With that rule, a malicious coordinator's sum exposed nobody. It is undone. |
+| `test_reserve_waits_for_the_members_of_an_open_cluster`, `test_cluster_whose_members_never_return_is_aborted` | **Weaker:** the abort may take 135 s and 170 s, not 20 s and 30 s, because the early one stranded returning members. The old limits hold in a short grace. |
+| `test_linear_algebra.py` | It waits for those later aborts. The assertions are the same. |
+| `test_second_devices_are_counted_once_after_their_first_clusters_stalled` | More companions. The old 300 sufficed only because exposures went uncounted, and now leave voters without a receipt. It also checks each set's balance. |
+| The recovery tests and simulations | **Weaker in availability:** operators pass `--discard-unavailable-commits` if a server is down or malicious. Without it the recovery now waits. The assertions are the same. |
+| `test_each_aborted_cluster_of_one_coordinator_exposes_its_voters`, deleted | It was an expected failure, and required marks without any roster. Its successors use real clusters. |
+| `test_leader_whose_link_cannot_carry_its_heartbeats_is_replaced` | The product did not change. The expected failure used bare replicas; whole servers pass with the same timeout. |
+| Receipts without a quorum, one gateway's late refusal, a malformed device state, a wait after a short outage | Reversed, since each required the bug. |
+| The evidence tests | As strict. Two switch off the new further copies, and one deletes them. |
+| The excuses and checkers | Stricter. Attack seeds had no check of lost voters, and their new excuses apply to no honest seed. |
+| The expected failures that now pass; mocks, versions and counts | The same workloads, or harder ones; mechanical |
+
+Each Python expected failure was run without its mark, and fails at the check that its reason concerns. Of 14 that were also run without their stated cause, 13 then pass.
+The other, receipts 10 s after a failover, has a second cause, which its reason now names.
+`test_evidence_survives_a_recovery_from_any_one_disk` only counts copies, and runs no recovery.
