@@ -44,3 +44,6 @@ Without a certificate nothing shows who is outside the set, and every reserved m
 
 - **A recovery.** If every disk that knew the sum is gone, the servers and the new device are in the same state as if the voter had never cast. Treating everyone as exposed leaves no companions.
 - **The second sum itself.** Survivors cannot tell a crashed coordinator from one that has their releases. The brief requires that they can vote again, so some sets must overlap an unpublished sum.
+- **A malicious coordinator** can leave members out of its opening, as under 0.4.0, since devices check no reservation. `tests/simulation/test_skipped_proofs.py` is expected to fail.
+  In a prototype, a gateway forwarded a certificate only to a member whom the committed, covered cluster reserves. An empty opening then got no release. But one with 8 of 12 members got 8, which is the threshold,
+  so four ballots in the sum stayed unmarked. We did not keep it. The next attempt must check the whole set, so each gateway needs the verified roster. It must also hold the certificate until its own ledger has the commit.
