@@ -414,3 +414,17 @@ def test_status_asks_for_no_consent_once_a_quorum_has_given_it():
     cluster.recover_servers(cluster.indexes)
     cluster.world.run_for(8)
     assert all(r.describe_blocker().startswith("recovery: ") for r in cluster.list_replicas())
+
+
+def test_empty_servers_with_their_keys_wait_for_the_holder_of_the_recovered_log():
+    cluster = recover_with_reused_terms()
+    for index in (1, 2, 3):
+        cluster.hosts[index].wipe_disk()
+    cluster.recover_servers([1, 2, 3, 4])
+    cluster.world.run_for(7)
+    cluster.start_servers([0])
+    cluster.world.run_for(90)
+    assert cluster.find_leader() is None
+    assert {cluster.get_replica(i).committed_size for i in range(4)} == {len(cluster.committed)}
+    cluster.recover_servers([0])
+    cluster.wait_until_converged(timeout_s=30)

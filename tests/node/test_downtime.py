@@ -4,7 +4,7 @@ import pytest
 
 from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.entries import ClusterOpened, DowntimeReported, encode_entry
-from ruvera.ledger.outages import Outage
+from ruvera.ledger.outages import RETAINED_REPORT_COUNT, Outage
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.witnesses import find_downtime_start_s
 from ruvera.node.submission import sign_entry
@@ -158,6 +158,34 @@ def test_restart_keeps_the_pause_of_an_outage_that_lacks_reports(restarted_count
         for server in ceremony.world.list_programs():
             assert server.clock.get_remaining_grace_s() == pytest.approx(remaining_s, abs=6)
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=120)
+
+
+@pytest.mark.parametrize(
+    ("server_count", "running_count", "clock_offset_s"),
+    [(8, 4, 5), (8, 4, -3600), (5, 2, -3600), (5, 2, 3600), (5, 0, 3600), (8, 0, 5)],
+)
+def test_outage_is_recorded_before_the_clocks_agree(server_count, running_count, clock_offset_s):
+    ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=60)
+    ceremony.run_until_time(50)
+    for host in ceremony.hosts[running_count:]:
+        host.crash()
+    ceremony.run_until_time(125)
+    skewed_servers = [running_count, running_count + 1]
+    for host in ceremony.hosts[running_count : server_count - server_count // 4]:
+        host.clock_offset_s = clock_offset_s * (host.index in skewed_servers)
+        host.start()
+    ceremony.wait_until_ready()
+    expected_outage = pytest.approx([50, ceremony.world.now_s], abs=4)
+    ceremony.world.run_for(5)
+    assert list_outages(ceremony) == [expected_outage]
+    for _ in range(RETAINED_REPORT_COUNT + 1):
+        ceremony.world.isolate_servers(skewed_servers)
+        ceremony.world.run_for(4)
+        ceremony.world.heal_partitions()
+        ceremony.world.run_for(5)
+    assert list_outages(ceremony)[0] == expected_outage
+    host = ceremony.hosts[0 if running_count else 2]
+    assert not running_count or host.program.clock.get_remaining_grace_s() > 15
 
 
 def test_second_outage_during_the_wait_for_clocks_is_recorded_separately():

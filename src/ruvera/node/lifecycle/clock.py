@@ -102,6 +102,6 @@ class ElectionClock:
             or item.ended_at_s > state.closes_at_s
         ]
         pending_outages = self._downtime.list_pending_outages()
-        return compute_extension_deadline_s(
-            state.compute_grace_end_s(pending_outages), merge_periods(outages + pending_outages)
-        )
+        end_s = state.compute_grace_end_s(pending_outages)
+        outages += [item for item in pending_outages if item.started_at_s < end_s]
+        return compute_extension_deadline_s(end_s, merge_periods(outages))

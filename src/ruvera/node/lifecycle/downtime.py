@@ -27,6 +27,7 @@ from ruvera.node.lifecycle.witnesses import (
     Witness,
     WitnessQuery,
     find_downtime_start_s,
+    find_last_return_s,
     find_shared_periods,
 )
 from ruvera.node.submission import RetryingSubmitter, sign_entry
@@ -58,6 +59,7 @@ class DowntimeReporter:
         self._start_monotonic_s = self._return_monotonic_s = context.runtime.get_monotonic_s()
         self._query = WitnessQuery(context, time, self._build_witness)
         self._agreement_deadline_s = inf
+        self._has_partial_report = False
         # The monotonic start and end of each downtime that waits for the report of the absence.
         self._queued_periods_s: list[tuple[float, float]] = []
         # This server's reported downtimes, as far as enough other servers shared them.
@@ -146,13 +148,31 @@ class DowntimeReporter:
         self._agreement_deadline_s = min(
             self._agreement_deadline_s, now_s + CLOCK_AGREEMENT_TIMEOUT_S
         )
-        if now_s < self._agreement_deadline_s and not self._time.is_confirmed():
+        is_time_known = now_s >= self._agreement_deadline_s or self._time.is_confirmed()
+        if self._has_partial_report and not is_time_known:
             return
         if (witnesses := self._query.poll_witnesses()) is None:
             return
-        for downtime in self._store.list_reported_downtimes():  # Those of earlier processes.
-            self._add_shared_periods(downtime, witnesses)
-        ended_at_s = self._convert_to_unix_time_s(self._start_monotonic_s)
+        elapsed_s = now_s - self._return_monotonic_s
+        returned_at_s = self._time.get_time_s() - elapsed_s
+        peer_return_s = find_last_return_s(witnesses, context.manifest.fault_limit)
+        # Peers that kept running know the stopped servers' clocks too, and so can confirm the time.
+        if is_time_known or abs(returned_at_s - peer_return_s) < MIN_DOWNTIME_S:
+            for downtime in self._store.list_reported_downtimes():  # Also of earlier processes.
+                self._add_shared_periods(downtime, witnesses)
+            self._downtime = self._find_absence(returned_at_s, witnesses)
+            self._is_absence_resolved, self._is_reported = True, False
+            return
+        # No minority's clocks move this end too late, so its report need not wait for them.
+        returned_at_s = max(self._time.get_min_time_s() - elapsed_s, peer_return_s)
+        if partial_downtime := self._find_absence(returned_at_s, witnesses):
+            self._store.add_downtime(partial_downtime)
+        self._has_partial_report = True
+
+    def _find_absence(self, returned_at_s: float, witnesses: list[Witness]) -> Outage | None:
+        """Return the first downtime of this process, if it ended at Unix time `returned_at_s`."""
+        context = self._context
+        ended_at_s = returned_at_s - (self._return_monotonic_s - self._start_monotonic_s)
         absence = Outage(min(self._store.time_s, ended_at_s), ended_at_s)
         started_at_s: float = context.manifest.opens_at_s
         # Restored key directories must not outvote the only surviving data directories.
@@ -162,10 +182,8 @@ class DowntimeReporter:
                 absence, records, context.state.outages, context.manifest.fault_limit
             )
             started_at_s = max(started_at_s, start_s)
-        ended_at_s = self._convert_to_unix_time_s(self._return_monotonic_s)
-        is_downtime = ended_at_s - started_at_s >= MIN_DOWNTIME_S
-        self._downtime = Outage(started_at_s, ended_at_s) if is_downtime else None
-        self._is_absence_resolved = True
+        is_downtime = returned_at_s - started_at_s >= MIN_DOWNTIME_S
+        return Outage(started_at_s, returned_at_s) if is_downtime else None
 
     def _convert_to_unix_time_s(self, monotonic_s: float) -> float:
         return self._time.get_time_s() - (self._context.runtime.get_monotonic_s() - monotonic_s)
@@ -220,8 +238,8 @@ class DowntimeReporter:
             self._queued_periods_s.append((last_live_s, monotonic_s))
         self._live_monotonic_s = monotonic_s
         self._is_failure_recorded = False
-        if dropped_downtimes := self._store.list_dropped_downtimes():
-            self._submitter.submit_if_due(encode_entry(self._create_report(dropped_downtimes[0])))
+        if missing_downtimes := self._store.list_missing_downtimes():
+            self._submitter.submit_if_due(encode_entry(self._create_report(missing_downtimes[0])))
             return
         if not self._is_absence_resolved:
             self._resolve_absence()

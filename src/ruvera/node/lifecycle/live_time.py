@@ -5,6 +5,7 @@ from math import inf
 from msgspec.structs import replace
 
 from ruvera.election.closing_record import ClosingStore
+from ruvera.election.entries import convert_to_ms
 from ruvera.ledger.outages import RETAINED_REPORT_COUNT, Outage
 from ruvera.node.context import NodeContext
 from ruvera.runtime import Put, Table
@@ -29,15 +30,19 @@ class LiveTimeStore:
         self._recorded_downtimes = [Outage(*item) for item in record.downtimes_s]
         self._next_copy_s = -inf
 
-    def list_dropped_downtimes(self) -> list[Outage]:
-        """Return the downtimes that an earlier process reported, and that the ledger lacks."""
+    def add_downtime(self, downtime: Outage) -> None:
+        """List `downtime` until the ledger has it, with the precision of a report."""
+        self._recorded_downtimes.append(Outage(*(convert_to_ms(item) / 1000 for item in downtime)))
+
+    def list_missing_downtimes(self) -> list[Outage]:
+        """Return the downtimes of the key directory and of `add_downtime` that the ledger lacks."""
         downtimes = self._get_ledger_downtimes()
         last_end_s = downtimes[-1].ended_at_s if downtimes else 0.0
         return [item for item in self._recorded_downtimes if item.ended_at_s > last_end_s]
 
     def list_reported_downtimes(self) -> list[Outage]:
-        """Return the latest downtimes that this server has reported, the dropped ones included."""
-        downtimes = [*self._get_ledger_downtimes(), *self.list_dropped_downtimes()]
+        """Return the latest downtimes that this server has reported, or is about to."""
+        downtimes = [*self._get_ledger_downtimes(), *self.list_missing_downtimes()]
         return downtimes[-RETAINED_REPORT_COUNT:]
 
     def store_time(self, time_s: float) -> None:

@@ -1,6 +1,7 @@
 """The Unix time of a majority of the servers, so that a minority's wrong clocks have no effect."""
 
 from collections import defaultdict, deque
+from heapq import nlargest
 from math import inf
 from typing import Annotated, NamedTuple
 
@@ -90,6 +91,11 @@ class MajorityTime:
     def get_time_s(self) -> float:
         """Return the median of all clocks. An unread one counts as equal to this server's."""
         return self._runtime.get_monotonic_s() + self._median_offset_s
+
+    def get_min_time_s(self) -> float:
+        """Return the latest time that a majority's clocks, or else all read ones, have reached."""
+        offsets_s = nlargest(self._context.manifest.majority, self._max_offsets_s.values())
+        return self._runtime.get_monotonic_s() + offsets_s[-1]
 
     def has_reading(self, server: int) -> bool:
         """Return whether this process has read the clock of `server`."""

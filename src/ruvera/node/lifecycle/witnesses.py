@@ -9,7 +9,7 @@ import msgspec
 from ruvera.ledger.outages import RETAINED_REPORT_COUNT, Outage, find_overlaps, merge_periods
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.lifecycle.majority_time import MajorityTime, UnixSeconds
+from ruvera.node.lifecycle.majority_time import MAX_UNIX_TIME_S, MajorityTime, UnixSeconds
 from ruvera.serialization import Record
 
 # The wait for the replies of all live servers, which covers a detour around a broken link.
@@ -103,6 +103,15 @@ class WitnessQuery:
             self._replies[sender] = Witness(
                 None if reply.downtimes is None else downtimes, reply.has_data_record
             )
+
+
+def find_last_return_s(witnesses: Collection[Witness], fault_limit: int) -> float:
+    """Return the latest time at or after which an honest witness's downtime ended, or 0."""
+    ends_s = [
+        max((end_s for _, end_s in item.downtimes or () if end_s < MAX_UNIX_TIME_S), default=0.0)
+        for item in witnesses
+    ]
+    return sorted(ends_s, reverse=True)[fault_limit]
 
 
 def find_shared_periods(
