@@ -13,4 +13,4 @@ A model tester found these regressions of [K112's fix](k112-boot-clock.md). Afte
 **Tests.** `test_outage_is_recorded_before_the_clocks_agree`, `test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks`, `test_second_outage_during_the_wait_for_clocks_is_recorded_separately`
 and `test_restart_keeps_the_pause_of_an_outage_that_lacks_reports`. All three scripts now count 25 of 25 (one run each).
 
-**Cost.** Two messages for each peer after an unrecorded downtime. The close can still wait 120 s for the reports, and a leader may be deposed meanwhile.
+**Cost.** Two messages for each peer after an unrecorded downtime. If at most `f` servers kept running, the close can still wait 120 s, and a leader may be deposed meanwhile.
