@@ -21,6 +21,11 @@ from tests.simulation.observers import (
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.violations import ViolationError
 
+EXPECT_EARLY_ABORT = pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="K1: long before the close, later voters are expected",
+)
 EXPECT_LATER_ABORT = pytest.mark.xfail(
     strict=True, raises=ViolationError, reason="K1: an abort after 30 s strands returning members"
 )
@@ -56,7 +61,7 @@ def test_stalled_cluster_waits_for_its_members_while_no_companion_waits(
     assert election.list_exposed_voters() == []
 
 
-@pytest.mark.parametrize("close_delay_s", [10, 3600])
+@pytest.mark.parametrize("close_delay_s", [10, pytest.param(3600, marks=EXPECT_EARLY_ABORT)])
 @pytest.mark.parametrize("frame_type", [Roster, Certificate])
 def test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few(
     election, network, frame_type, close_delay_s
@@ -69,6 +74,7 @@ def test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few(
     assert election.list_exposed_voters() == []
 
 
+@EXPECT_EARLY_ABORT
 def test_stalled_cluster_waits_for_its_members_after_a_burst(election, network):
     network.disconnect_devices(election.add_devices(16, rtt_ms=70), 40, Certificate)
     election.world.run_for(1)
@@ -146,7 +152,7 @@ def test_partly_sent_roster_is_on_two_disks(election, network, monkeypatch, cond
     assert election.list_exposed_voters() == []
 
 
-@pytest.mark.parametrize("close_delay_s", [1, 3600])
+@pytest.mark.parametrize("close_delay_s", [1, pytest.param(3600, marks=EXPECT_EARLY_ABORT)])
 def test_adopted_cluster_waits_for_the_members_who_missed_its_roster(
     election, network, close_delay_s
 ):
@@ -228,3 +234,22 @@ def test_suspensions_after_a_stalled_cluster_stop_no_later_voter(election, netwo
     election.wait_until(lambda: election.get_state().suspended_servers, 200, "suspension")
     election.crash_server(min(set(range(5)) - election.get_state().suspended_servers))
     wait_for_receipts(election, election.add_devices(45, rtt_ms=70), timeout_s=40)
+
+
+@pytest.mark.parametrize("spread_s", [1, 20])
+def test_survivors_join_companions_who_arrive_long_before_the_close(election, network, spread_s):
+    network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
+    survivors = election.add_devices(11, rtt_ms=70)
+    election.world.run_for(70)
+    wait_for_receipts(election, survivors + election.add_devices(50, spread_s, rtt_ms=70))
+
+
+def test_stalled_cluster_is_aborted_before_the_casts_of_its_survivors_expire(election, network):
+    election.schedule_close(160)
+    survivors = election.add_devices(9, rtt_ms=70)
+    election.world.run_for(150)
+    survivors += election.add_devices(2, rtt_ms=70)
+    network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
+    election.world.run_for(70)
+    companions = election.add_devices(60, rtt_ms=70, clock_offset_s=-200)
+    wait_for_receipts(election, survivors + companions)

@@ -24,6 +24,7 @@ RoutedMessage = (
     | lobby_messages.WithdrawTicket
     | lobby_messages.HandOverLapses
     | lobby_messages.CompanionsWaiting
+    | lobby_messages.OldCastSeated
     | lobby_messages.StartCluster
     | lobby_messages.ClaimTickets
     | lobby_messages.ClaimReply

@@ -59,16 +59,17 @@ class RoundStage:
         cluster = self.round.context.state.open_clusters.get(self.round.cluster_id)
         # Members without a reservation who missed the roster may have joined other clusters.
         is_unreserved = cluster is not None and not cluster.reserved_voters
-        return self.has_companions() or (
-            is_unreserved and not self.round.rosters.list_awaited_joins(self.round.cluster_id)
-        )
+        return self.has_companions() or (is_unreserved and not self._should_await_free_members())
+
+    def _should_await_free_members(self) -> bool:
+        """Long before the close, the lobby would meanwhile seat the dealers' companions."""
+        rosters, cluster_id = self.round.rosters, self.round.cluster_id
+        return self.round.placement.is_close_near() and bool(rosters.list_awaited_joins(cluster_id))
 
     def has_companions(self) -> bool:
         """Return whether the members would soon find another cluster."""
         ballot_count = self.round.context.state.ballot_count
-        # The ballots of a burst that has ended promise no companions.
-        has_traffic = self.round.placement.traffic.get_voter_rate() > 0
-        return has_traffic and ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
+        return ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
 
     def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
         """Serve a reserved voter whose device has no roster."""

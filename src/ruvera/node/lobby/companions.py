@@ -6,7 +6,7 @@ Such an abort strands each member without companions, while the absent ones' ret
 from math import inf
 
 from ruvera.node.context import NodeContext
-from ruvera.node.lobby.messages import CompanionsWaiting
+from ruvera.node.lobby.messages import CompanionsWaiting, OldCastSeated
 from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 
@@ -22,6 +22,8 @@ class CompanionWatch:
         self._traffic = traffic
         self._due_s = inf
         self._received_s = -inf
+        self._old_cast_sent_s = self._old_cast_received_s = -inf
+        context.runtime.subscribe(OldCastSeated, self._handle_old_cast)
         context.runtime.subscribe(CompanionsWaiting, self._handle_announcement)
 
     def is_abort_useful(self, cluster_id: bytes) -> bool:
@@ -48,6 +50,20 @@ class CompanionWatch:
             receivers = {cluster.coordinator for cluster in context.state.open_clusters.values()}
             receivers.add(context.replica.leader_index)
             context.runtime.broadcast(sorted(receivers), CompanionsWaiting())
+
+    def report_old_cast(self, root: int) -> None:
+        """Tell `root` that a seated cast of this gateway cannot wait for absent members."""
+        now_s = self._context.runtime.get_monotonic_s()
+        if now_s - self._old_cast_sent_s >= PEER_TIMEOUT_S:
+            self._old_cast_sent_s = now_s
+            self._context.runtime.send(root, OldCastSeated())
+
+    def has_old_cast(self, now_s: float) -> bool:
+        """Return whether a gateway has recently reported such a cast to this server."""
+        return now_s - self._old_cast_received_s < ANNOUNCEMENT_LIFETIME_S
+
+    def _handle_old_cast(self, _sender: int, _message: OldCastSeated) -> None:
+        self._old_cast_received_s = self._context.runtime.get_monotonic_s()
 
     def _handle_announcement(self, _sender: int, _message: CompanionsWaiting) -> None:
         self._received_s = self._context.runtime.get_monotonic_s()

@@ -170,7 +170,9 @@ class Lobby:
             self._runtime.broadcast(self._context.replica.live_servers, TicketsDiscarded())
         self._pool.remove_stale_tickets(now_s)
         self._clusters.check_timers(now_s)
-        is_abort_useful = self._was_root and self._driver.is_abort_useful(now_s, self._roster_cache)
+        is_abort_useful = self._was_root and self._driver.is_abort_useful(
+            now_s, self._roster_cache, self._placement.companions.has_old_cast(now_s)
+        )
         self._placement.companions.announce_if_due(
             now_s, is_abort_useful, self._driver.rule.grace_ends_at_s - now_s
         )

@@ -69,6 +69,10 @@ class CompanionsWaiting(Record, frozen=True, tag="companions_waiting"):
     """Says that the root lobby has companions for the stalled members, or can wait no longer."""
 
 
+class OldCastSeated(Record, frozen=True, tag="old_cast_seated"):
+    """Tells the root lobby that a cluster's member has used CLUSTER_TIMEOUT_S of its cast."""
+
+
 class StartCluster(Record, frozen=True, tag="start_cluster"):
     """Makes the receiver the coordinator of `tickets`.
 

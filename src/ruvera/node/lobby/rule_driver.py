@@ -17,6 +17,7 @@ from ruvera.node.lobby.rule import LobbyWaitReason, SeatingRule
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.node.timing import (
+    ARRIVAL_SPREAD_S,
     CLOSING_PERIOD_S,
     CLUSTER_TIMEOUT_S,
     DEVICE_TIMEOUT_S,
@@ -24,8 +25,8 @@ from ruvera.node.timing import (
     LOBBY_TIMEOUT_S,
     MAX_HOLD_AGE_S,
     QUIET_PERIOD_S,
-    ROOT_TURN_S,
     ROSTER_TIMEOUT_S,
+    ROUND_TIMEOUT_S,
 )
 
 # The root refreshes and hands over this many tickets within its timeouts.
@@ -47,6 +48,7 @@ class RuleDriver:
     rosters: RosterBuilder
     is_overloaded: Callable[[], bool]
     rule: SeatingRule = field(default_factory=SeatingRule)
+    companion_hold_until_s: float = -inf
 
     def update_close_times(self, now_s: float) -> None:
         """Give `rule` the close and the end of the grace, which an amendment or an outage moves."""
@@ -56,7 +58,13 @@ class RuleDriver:
 
     def seat_surplus(self, now_s: float, size: int) -> int:
         """Line 1: seat the oldest voters beyond the reserve, and return the reserve's size."""
-        reserve_count = self.rule.compute_reserve_count(now_s, self._count_companions(now_s))
+        companion_count = self._count_companions(now_s)
+        reserve_count = self.rule.compute_reserve_count(now_s, companion_count)
+        # A cluster of this age is open only for lack of companions, who must await its abort.
+        if self.clusters.list_stalled_openings(now_s + ARRIVAL_SPREAD_S - ROUND_TIMEOUT_S):
+            self.companion_hold_until_s = now_s + ARRIVAL_SPREAD_S
+        if now_s < self.companion_hold_until_s:
+            reserve_count = max(reserve_count, companion_count)
         self.rosters.seat_oldest(now_s, size, reserve_count)
         return reserve_count
 
@@ -113,7 +121,9 @@ class RuleDriver:
             excluded = () if needs_companions else voters[overdue_count:]
             self.rosters.seat_everyone(now_s, age_s, excluded)
 
-    def is_abort_useful(self, now_s: float, roster_cache: RosterCache) -> bool:
+    def is_abort_useful(
+        self, now_s: float, roster_cache: RosterCache, has_old_member: bool
+    ) -> bool:
         """Return whether the companions suffice for all stalled members, or must be seated soon.
 
         Without a roster, as in an invented cluster, no member's return is worth a wait.
@@ -126,8 +136,11 @@ class RuleDriver:
         margin_s = min(max(self.context.manifest.grace_s / 2, CLOSING_PERIOD_S), CLUSTER_TIMEOUT_S)
         return count >= MIN_SET_SIZE and (
             count >= self._count_companions(now_s)
+            # Line 1 would seat the companions, and later voters are expected.
+            or now_s < self.rule.closes_at_s - CLOSING_PERIOD_S
+            or has_old_member
             or self.rule.grace_ends_at_s - now_s <= margin_s
-            or self._compute_oldest_age_s(voters, now_s) >= MAX_HOLD_AGE_S - ROOT_TURN_S
+            or self._compute_oldest_age_s(voters, now_s) >= CLUSTER_TIMEOUT_S
             or not all(
                 roster_cache.has_joins(opening.cluster_id, opening.voter_indexes)
                 for opening in self.clusters.list_stalled_openings(now_s)
