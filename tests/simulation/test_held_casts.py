@@ -2,11 +2,13 @@
 
 from msgspec.structs import replace
 
+from ruvera.election.amendments import AmendmentKind
 from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from ruvera.protocol.frames import Counted, RetryAfter, Waiting
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.gateways import RawDevice, create_open
+from tests.simulation.gateways import RawDevice, create_open, limit_capacity
+from tests.simulation.test_amendment_scenarios import NEW_PUBLIC_KEY, submit_amendment
 
 
 def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):
@@ -101,3 +103,14 @@ def test_leader_that_resumes_without_its_quorum_makes_no_receipt_current():
         election.world.run_for(2)
         assert all(device.is_redirected for device in devices)
         assert {type(item) for d in devices for item in d.received} <= {Waiting, RetryAfter}
+
+
+def test_queued_cast_ends_when_its_code_is_reissued(election, monkeypatch):
+    limit_capacity(election, monkeypatch, 0)
+    server = (election.find_leader() + 1) % 5
+    gateway = election.world.hosts[server].program.gateway
+    RawDevice(election, server, election.create_hello(0, gateway=server))
+    assert gateway.queued_count == 1
+    submit_amendment(election, AmendmentKind.REISSUE, voter_index=0, public_key=NEW_PUBLIC_KEY)
+    election.world.run_for(1)
+    assert gateway.session_count == 0
