@@ -258,11 +258,13 @@ describe("voter page", () => {
     { reason: "not_open", heading: "Voting has not opened yet", button: "Try again" },
     { reason: "wrong_election", heading: "No receipt: something went wrong", button: "Try again" },
   ])("the refusal $reason leads back to an empty ballot", async ({ reason, heading, button }) => {
-    await election.callController("replace_frames", { waiting: ["refused", reason, null] });
-    onTestFinished(() => election.callController("replace_frames", {}));
     const page = await openDevice(browser);
-    await reviewChoice(page, election.allocateVoter().link, 0);
-    await clickButton(page, "Cast my ballot");
+    await joinLobby(page, election.allocateVoter().link);
+    // These servers are open, so their Welcome would replace that refusal with the ballot.
+    const withheldFrames = reason === "not_open" ? { welcome: null } : {};
+    const waiting = ["refused", reason, null];
+    await election.callController("replace_frames", { waiting, ...withheldFrames });
+    onTestFinished(() => election.callController("replace_frames", {}));
     await waitForHeading(page, heading);
     await checkScreen(page, reason);
     await clickButton(page, button);
