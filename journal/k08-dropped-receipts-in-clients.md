@@ -15,7 +15,8 @@ accepted them. Such a server cannot tell an outage from a recovery, so until the
 - A paused leader that resumed listed its old followers as live for 1.5 s. After 5 s without a round, a server now waits 3 s before it trusts a round of the same term, or one that it read after its own pause.
 - A malicious leader could tell a cut-off server that it was live. A request for a stored receipt now also needs a read barrier of the last 5 s.
 
-By reading, such a leader can still delay a commit, or the close, until after a recovery. The cut-off server then pushes that receipt to a device that has stayed connected all that time. A barrier there would delay every ballot.
+**Open.** Such a leader can still withhold a commit until after a recovery. The cut-off server then pushes that receipt to the voter's connected devices. A barrier there would delay ballots by up to a second.
+We tried redirecting open pages instead, and they missed their outcome after the grace. The last test of `test_dropped_receipts.py` is the expected failure.
 
 **Test.** `tests/client/test_receipt_command.py`, `test_interrupted_casts.py`,
 `test_server_without_a_quorum_neither_confirms_nor_denies_a_ballot`, `tests/simulation/test_held_casts.py`, and "a reloaded receipt and a receipt

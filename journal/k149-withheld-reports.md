@@ -10,6 +10,8 @@ A model tester found these regressions of [K112's fix](k112-boot-clock.md). Afte
 - **K192: five short outages in that wait evicted the long one** from the four reports that the ledger keeps. That tester's next find made us remove the common cause. A server now reports at once,
   up to the time that a majority's clocks have reached, or at which `f + 1` peers' downtimes ended. If those peers date the return as it does, it does not wait at all. Otherwise only the rest waits: the error of slow clocks, and later outages, of which the last four count.
 
+**Open.** If at most `f` servers kept running and some clocks are far too slow, nothing has certainly passed, so K192 remains. Its test has that case as an expected failure.
+
 **Tests.** `test_outage_is_recorded_before_the_clocks_agree`, `test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks`, `test_second_outage_during_the_wait_for_clocks_is_recorded_separately`
 and `test_restart_keeps_the_pause_of_an_outage_that_lacks_reports`. All three scripts now count 25 of 25 (one run each).
 

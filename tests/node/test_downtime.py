@@ -162,7 +162,24 @@ def test_restart_keeps_the_pause_of_an_outage_that_lacks_reports(restarted_count
 
 @pytest.mark.parametrize(
     ("server_count", "running_count", "clock_offset_s"),
-    [(8, 4, 5), (8, 4, -3600), (5, 2, -3600), (5, 2, 3600), (5, 0, 3600), (8, 0, 5)],
+    [
+        (8, 4, 5),
+        (8, 4, -3600),
+        (5, 2, -3600),
+        (5, 2, 3600),
+        (5, 0, 3600),
+        (8, 0, 5),
+        pytest.param(
+            5,
+            0,
+            -3600,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="K192: no server can tell which two clocks are wrong",
+            ),
+        ),
+    ],
 )
 def test_outage_is_recorded_before_the_clocks_agree(server_count, running_count, clock_offset_s):
     ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=60)

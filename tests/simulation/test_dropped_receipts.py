@@ -75,3 +75,29 @@ def test_malicious_leader_cannot_make_a_server_without_a_quorum_send_a_receipt()
         device = RawDevice(election, follower, election.create_hello(0))
         election.world.run_for(5)
         assert not any(isinstance(frame, Counted) for frame in device.received)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K8: a new commit's receipts need no read barrier"
+)
+def test_commit_that_a_malicious_leader_delays_yields_no_receipt_without_a_quorum():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        falsify_rounds(election, lambda _: range(election.manifest.server_count))
+        follower, *others = election.peers
+        election.unreachable_servers.add(follower)
+        node = election.world.hosts[follower].program
+        context = node.context.replica._context
+        devices = election.add_devices(24, rtt_ms=70)
+        election.world.run_until(lambda: node.context.state.get_reserving_cluster(0), 60, 0.001)
+        # This is the effect of a leader that withholds all further certificates.
+        context.apply_commits = lambda: None
+        wait_for_receipts(election, devices)
+        hello = election.create_hello(0, gateway=follower)
+        for index in others:
+            election.crash_server(index)
+        election.world.run_for(30)
+        device = RawDevice(election, follower, hello)
+        del context.apply_commits
+        election.world.run_for(5)
+        assert not any(isinstance(frame, Counted) for frame in device.received)
