@@ -50,5 +50,7 @@ Model testers listed these without a script. A bug id links the lead to its file
 | One page said "not saved yet" for 120 s although its ballot counted | Not reproduced | The tester's harness held frames, and its next run was clean, as is `random-actions.test.ts` |
 | `_is_opening_overdue` adds handshakes at the opening | No harm, by reading | An idle connection has one heartbeat in 45 s, so a page reconnects at most that often |
 | With one server left, the status page says "Loading" for up to 24 s | Intended | It waits for `f + 1` equal results, and claims nothing meanwhile |
+| After K71's fix, `cast(None)` raises the error of an earlier cast's write | Fixed: the write is repeated | `test_resume_repeats_a_failed_last_write` |
+| Cancelled name look-ups leave their threads running | No harm, by reading | Each ends at the resolver's timeout, and none delays the exit |
 
 The leads about `_serve_queued_cast`, a dead device's ticket and exports on slow links concern servers and the audit.

@@ -65,6 +65,24 @@ def test_failed_last_write_does_not_hide_the_receipt(network, caplog):
     assert "cannot save the device state: No space" in caplog.text
 
 
+def test_resume_repeats_a_failed_last_write(network):
+    class FullDiskStore(MemoryStateStore):
+        def save(self, state):
+            if decode_device_state(state).receipt and network.clock.now_s < 60:
+                raise OSError("No space left on device")
+            super().save(state)
+
+    async def cast_and_resume():
+        await client.cast(0)
+        network.clock.now_s += 60
+        return await client.cast(None)
+
+    store = FullDiskStore()
+    client = network.create_client(lambda _: MockConnection([network.counted]), store)
+    assert network.run_coroutine(cast_and_resume()).receipt
+    assert decode_device_state(store.state).receipt
+
+
 async def test_slow_write_of_an_earlier_client_does_not_overwrite_a_later_one():
     class SlowFirstStore(MemoryStateStore):
         def save(self, state):

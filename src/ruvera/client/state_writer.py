@@ -22,6 +22,7 @@ class StateWriter:
 
     def __init__(self, store: StateStore) -> None:
         self._store = store
+        self._last_state = b""
         self._last_write: Future[None] | None = None
         self._reported_write: Future[None] | None = None
 
@@ -30,6 +31,7 @@ class StateWriter:
         if type(self._store) is MemoryStateStore:  # Unlike a subclass, it cannot block.
             self._store.save(state)
             return
+        self._last_state = state
         previous_write = _last_writes.get(id(self._store))
 
         def save_state() -> None:
@@ -42,6 +44,9 @@ class StateWriter:
 
     async def wait_until_durable(self) -> None:
         """Return once the latest state is durable, or raise the error of its write."""
+        write = self._last_write
+        if write and write is self._reported_write and write.done() and write.exception():
+            self.start_write(self._last_state)  # The error belongs to an earlier cast.
         while (write := self._last_write) is not None:
             try:
                 await asyncio.wrap_future(write)
