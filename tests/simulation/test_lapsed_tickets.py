@@ -182,3 +182,27 @@ def test_old_casts_that_resume_before_the_close_are_seated_in_time(election, wai
     election.world.run_for(50)
     election.add_devices(2, rtt_ms=70, clock_offset_s=-60)
     wait_for_receipts(election, election.devices)
+
+
+@pytest.mark.parametrize(
+    "first_gap_s",
+    [
+        7,
+        pytest.param(
+            35,
+            marks=pytest.mark.xfail(
+                strict=True, raises=ViolationError, reason="K194: one voter's age has no witness"
+            ),
+        ),
+    ],
+)
+def test_casts_are_seated_in_time_after_the_crash_of_their_root(election, monkeypatch, first_gap_s):
+    # As among many servers, the next root has not hosted these tickets before.
+    monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
+    election.schedule_close(295)
+    election.add_devices(1, rtt_ms=70)
+    election.world.run_for(first_gap_s)
+    add_steady_traffic(election, 13, interval_s=8)
+    election.world.run_for(election.close_s - 50 - election.world.now_s)
+    election.crash_server(election.list_honest_nodes()[0].placement.get_root_lobby())
+    wait_for_receipts(election, election.devices)

@@ -15,6 +15,7 @@ from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.gateways import restrict_gateways
 from tests.simulation.observers import list_entries, list_roster_sizes, record_messages
 from tests.simulation.outages import end_outage, start_outage
+from tests.simulation.test_returning_members import EXPECT_LATER_ABORT
 
 
 def list_wait_reasons(election):
@@ -240,7 +241,10 @@ def test_last_minute_is_no_slower_than_the_others(election):
     assert sum(not device.has_receipt for device in devices) < ROSTER_SIZE + RESERVE_COUNT
 
 
-@pytest.mark.parametrize(("grace_s", "abort_timeout_s"), [(90, 20), (300, 135)])
+@pytest.mark.parametrize(
+    ("grace_s", "abort_timeout_s"),
+    [(90, 20), (300, 135), pytest.param(300, 20, marks=EXPECT_LATER_ABORT)],
+)
 def test_reserve_waits_for_the_members_of_an_open_cluster(election, abort_timeout_s):
     election.schedule_close(delay_s=3)
     election.add_devices(15, vanish_at=5 / 8, rtt_ms=70)  # They confirm but never release.

@@ -191,7 +191,7 @@ class RuleDriver:
 
         One overstated wait would use up the reserve. A stated age therefore counts only if ten
         voters state it, or if a measured wait plus a reconnection or an outage explains it. A
-        restart loses the measured waits, and a second voter's statement then replaces them.
+        restart or a failed root loses the measured waits. A second voter's statement replaces them.
         """
         if len(voters) < MIN_SET_SIZE:
             return 0.0
@@ -203,7 +203,7 @@ class RuleDriver:
                 break
             arrived_at_s = min(arrived_at_s, outage.started_at_s)
         explained_s = time_s - arrived_at_s + QUIET_PERIOD_S
-        if first_arrived_s < self.faults.reconnection_end_s:
+        if first_arrived_s < max(self.faults.reconnection_end_s, self.faults.root_failover_end_s):
             explained_s = max(explained_s, now_s - voters[1].cast_s + QUIET_PERIOD_S)
         oldest_s, tenth_s = now_s - voters[0].cast_s, now_s - voters[MIN_SET_SIZE - 1].cast_s
         return max(min(oldest_s, explained_s), tenth_s)
