@@ -28,15 +28,15 @@ A model tester found it with random faults across the close, on real processes, 
 
 **Cause.** Ten companions ended the wait for absent members, although 20 exposed members need 80.
 
-**Fix.** The abort comes early only for enough companions, or when these [cannot wait longer](../docs/lobby-and-close.md#stalled-clusters). The tester's run now counts 45 of 45.
-The same mistake was in two more places:
+**Fix.** In the last minute and the grace, the abort comes early only for enough companions, or when someone [cannot wait longer](../docs/lobby-and-close.md#stalled-clusters).
+The tester's run now counts 45 of 45. In that period, a cluster whose opening was lost in a crash also waits, while enough of its members are free to dissolve it.
 
-- Any 50 ballots counted as a promise of companions, even those of a burst that had ended. A cluster must now have opened in the last 4 s.
-- A cluster whose opening was lost in a crash was aborted after 20 s. It now waits while enough of its members are free to dissolve it.
+**Open.** We first did that at any time, and also after a burst had ended. That caused [K193](k193-late-abort.md), so earlier in the election ten companions still end the wait.
+Members who then return need later voters. Four cases of the tests below are expected failures for that.
 
 **A failed attempt.** Our first version also waited for invented clusters, and three tests with a malicious server lost voters. A cluster without a roster keeps the old timeouts.
 
-**Numbers.** We simulated the tester's faults, in which up to 70% of a cluster is offline for up to 80 s. With its grace of 150 s, the first 24 seeds lost 130 of 879 voters before,
+**Numbers,** from before the fix of K193. We simulated the tester's faults, in which up to 70% of a cluster is offline for up to 80 s. With its grace of 150 s, the first 24 seeds lost 130 of 879 voters before,
 113 of them exposed, and 15 afterwards, none exposed. Of 120 seeds, four still lost 52 exposed voters, who returned after half of the grace, and two lost 3 in adopted clusters, before that fix.
 Ten more lost 44 as in [K3](k3-slow-device.md).
 
