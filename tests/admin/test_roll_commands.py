@@ -402,3 +402,18 @@ def test_byte_order_mark_contradicts_another_encoding(run_command):
     assert "byte order mark" in run_command(f"{IMPORT_COMMAND} --encoding cp1252", 1).stderr
     run_command(f"{IMPORT_COMMAND} --encoding UTF8")
     assert read_codes()[0]["member_id"] == "1"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K139, K148: it equals a member's row"
+)
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Sorted by,ID,\nNummer,Person,Ort\n1,Ann,Lund\n2,Bo,Ume\n",
+        "name,member_id\nA,1\nB,2\nC,3\nD,7\nE,8\nAntal,5\nF,9\n",
+    ],
+)
+def test_header_or_subtotal_in_an_unknown_language_gets_no_code(run_command, text):
+    write_members(text)
+    run_command(f"{IMPORT_COMMAND} --eligible all", 1)
