@@ -43,9 +43,8 @@ def test_superseded_process_does_not_rejoin_in_a_cold_start():
     with pytest.raises(SupersededError):
         cluster.world.run_for(30)
     successor = cluster.world.duplicates[replaced][0].program.replica._context
-    assert cluster.get_context(cluster.find_leader()).log.incarnations.is_current(
-        replaced, successor.nonce
-    )
+    for peer in set(cluster.indexes) - {replaced}:
+        assert cluster.get_context(peer).log.incarnations.is_current(replaced, successor.nonce)
 
 
 def test_leader_can_neither_forge_nor_replay_a_rejoined_entry():
