@@ -3,7 +3,7 @@
 A model tester found these regressions of [K112's fix](k112-boot-clock.md). After an outage across the close, a region returned with clocks 5 s off, and withheld its reports for 120 s.
 
 - **K149: 0 of 25 timely voters were counted.** The other servers forgot their downtime 2 s after their own report. Now a server whose downtime is no recorded outage asks its peers, and keeps the part that enough of them share.
-  That part pauses its grace for as long as the grace lasts, plus 120 s. Keeping every downtime would instead have let a briefly isolated root hold its last cluster beyond the end.
+  That part pauses its grace for as long as the grace lasts, plus 120 s. A tester saw by reading that a second outage used up that time, so only live time counts now (`test_unrecorded_outage_does_not_expire_during_the_next_one`). Keeping every downtime would instead have let a briefly isolated root hold its last cluster beyond the end.
 - **K150: the election never closed.** The end seemed overdue, so each leader was deposed, and each change restarted the 120 s. They now count from the first return.
 - **A second outage in that wait was merged with the first**, and the time between them was certified. We saw that in the rerun. Each is now reported separately.
 - **K191: a restart forgot the shared downtime.** Another model tester found it in this fix. A new process now asks its peers about its earlier reports too.

@@ -263,6 +263,21 @@ def test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause(
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=400)
 
 
+def test_unrecorded_outage_does_not_expire_during_the_next_one():
+    ceremony = Ceremony(6, open_s=20, close_s=60, grace_s=60)
+    ceremony.run_until_time(50)
+    ceremony.hosts[0].program.clock._downtime.get_recent_downtime = lambda: None
+    for host in ceremony.hosts[4:]:
+        host.crash()
+    for duration_s in (90, 200):
+        ceremony.world.isolate_servers([3])
+        ceremony.world.run_for(duration_s)
+        ceremony.world.heal_partitions()
+        ceremony.world.run_for(10)
+    for host in ceremony.hosts[1:4]:
+        assert host.program.clock.get_remaining_grace_s() == pytest.approx(40, abs=6)
+
+
 def test_downtime_of_a_minority_does_not_lengthen_its_grace():
     ceremony = Ceremony(8, open_s=20, close_s=30, grace_s=90)
     ceremony.run_until_time(35)

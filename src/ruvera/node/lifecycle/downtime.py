@@ -89,14 +89,21 @@ class DowntimeReporter:
 
     def list_pending_outages(self) -> list[Outage]:
         """Return the ended downtimes that may be outages, although the ledger lacks them."""
-        timeout_s = CLOCK_AGREEMENT_TIMEOUT_S + self._context.manifest.grace_s
-        oldest_s = self._time.get_time_s() - timeout_s
         is_resolved = self._is_absence_resolved
         reported = self._shared_downtimes if is_resolved else self._store.list_reported_downtimes()
-        periods = [item for item in reported if item.ended_at_s > oldest_s]
+        periods = [item for item in reported if not self._has_expired(item)]
         return [
             item for item in periods + self._list_ended_downtimes() if not self._is_recorded(item)
         ]
+
+    def _has_expired(self, period: Outage) -> bool:
+        """Later downtime uses none of the grace, and so does not count toward the timeout."""
+        downtimes = self._store.list_reported_downtimes()
+        if recent_downtime := self.get_recent_downtime():
+            downtimes.append(recent_downtime)
+        downtime_s = sum_durations_s(merge_periods(downtimes), period.ended_at_s)
+        age_s = self._time.get_time_s() - period.ended_at_s - downtime_s
+        return age_s >= CLOCK_AGREEMENT_TIMEOUT_S + self._context.manifest.grace_s
 
     def _list_ended_downtimes(self) -> list[Outage]:
         queued = [
