@@ -1,29 +1,46 @@
 # K22 and K23: voters whom a malicious server leaves uncounted
 
-Both came from the simulation's attack seeds, and **both are open**. Each has an expected failure in `tests/simulation/test_unavoidable_losses.py`.
+Both came from the simulation's attack seeds, and **both are partly open**. At bf7642c we read the root's state, the ledger and lost voters' frames in 16 failing seeds,
+and more of them after each change.
 
-## K22: invented clusters
+| Cause | Seeds | State | Test |
+| --- | --- | --- | --- |
+| A gateway sent an invalid frame, usually instead of the roster. The device replaced its join, and so lost its seat. | 80000, 80016, 80065, 80077 | Fixed: only a second gateway's invalid frame replaces the join | `test_lying_gateway.py`: 20 of 20 were lost, also with the default grace |
+| A gateway corrupted a deal, and the last set omitted that member | 80073 | Fixed if 60 s of the grace are left: the roster dissolves. Open if the gateway drops the deal | The same file |
+| One root, which dropped tickets, spanned the grace | 80006, 80016 | Fixed: a short grace has three turns. One server can still draw them all | `test_omission_watch.py` |
+| An invented cluster held its voters, or the root | 80014, 80041 | Shortened to 20 s; see [K27](k27-chosen-voter.md) | `test_invented_clusters.py` |
+| An invented cluster marked its voters as exposed | 80023, 80074, 510006, 510016, 510017 | Open; the fix was undone | `test_voters_of_an_invented_cluster_are_counted` |
+| Invented dissolves reported them | 80055 | Open, with the same fix | `test_invented_clusters.py` |
+| An invented adoption after a fault held the root for 20 s | 80019, 80028 | Open. After a real fault, that wait saves the adopted members | `test_last_voters_are_counted_although_one_root_forms_no_roster` shows a root that does not seat |
 
-The three old seeds have other events on today's code. Of 300 fresh ones at 45f97ae, seed 510187 showed it: invented clusters had marked 80 voters, and at least
-three of them had no receipt after 900 s.
+We did not establish why three rosters of 80011 never opened. Seeds name the code at which they were traced: any change shifts their events.
 
-The ledger cannot tell an invented cluster from one whose members released and left. We attempted no new fix, since each known option fails:
+Every server now also keeps a proved roster, so a successor can dissolve one that was never sent. A coordinator that requests the abort itself is faster.
 
+**Cost.** A peer's invalid roster costs a device two failovers instead of one. A voter with an invalid deal can dissolve two last rosters. With a grace of 30 s, 80 honest seeds lost
+1 of 2,108 voters with the short turns, and 2 without.
+
+## Failed attempts
+
+- **No mark or report without a proved roster**, for the first 1,000 ballots of the election and of the grace (dc1d773). In 215 attack seeds, falsely marked losses fell from 101 to 0.
+  But a coordinator that skipped the proof obtained a sum that marked nobody, [K189](k189-skipped-proof.md), so we undid it in a9d690d.
+- **A hold until 50 s after the close**, so that a device leaves a gateway that withholds its ticket. That test then passed. We did not keep it: a gateway that claims a queue keeps
+  the device for 200 s, and every last voter would wait 30 s longer.
 - Servers' statements that no draft exists can hide a released sum (42d1130, reverted).
-- Requiring a member's signature for a mark omits it when crashes lose every such signature after a release.
-- Requiring the joins in an opening changes its format, and a server that has seen them can replay them.
 
-## K23: losses without a classified cause
+## Totals
 
-These seeds have a grace of 30 s, which is one turn of the root. We ran 136 attack seeds from 510000, and repeated each affected one with the default grace.
+Seeds 80000 to 80079 and 510000 to 510135, without 510099, with their grace of 30 s. Few seeds cause most losses, so only large differences mean anything.
 
-| Code | Grace of 30 s | The same seeds with 300 s |
-| --- | --- | --- |
-| 2123dab | 55 voters in 4 seeds | 35 in one seed, and 18 exposed |
-| cd32b01 | 108 voters in 4 seeds | None, and 5 exposed |
+| Code | Timely voters | Lost | Falsely marked | Unseated, although enough |
+| --- | --- | --- | --- | --- |
+| bf7642c | About 20,000 | At least 288 | 101 | 124 |
+| With the undone rule | 18,085 | 135 | 0 | 35 |
+| a9d690d | 20,054 | 136 | 52 | 37 |
 
-So the short grace explains today's cases in this small sample. We did not trace each voter, nor why the short grace lost more of them than before.
-The 300 seeds at 45f97ae, which still had [K124](k124-deal-timeout.md), lost 397 in 19 seeds.
+Seed 510082 fails there with K22's first symptom. Invented clusters marked 20 voters, and one with two marks still waited for 20 companions after 900 s.
+[K19's fix](k19-uncounted-exposures.md) makes that likelier, since 0.4.0 counted at most one mark. THREESEEDS
 
-One run of the independent check with a forging follower was traced. The root seated 177 voters at once, leaving no reserve, and those sets omitted five
-voters of the malicious gateway. They then had nobody to join.
+## Did a fix double the losses?
+
+An earlier run found 108 unseated voters at cd32b01, against 55 at 2123dab, each in four seeds. COMPARISON

@@ -7,6 +7,8 @@
 - **Cause.** Every role follows the leader's list, and no server can check another's omission.
 - **Tried and undone.** A server counts itself as live whenever it hears a leader with a quorum. The voter then stayed on one gateway, and had a receipt after 23 s.
   But a server with a slow disk then counts itself as live too, and two tests of `test_slow_disk.py` failed. We did not trade an ordinary fault for this attack.
-- **Considered, not built.** An honest leader also omits servers, for a slow disk or a broken link, so deposing it for that would let one server depose every leader. A root that ignores the list
-  stalls voting for a turn whenever it is down.
-- **Open.** `test_lobby_that_drops_tickets_loses_the_root_after_its_turn` in `tests/simulation/test_open_attacks.py` is expected to fail.
+- **Fix.** `node/lobby/omission_watch.py` judges patterns instead of single omissions. It deposes a leader whose omissions of different servers make one server the root twice in `f + 1` turns,
+  or under which omitted servers return 12 times in a minute, without the `f` most frequent. Servers that return together count once.
+- **Cost.** Two faults in consecutive turns, or more than `f` servers that keep leaving, can cost an honest leader its term. Heavy traffic disables both rules, so that an overload causes no election.
+- **Tests.** `tests/simulation/test_omission_watch.py` has both attacks, which failed before, and honest servers that pause in turn.
+- **Open.** A leader keeps a voter out until the count is reached, which is an expected failure there. By reading, it can also stay below the limits, or send each server another list.

@@ -4,6 +4,10 @@
 - **Cause.** A reservation needs no join, and the ledger cannot tell an invented cluster from one whose sum was released.
 - **Tried and undone.** A device leaves a gateway that claims a queue after 45 s instead of 200 s. At five times capacity, 400 devices then opened 982 connections,
   and both cases of the overload scenario failed.
-- **Considered, not built.** Joins in each opening need a new entry version, and an old join would still pass; see [replayed-joins.md](replayed-joins.md). An earlier abort would expose the members of
-  slow, honest clusters. [last-voters.md](last-voters.md) has the root that holds the last voters.
-- **Open.** `test_chosen_voter_is_counted_within_a_minute_in_steady_traffic` in `tests/simulation/test_open_attacks.py` is expected to fail.
+- **Fix.** The leader asks every live server for the roster of a cluster that is 10 s old. If none shows the reserved voters' signed joins within 10 s, although the first coordinator is live,
+  it requests the abort (`node/coordinator/roster_check.py`). The voter is free after 20 s, not 60 to 150 s. The abort's consent and marks are unchanged.
+  Clusters from before the leader's start are exempt, since a restart may have lost their rosters.
+- **Cost.** One request to all servers, and 20 signatures on the leader, for each stalled cluster.
+- **Tests.** `test_chosen_voter_is_counted_within_a_minute_in_steady_traffic` now passes. `test_invented_clusters.py` requires that a real cluster still waits for its members.
+- **Open.** A roster of replayed joins passes the check, which is an expected failure there. The abort still [marks the voter](k22-attacked-voters.md), a malicious leader makes no such request,
+  and a gateway can still claim a queue.

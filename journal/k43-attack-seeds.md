@@ -4,12 +4,13 @@ A model found it in our records: 91 of 3,000 seeds passed with 2,012 timely vote
 
 **Cause.** Only honest seeds called `count_lost_voters`, and any mark of exposure was an excuse.
 
-**Change.** Every seed now gives each lost voter a [proved cause](k45-proved-excuses.md). An attack seed without a malicious server fails
-if one has none. `--strict` does the same for all seeds.
+**Fix.** Every seed gives each lost voter a [proved cause](k45-proved-excuses.md), and fails without one. The option `--strict` is gone.
+At bf7642c, 13 of the seeds 80000 to 80079 failed that check. We [fixed three causes](k22-attacked-voters.md), and **added five excuses** that apply only with malicious
+servers, which `docs/testing.md` lists. So a pass does not mean that no vote was lost. Of 215 seeds at a9d690d, six pass only by those excuses, with 98 voters, and 510082 fails.
 
-**Open.** Of seeds 80000 to 80079, six failed with `--strict`. In four, 62 voters counted as exposed although they had not dealt in
-such a cluster. In two, 38 voters were enough for a cluster but got none in the grace of 30 s. These are
-[K22 and K23](k22-attacked-voters.md), so `--strict` is not the default. We attempted no fix of our own.
+Three of the five use the voter's own frames and clusters. `attacked_grace` and `outage` use samples of the servers' roles, which are the same for all who waited then.
+They prove that a malicious server had the opportunity, not what it did. At baf6396, seed 730059 failed: stalled clusters held the root for 18 s of the grace, and an invalid dealer then dissolved the roster.
 
-**Tests.** `test_voters_of_a_gateway_that_withholds_their_tickets_are_counted` is expected to fail, with the default grace.
-A device cannot tell such a gateway from an empty lobby, and the last cluster forms without it.
+**Tests.** `test_excuses.py` requires that a malicious server excuses neither another gateway's voter nor an honest root.
+
+**Open.** `test_voters_of_a_gateway_that_withholds_their_tickets_are_counted` is expected to fail, after [one attempt](k22-attacked-voters.md#failed-attempts).
