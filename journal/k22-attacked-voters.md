@@ -39,8 +39,17 @@ Seeds 80000 to 80079 and 510000 to 510135, without 510099, with their grace of 3
 | a9d690d | 20,054 | 136 | 52 | 37 |
 
 Seed 510082 fails there with K22's first symptom. Invented clusters marked 20 voters, and one with two marks still waited for 20 companions after 900 s.
-[K19's fix](k19-uncounted-exposures.md) makes that likelier, since 0.4.0 counted at most one mark. THREESEEDS
+[K19's fix](k19-uncounted-exposures.md) makes that likelier, since 0.4.0 counted at most one mark. K22's three original seeds finish, but lose 1, 1 and 24 falsely marked voters.
 
 ## Did a fix double the losses?
 
-An earlier run found 108 unseated voters at cd32b01, against 55 at 2123dab, each in four seeds. COMPARISON
+An earlier run found 108 unseated voters at cd32b01, against 55 at 2123dab, each in four seeds. We found no fix behind that. We reproduced the 55, but only 78 in three seeds at cd32b01.
+
+| Seed | 2123dab | cd32b01 | Cause |
+| --- | --- | --- | --- |
+| 510023 | 10 | 0 | A root that dropped tickets spanned the grace |
+| 510057 | 12 | 18 | The same, in both |
+| 510071 | 18 | 34 | The same, in both |
+| 510029 | 15, and 35 exposed | 26 | An honest root had no tickets; later, it waited for stalled clusters |
+
+The same seeds fail, and such a root loses whoever waits at the close. That number changes with every shift of the events.
