@@ -100,6 +100,10 @@ A model that wrote none of them read each change to an existing test, checker or
 | Receipts without a quorum, one gateway's late refusal, a malformed device state, a wait after a short outage | Reversed, since each required the bug. |
 | The evidence tests | As strict. Two switch off the new further copies, and one deletes them. |
 | The excuses and checkers | Stricter. Attack seeds had no check of lost voters, and their new excuses apply to no honest seed. |
+| `test_leader_that_resumes_without_its_quorum_makes_no_receipt_current` | Eased, and restored to its 2 s. It now also allows `Waiting` frames before the redirect. |
+| `test_superseded_process_does_not_rejoin_in_a_cold_start` | It checks every peer, not only the leader. The old process now stops before a leader is elected. |
+| The page's three refusals | They are injected after the join, and `not_open` without a `Welcome`. The assertions are the same. |
+| Three new tests in `test_returning_members.py` | Their cases long before the close passed, and are expected failures since that part of the fix was undone. |
 | The expected failures that now pass; mocks, versions and counts | The same workloads, or harder ones; mechanical |
 
 Each Python expected failure was run without its mark, and fails at the check that its reason concerns. Of 14 that were also run without their stated cause, 13 then pass.
