@@ -14,3 +14,6 @@ They prove that a malicious server had the opportunity, not what it did. At baf6
 **Tests.** `test_excuses.py` requires that a malicious server excuses neither another gateway's voter nor an honest root.
 
 **Open.** `test_voters_of_a_gateway_that_withholds_their_tickets_are_counted` is expected to fail, after [one attempt](k22-attacked-voters.md#failed-attempts).
+
+Later fresh seeds failed at a rate of about 1%, as `passed_over`. In 800357, 800431, 800509 and 930074, the voter whom we traced had never dealt in an undissolved cluster, but had reports or absences
+in the ledger, which fits K22. In 800309, a voter who ended exposed missed an earlier roster, for a cause that we did not establish. Seed 930197 is [K195](k195-last-root.md).

@@ -3,6 +3,7 @@
 import pytest
 
 from ruvera.crypto.hashing import hash_fields
+from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import ROOT_TURN_S
 from tests.simulation.test_malicious_servers import FIRST_LEADER, create_election
 from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
@@ -89,3 +90,23 @@ def test_last_voters_are_counted_although_the_first_root_of_the_grace_drops_tick
     pool.voters.clear()
     pool.add_ticket = lambda *_: None
     assert list_uncounted_voters(election, devices) == []
+
+
+@pytest.mark.parametrize(
+    "is_attacked",
+    [
+        False,
+        pytest.param(True, marks=expect_loss("K195: no handover, and no time for the refreshes")),
+    ],
+)
+@pytest.mark.parametrize("grace_s", [32])
+def test_last_root_of_the_grace_waits_for_every_ticket(election, monkeypatch, is_attacked):
+    def select_root(placement, _turn, _servers):
+        return 4 if placement._clock.get_time_until_close_s() > -29.8 else 0
+
+    monkeypatch.setattr(Placement, "select_root", select_root)
+    monkeypatch.setattr(Placement, "get_turn", lambda placement: select_root(placement, 0, ()))
+    election.schedule_close(10)
+    if is_attacked:
+        election.world.hosts[4].program.lobby._pool.add_ticket = lambda *_: None
+    assert list_uncounted_voters(election, add_voters(election, 25, spread_s=3)) == []
