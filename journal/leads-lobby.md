@@ -12,3 +12,5 @@ Model testers listed these. We tried them in simulation.
 | A change of gateway outlasts the ticket | [K111](k111-gateway-change.md) |
 | An outage of 120 s splits a cluster; some devices lose their network in mid-election | [K85](k85-returning-members.md) |
 | A dead device's ticket outranks the second device | [K95](k95-barred-coordinator.md) |
+| Attack seeds 800274 and 800357 pass over timely voters | Reports kept them out of the last roster, which is [K30](k30-overstated-wait.md)'s open part. In the first seed, a malicious coordinator had invented them. |
+| Two absences keep a voter out of the only roster, with over an hour and 500 members left | Reproduced, as an open part of [K110](k110-earlier-absences.md), with the same condition as [K3](k3-slow-device.md): `test_false_absences.py` is expected to fail. |
