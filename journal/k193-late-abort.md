@@ -13,4 +13,4 @@ The test showed a third cause, from the fix for [K85](k85-returning-members.md).
 
 **Tests.** `test_survivors_join_companions_who_arrive_long_before_the_close`, `test_stalled_cluster_is_aborted_before_the_casts_of_its_survivors_expire`.
 
-**Cost.** K1 is open again before the last minute. Up to 80 voters for each stalled cluster wait for its abort. Survivors without companions at 60 s can still wait 150 s, and may have to vote again.
+**Cost.** K1 is open again before the last minute, and [for old casts](k196-old-cast-abort.md). Up to 80 voters for each stalled cluster wait for its abort. Survivors without companions at 60 s can still wait 150 s, and may have to vote again.

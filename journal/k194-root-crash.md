@@ -11,3 +11,4 @@ A model tester found it on real processes, on 0.4.0 too. The root was killed 50 
 **Cost.** Two voters who overstate their waits can then seat the reserve early.
 
 **Open.** A single cast that is over 30 s older than all others still expires, as in [K182](k182-resumed-casts.md). That case is an expected failure.
+If exactly ten wait and that voter does not vote again, all ten stay uncounted, as a model tester showed.

@@ -253,3 +253,25 @@ def test_stalled_cluster_is_aborted_before_the_casts_of_its_survivors_expire(ele
     election.world.run_for(70)
     companions = election.add_devices(60, rtt_ms=70, clock_offset_s=-200)
     wait_for_receipts(election, survivors + companions)
+
+
+@pytest.mark.parametrize(
+    "close_delay_s",
+    [
+        10,
+        pytest.param(
+            100,
+            marks=pytest.mark.xfail(
+                strict=True, raises=ViolationError, reason="K196: a cast of 150 s ends the wait"
+            ),
+        ),
+    ],
+)
+def test_stalled_cluster_of_held_casts_waits_for_its_members(election, network, close_delay_s):
+    election.schedule_close(close_delay_s)
+    election.add_devices(9, rtt_ms=70)
+    election.world.run_for(close_delay_s - 5)
+    network.disconnect_devices(election.add_devices(11, rtt_ms=70)[:9], 80, Certificate)
+    election.world.run_for(45)
+    election.add_devices(12, rtt_ms=70, clock_offset_s=-200)
+    wait_for_receipts(election, election.devices)
