@@ -409,3 +409,25 @@ def test_restarted_server_corrects_its_clock_with_a_minority_of_readings(ceremon
     host.start()
     ceremony.run_until_time(OPEN_S + 10)
     assert host.program.clock.period is Period.OPEN
+
+
+def restart_with_one_slow_clock_and_one_stopped_server(ceremony):
+    ceremony.hosts[2].clock_offset_s = -3600
+    for host in ceremony.hosts:
+        host.crash()
+    for host in ceremony.hosts[:3]:
+        host.start()
+    ceremony.run_until_time(GRACE_END_S + 600)
+
+
+@pytest.mark.parametrize("server_count", [4])
+def test_close_that_waits_for_a_slow_clock_names_the_clocks(ceremony):
+    restart_with_one_slow_clock_and_one_stopped_server(ceremony)
+    assert "clocks" in str(ceremony.hosts[0].program.lifecycle.describe_blocker())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K198: only half of all clocks agree")
+@pytest.mark.parametrize("server_count", [4])
+def test_slow_clock_beside_a_stopped_server_does_not_delay_the_close(ceremony):
+    restart_with_one_slow_clock_and_one_stopped_server(ceremony)
+    assert ceremony.list_entries(GraceEnded)

@@ -52,7 +52,9 @@ class Closing:
                     f"the grace is over; after an outage, the close waits another {ceil(wait_s)} s "
                     "for `ruvera amend extend`"
                 )
-            if not self._clock.is_transition_overdue(STATEMENT_TIMEOUT_S):
+            # The median can be past the end although no majority of all clocks is known to be.
+            is_late = wait_s < -STATEMENT_TIMEOUT_S and self._clock.has_grace_expired()
+            if not is_late and not self._clock.is_transition_overdue(STATEMENT_TIMEOUT_S):
                 return None
             return (
                 f"the grace {'ends' if is_started else 'starts'} once {majority} servers state "
