@@ -9,4 +9,4 @@ Model testers noted these without scripts.
 | A flipped bit in the database's schema gave a traceback | It is reported as corruption | `test_schema_that_is_not_text_is_reported_as_corrupt` |
 | A truncated `election-*.json` had no remedy | The error names one | `test_truncated_record_names_its_remedy` |
 
-Not attempted: a leader with 30% packet loss that kept its term, errors at start-up that are not JSON, and a SIGHUP before Python has loaded the server.
+The other observations are in [leads-ledger](leads-ledger.md) and [leads-tools](leads-tools.md).
