@@ -1,7 +1,10 @@
 """A read barrier passes only on a server that has every commit."""
 
-from ruvera.consensus.messages import Append, FetchReply
-from ruvera.consensus.read_barrier import BARRIER_TIMEOUT_S, BarrierRequest
+from ruvera.consensus.log import NO_VERDICT
+from ruvera.consensus.messages import NONCE_SIZE, Append, FetchReply, LogRecord
+from ruvera.consensus.read_barrier import BARRIER_TIMEOUT_S, BarrierReply, BarrierRequest
+from ruvera.consensus.rejoin import compute_rejoin_digest
+from ruvera.election.entries import Rejoined, encode_entry
 from tests.support.replicas import start_cluster
 
 
@@ -48,4 +51,24 @@ def test_barrier_does_not_count_a_server_that_has_not_rejoined():
     cluster.world.run_for(0.1)
     cluster.get_replica(reader).call_after_read_barrier(results.append)
     cluster.world.run_for(BARRIER_TIMEOUT_S + 0.1)
+    assert results == [False]
+
+
+def test_processes_that_only_uncommitted_entries_name_confirm_no_branch():
+    cluster, results = start_cluster(3), []
+    reader, *others = *cluster.list_followers(), cluster.find_leader()
+    cluster.world.isolate_servers([reader])
+    replica, requests = cluster.get_replica(reader), cluster.record_messages(BarrierRequest)
+    log, nonce = replica._context.log, bytes(NONCE_SIZE)
+    for server in others:  # A malicious leader copies these entries from a recovered ledger.
+        peer = cluster.get_replica(server)._context
+        digest = compute_rejoin_digest(peer.manifest, server, nonce, peer.nonce)
+        entry = Rejoined(server, nonce, peer.nonce, peer.signing_key.sign(digest))
+        log.append_records([LogRecord(replica.term, encode_entry(entry), NO_VERDICT)], False)
+        assert log.incarnations.is_current(server, nonce)
+    replica.confirm_branch(results.append)
+    cluster.world.run_for(0.1)
+    for server in others:
+        replica._barrier.handle_reply(server, BarrierReply(requests[0][2].request_id, nonce, 0, 0))
+    cluster.world.run_for(3)
     assert results == [False]

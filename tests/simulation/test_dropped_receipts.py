@@ -2,14 +2,20 @@
 
 import pytest
 
+from ruvera.consensus.quorum import COLD_START_DELAY_S
+from ruvera.consensus.read_barrier import BarrierRequest
 from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import encode_entry
-from ruvera.protocol.frames import Counted
+from ruvera.node.routing import Envelope
+from ruvera.protocol.frames import Counted, RetryAfter
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
+from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.gateways import RawDevice
+from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.test_amendment_scenarios import submit_amendment
 from tests.simulation.test_outage_monitor import falsify_rounds
 from tests.simulation.test_scripted_attacks import ScriptedElection
 from tests.support.ledgers import create_resumption
@@ -77,9 +83,6 @@ def test_malicious_leader_cannot_make_a_server_without_a_quorum_send_a_receipt()
         assert not any(isinstance(frame, Counted) for frame in device.received)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K8: a new commit's receipts need no read barrier"
-)
 def test_commit_that_a_malicious_leader_delays_yields_no_receipt_without_a_quorum():
     with ScriptedElection() as election:
         election.wait_until_open()
@@ -101,3 +104,49 @@ def test_commit_that_a_malicious_leader_delays_yields_no_receipt_without_a_quoru
         del context.apply_commits
         election.world.run_for(5)
         assert not any(isinstance(frame, Counted) for frame in device.received)
+
+
+def test_open_page_gets_no_receipt_from_commits_that_a_malicious_leader_delays():
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        falsify_rounds(election, lambda _: range(election.manifest.server_count))
+        follower, *others = election.peers
+        page = RawDevice(election, follower, create_open(election, 0))
+        election.unreachable_servers.add(follower)
+        node = election.world.hosts[follower].program
+        node.context.replica._context.apply_commits = lambda: None
+        wait_for_receipts(election, election.add_devices(24))
+        closes_at_s = election.manifest.closes_at_s + 60
+        submit_amendment(election, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
+        election.world.run_for(1)
+        for index in others:
+            election.crash_server(index)
+        election.world.run_for(COLD_START_DELAY_S)
+        del node.context.replica._context.apply_commits
+        election.world.run_for(5)
+        assert node.context.state.closes_at_s == closes_at_s and not page.is_redirected
+        assert not any(getattr(frame, "receipt", None) for frame in page.received)
+
+
+def test_servers_without_a_quorum_send_receipts_if_too_few_others_remain_for_a_recovery():
+    with SimulatedElection(0, 5) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(24))
+        election.world.run_for(1)
+        for stopped_server, expects_receipt in ((4, True), (3, True), (2, False)):
+            election.crash_server(stopped_server)
+            election.world.run_for(30)
+            device = RawDevice(election, 0, election.create_hello(0))
+            election.world.run_for(2)
+            assert isinstance(device.received[-1], Counted if expects_receipt else RetryAfter)
+
+
+def test_prompt_cluster_needs_no_barrier_for_its_receipts():
+    with SimulatedElection(0, 5) as election:
+        election.wait_until_open()
+        election.world.message_filters.append(
+            lambda _sender, _receiver, message: not isinstance(message, BarrierRequest | Envelope)
+        )
+        devices = election.add_devices(40)
+        election.world.run_for(4)
+        assert sum(device.result is not None for device in devices) >= 20

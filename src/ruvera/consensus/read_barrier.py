@@ -1,14 +1,17 @@
 """Confirms, without an entry and without trusting the leader, that no commit is unknown here.
 
 A quorum locked every commit before it was made, so any quorum's replies include such a lock.
+The same replies *confirm the branch*: they show that no recovery has dropped this server's commits.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
 
-from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.context import MAX_CONTACT_GAP_S, ReplicaContext
+from ruvera.consensus.liveness import MAX_WRITE_WAIT_S
 from ruvera.consensus.messages import Nonce
+from ruvera.election.manifest import Manifest
 from ruvera.runtime import Runtime
 from ruvera.serialization import Index, Record, Term
 
@@ -17,6 +20,8 @@ BARRIER_INTERVAL_S = 1.0
 # Until a lock commits, a leader election may intervene.
 BARRIER_TIMEOUT_S = 2.0
 RESEND_INTERVAL_S = 0.4
+# A server that is not live is most likely cut off, and must not delay the client's next attempt.
+OUTAGE_CONFIRMATION_TIMEOUT_S = 0.5
 
 
 class BarrierRequest(Record, frozen=True, tag="ledger.barrier"):
@@ -41,17 +46,33 @@ class _Barrier:
     replies: dict[int, BarrierReply] = field(default_factory=dict)
 
 
+def count_branch_witnesses(manifest: Manifest) -> int:
+    """Return how many running members leave too few other servers for a recovery.
+
+    A server consents to a recovery only in a new process, unless it is malicious.
+    """
+    return manifest.server_count - manifest.quorum + manifest.fault_limit + 1
+
+
 class ReadBarrier:
     """Both sides of the exchange."""
 
     def __init__(self, context: ReplicaContext) -> None:
         self._context = context
         self._next_callbacks: list[Callable[[bool], None]] = []
+        self._branch_callbacks: dict[object, Callable[[bool], None]] = {}
         self._barriers: dict[int, _Barrier] = {}
         self._next_start_s = -inf
-        self.last_passed_s = -inf  # Monotonic.
+        self._is_scheduled = False
+        # The monotonic start of the latest barrier that confirmed the branch.
+        self._confirmed_at_s = -inf
         self._network = context.runtime
         self._probe_server: Callable[[int], None] = lambda _server: None
+
+    @property
+    def is_branch_confirmed(self) -> bool:
+        """Whether the branch was confirmed so recently that no recovery can have followed."""
+        return self._context.runtime.get_monotonic_s() - self._confirmed_at_s < MAX_CONTACT_GAP_S
 
     def set_routing(self, network: Runtime, probe_server: Callable[[int], None]) -> None:
         """Send through `network`, which avoids the links that `probe_server` finds broken."""
@@ -59,11 +80,18 @@ class ReadBarrier:
 
     def add_callback(self, callback: Callable[[bool], None]) -> None:
         """Pass `callback` the result of a barrier that starts after this call."""
-        runtime = self._context.runtime
-        if not self._next_callbacks:
-            delay_s = max(0.0, self._next_start_s - runtime.get_monotonic_s())
-            runtime.call_later(delay_s, self._start_barrier)
         self._next_callbacks.append(callback)
+        self._schedule_barrier()
+
+    def add_branch_callback(self, callback: Callable[[bool], None], is_live: bool) -> None:
+        """Call `callback(True)` at the next confirmation, or `callback(False)` on a timeout."""
+        key = object()
+        self._branch_callbacks[key] = callback
+        self._schedule_barrier()
+        self._context.runtime.call_later(
+            BARRIER_INTERVAL_S + BARRIER_TIMEOUT_S if is_live else OUTAGE_CONFIRMATION_TIMEOUT_S,
+            lambda: self._finish_branch_callback(key, is_confirmed=False),
+        )
 
     def handle_request(self, sender: int, request: BarrierRequest) -> None:
         """Reply as a member. Another process may have lost its lock."""
@@ -77,15 +105,28 @@ class ReadBarrier:
         barrier = self._barriers.get(reply.request_id)
         if barrier is not None:
             barrier.replies[sender] = reply
-            if len(barrier.replies) == self._context.manifest.quorum:
+            manifest = self._context.manifest
+            if len(barrier.replies) in (manifest.quorum, count_branch_witnesses(manifest)):
                 self.handle_tick()
 
     def handle_tick(self) -> None:
         """Pass each barrier in which a quorum's locks are committed here."""
         for request_id, barrier in list(self._barriers.items()):
+            if barrier.started_s > self._confirmed_at_s and self._confirms_branch(barrier):
+                self._confirmed_at_s = barrier.started_s
+                for key in list(self._branch_callbacks):
+                    self._finish_branch_callback(key, is_confirmed=self.is_branch_confirmed)
             if self._has_passed(barrier):
-                self.last_passed_s = max(self.last_passed_s, barrier.started_s)
                 self._finish_barrier(request_id, has_passed=True)
+
+    def _confirms_branch(self, barrier: _Barrier) -> bool:
+        """A leader could append another branch's Rejoined entries, so only committed ones count."""
+        log = self._context.log
+        reply_count = sum(
+            log.get_nonce(server, log.committed_size) == reply.nonce
+            for server, reply in barrier.replies.items()
+        )
+        return reply_count >= count_branch_witnesses(self._context.manifest)
 
     def _has_passed(self, barrier: _Barrier) -> bool:
         log = self._context.log
@@ -97,17 +138,35 @@ class ReadBarrier:
         )
         return reply_count >= self._context.manifest.quorum
 
+    def _schedule_barrier(self) -> None:
+        runtime = self._context.runtime
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            delay_s = max(0.0, self._next_start_s - runtime.get_monotonic_s())
+            runtime.call_later(delay_s, self._start_barrier)
+
     def _start_barrier(self) -> None:
         context, runtime = self._context, self._context.runtime
         request_id = runtime.rng.getrandbits(63)
         self._barriers[request_id] = _Barrier(self._next_callbacks, runtime.get_monotonic_s())
-        self._next_callbacks = []
+        self._next_callbacks, self._is_scheduled = [], False
         self._next_start_s = runtime.get_monotonic_s() + BARRIER_INTERVAL_S
         self._network.broadcast(range(context.manifest.server_count), BarrierRequest(request_id))
         runtime.call_later(RESEND_INTERVAL_S, lambda: self._resend_request(request_id))
-        runtime.call_later(
-            BARRIER_TIMEOUT_S, lambda: self._finish_barrier(request_id, has_passed=False)
-        )
+        runtime.call_later(BARRIER_TIMEOUT_S, lambda: self._handle_timeout(request_id))
+
+    def _handle_timeout(self, request_id: int) -> None:
+        """Fail the barrier, unless it lacks only a commit that slow disks delay."""
+        context, barrier = self._context, self._barriers.get(request_id)
+        if barrier and len(barrier.replies) >= context.manifest.quorum > self._count_fast_servers():
+            context.runtime.call_later(
+                MAX_WRITE_WAIT_S, lambda: self._finish_barrier(request_id, has_passed=False)
+            )
+        else:
+            self._finish_barrier(request_id, has_passed=False)
+
+    def _count_fast_servers(self) -> int:
+        return len(set(self._context.live_servers).difference(self._context.lagging_servers))
 
     def _resend_request(self, request_id: int) -> None:
         context, barrier = self._context, self._barriers.get(request_id)
@@ -122,3 +181,7 @@ class ReadBarrier:
         barrier = self._barriers.pop(request_id, None)
         for callback in barrier.callbacks if barrier else ():
             callback(has_passed)
+
+    def _finish_branch_callback(self, key: object, *, is_confirmed: bool) -> None:
+        if callback := self._branch_callbacks.pop(key, None):
+            callback(is_confirmed)

@@ -7,7 +7,7 @@ from functools import partial
 from ruvera.consensus.campaign import Mandate
 from ruvera.consensus.catch_up import CatchUp
 from ruvera.consensus.clock import TICK_INTERVAL_S
-from ruvera.consensus.context import MAX_CONTACT_GAP_S, ReplicaContext
+from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.duplicates import handle_superseded, report_successor
 from ruvera.consensus.endorsement import Endorser
@@ -173,10 +173,9 @@ class Replica:
         return self.is_live and context.clock.get_time_s() >= context.stale_reports_expire_at_s
 
     @property
-    def has_recent_barrier(self) -> bool:
-        """Whether a read barrier has passed so recently that no recovery can have followed it."""
-        age_s = self._context.runtime.get_monotonic_s() - self._barrier.last_passed_s
-        return age_s < MAX_CONTACT_GAP_S
+    def is_branch_confirmed(self) -> bool:
+        """Whether the peers, and not just a leader, have shown that no recovery dropped commits."""
+        return self.is_live and self._barrier.is_branch_confirmed
 
     @property
     def is_quorum_stalled(self) -> bool:
@@ -249,9 +248,14 @@ class Replica:
     def call_after_read_barrier(self, callback: Callable[[bool], None]) -> None:
         """Call `callback(True)` once this server has every commit made so far, by any server.
 
-        If no quorum confirms that, it calls `callback(False)` instead, within about 3 s.
+        If no quorum confirms that, it calls `callback(False)` instead: within about 3 s, or 11 s
+        while the quorum needs a slow disk.
         """
         self._barrier.add_callback(callback)
+
+    def confirm_branch(self, callback: Callable[[bool], None]) -> None:
+        """Pass `callback`, within 3 s, whether the peers rule out a recovery."""
+        self._barrier.add_branch_callback(callback, self.is_live)
 
     def route_read_barriers(
         self, network: Runtime, probe_server: Callable[[int], None]

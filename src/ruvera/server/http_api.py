@@ -19,7 +19,6 @@ from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
-from ruvera.node.gateway.receipts import are_commits_current, needs_receipt_barrier
 from ruvera.node.node import TallyNode
 from ruvera.server import views
 from ruvera.server.api_types import (
@@ -249,13 +248,10 @@ class _Handlers:
 
     async def _wait_until_voter_is_current(self, voter_index: int) -> None:
         """Only a recovery changes the key or the receipt of a counted voter."""
-        context = self._node.context
-        is_counted = context.state.get_receipt_index(voter_index) is not None
-        is_current = are_commits_current(context) and not needs_receipt_barrier(
-            context, voter_index
-        )
-        if not (is_counted and is_current):
+        if self._node.context.state.get_receipt_index(voter_index) is None:
             await self._reader.fetch_voter_state()
+        if self._node.context.state.get_receipt_index(voter_index) is not None:
+            await self._reader.confirm_branch()
 
     async def _parse_voter_index(self, request: web.Request) -> int:
         voter_index = parse_integer("voter_index", request.match_info["voter_index"])

@@ -9,6 +9,7 @@ from math import inf
 
 from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S
 from ruvera.ledger.state import ElectionState
+from ruvera.node.gateway.receipts import needs_branch_confirmation
 from ruvera.node.node import TallyNode
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.responses import ApiError
@@ -49,6 +50,15 @@ class StateReader:
         if not is_current:
             raise self.build_error(503, "no_quorum", "this server's ledger may be out of date")
         return context.state
+
+    async def confirm_branch(self) -> None:
+        """Raise an ApiError with status 503 if a recovery may have dropped local commits."""
+        context = self._node.context
+        if needs_branch_confirmation(context):
+            results: asyncio.Queue[bool] = asyncio.Queue(1)
+            call_or_abort(context.replica.confirm_branch, results.put_nowait)
+            if not await results.get():
+                raise self.build_error(503, "no_quorum", "this server's ledger may be out of date")
 
     def build_error(self, status: int, code: str, message: str) -> ApiError:
         """Return an error whose `message` is followed by the server's blockers."""

@@ -1,5 +1,6 @@
 """One authenticated Hello on a gateway, from its arrival until its attempt ends."""
 
+from ruvera.consensus.context import MAX_CONTACT_GAP_S
 from ruvera.node.gateway.session import Session
 from ruvera.node.timing import ARRIVAL_SPREAD_S, LAST_SEAT_WAIT_S, LOBBY_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.frames import Hello, PresenceProof
@@ -8,7 +9,16 @@ from ruvera.protocol.frames import Hello, PresenceProof
 class Cast:
     """Times are monotonic. `started_s` rests on the device's own statement of its wait."""
 
-    __slots__ = ("arrived_s", "hello", "join_id", "presence", "session", "started_s", "voter_index")
+    __slots__ = (
+        "arrived_s",
+        "dealt_cluster_id",
+        "hello",
+        "join_id",
+        "presence",
+        "session",
+        "started_s",
+        "voter_index",
+    )
 
     def __init__(self, session: Session, hello: Hello, join_id: bytes, now_s: float) -> None:
         self.session = session
@@ -16,6 +26,7 @@ class Cast:
         self.join_id = join_id
         self.voter_index = hello.join.header.voter_index
         self.presence: PresenceProof | None = None  # verified
+        self.dealt_cluster_id: bytes | None = None
         self.arrived_s = now_s
         self.started_s = now_s - min(hello.earlier_wait_ms / 1000, LAST_SEAT_WAIT_S)
 
@@ -23,6 +34,11 @@ class Cast:
     def last_seat_s(self) -> float:
         """The time from which a seat would endanger the cluster, even for a new arrival."""
         return self.started_s + LAST_SEAT_WAIT_S
+
+    def has_new_deal(self, cluster_id: bytes, now_s: float) -> bool:
+        """Return whether the device first dealt in `cluster_id` too recently for any recovery."""
+        is_new = self.hello.cluster_id is None and now_s - self.arrived_s < MAX_CONTACT_GAP_S
+        return is_new and self.dealt_cluster_id == cluster_id
 
     def compute_expiry_s(self, has_met_outage: bool, waiting_since_s: float) -> float:
         """Return when the wait for a seat ends. The servers need some time to report an outage."""

@@ -6,7 +6,6 @@ last. A full gateway evicts in the opposite order.
 
 from math import inf
 
-from ruvera.election.receipt import Receipt
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway import admission
 from ruvera.node.gateway.availability import Availability
@@ -15,7 +14,7 @@ from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.gateway.load_control import LoadControl
 from ruvera.node.gateway.queue_balancer import QueueBalancer
-from ruvera.node.gateway.receipts import are_commits_current, build_receipt, needs_receipt_barrier
+from ruvera.node.gateway.receipts import build_receipt, send_outcome
 from ruvera.node.gateway.session import Session
 from ruvera.node.gateway.session_state import ADMITTED, State
 from ruvera.node.gateway.session_table import SessionTable
@@ -84,7 +83,7 @@ class CastScheduler:
         context, session = self._context, cast.session
         self._availability.record_progress()
         if context.replica.is_ready and (receipt := build_receipt(context, cast.voter_index)):
-            self._send_receipt(cast, receipt)
+            send_outcome(context, session, frames.Counted(receipt))
         elif self._may_be_replay(cast) and admission.is_replayed_hello(context, cast.hello):
             session.redirect()
         elif self._count_other_joins(cast) >= MAX_CASTS_PER_VOTER:
@@ -132,13 +131,6 @@ class CastScheduler:
         """Return whether an outage has stalled the cluster of `cast` for MIN_CLUSTER_AGE_S."""
         stalled_s = min(self._availability.get_outage_s(), cast.hello.seated_ms / 1000)
         return stalled_s >= MIN_CLUSTER_AGE_S
-
-    def _send_receipt(self, cast: Cast, receipt: Receipt) -> None:
-        context = self._context
-        if are_commits_current(context) and not needs_receipt_barrier(context, cast.voter_index):
-            cast.session.finish(frames.Counted(receipt))
-        else:
-            cast.session.redirect()
 
     def _may_be_replay(self, cast: Cast) -> bool:
         """Return whether the voter has another cast here, or has already missed a cluster."""
@@ -204,7 +196,7 @@ class CastScheduler:
         expiry_s = cast.compute_expiry_s(self._availability.has_met_outage(cast), cast.arrived_s)
         # `handle_cast` has not looked for a receipt if this server was not ready then.
         if receipt := build_receipt(self._context, cast.voter_index):
-            self._send_receipt(cast, receipt)
+            send_outcome(self._context, cast.session, frames.Counted(receipt))
         elif now_s >= expiry_s and not self._has_seat(cast):
             self._evict_session(cast.session, MAX_RETRY_DELAY_S)
         else:

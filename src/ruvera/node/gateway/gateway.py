@@ -6,6 +6,7 @@ from math import inf
 
 from ruvera.election import entries
 from ruvera.election.amendments import Amended, AmendmentKind
+from ruvera.election.receipt import Receipt
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.evidence.fetcher import EvidenceFetcher
@@ -19,7 +20,7 @@ from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.dissolve_outbox import DissolveOutbox
 from ruvera.node.gateway.idle_sessions import IdleSessions
 from ruvera.node.gateway.load_control import LoadControl
-from ruvera.node.gateway.receipts import are_commits_current, build_receipts, needs_receipt_barrier
+from ruvera.node.gateway.receipts import build_receipts, needs_receipt_barrier, send_outcome
 from ruvera.node.gateway.session import Connection, Session
 from ruvera.node.gateway.session_state import State
 from ruvera.node.gateway.session_table import SessionTable
@@ -152,6 +153,8 @@ class Gateway:
             elif isinstance(frame, frames.Dissolve) and self._scheduler.should_dissolve(cast):
                 self._outbox.add_statement(cast.voter_index, frame.cluster_id, data)
             else:
+                if isinstance(frame, frames.Deal):
+                    cast.dealt_cluster_id = frame.cluster_id
                 self._admitted.forward_reply(cast, frame.cluster_id, data)
 
     def _handle_deadline(self, session: Session) -> None:
@@ -160,9 +163,13 @@ class Gateway:
             self._admitted.advance_casts([self._sessions.casts[session]])
 
     def _call_after_barrier(
-        self, session: Session, state: State, callback: Callable[[], None]
+        self,
+        session: Session,
+        state: State,
+        callback: Callable[[], None],
+        needs_all_commits: bool = True,
     ) -> None:
-        """Wait in `state` until this ledger has every commit. Otherwise the device tries again."""
+        """Wait in `state` until this ledger is current. Otherwise the device tries again."""
 
         def handle_barrier(has_passed: bool) -> None:
             if session.state is state and has_passed:
@@ -173,19 +180,23 @@ class Gateway:
         if not self._context.replica.is_live:
             raise admission.UndecidedError
         session.set_state(state)
-        self._context.replica.call_after_read_barrier(handle_barrier)
+        if needs_all_commits:
+            self._context.replica.call_after_read_barrier(handle_barrier)
+        else:
+            self._context.replica.confirm_branch(handle_barrier)
 
     def _handle_open(self, session: Session, frame: frames.Open) -> None:
         context, clock = self._context, self._clock
         with admission.end_on_refusal(self._context, session, frame.voter_index):
             admission.verify_open(context, clock, frame)
             is_current = session.state is State.WELCOME_BARRIER
-            if not is_current and (
-                admission.may_welcome_refuse(context, clock, frame)
-                or needs_receipt_barrier(context, frame.voter_index)
-            ):
+            may_refuse = not is_current and admission.may_welcome_refuse(context, clock, frame)
+            if may_refuse or needs_receipt_barrier(context, frame.voter_index):
                 self._call_after_barrier(
-                    session, State.WELCOME_BARRIER, lambda: self._handle_open(session, frame)
+                    session,
+                    State.WELCOME_BARRIER,
+                    lambda: self._handle_open(session, frame),
+                    needs_all_commits=may_refuse,
                 )
                 return
             self._idle.add_session(session, frame)
@@ -210,12 +221,6 @@ class Gateway:
                     session, State.HELLO_BARRIER, lambda: self._handle_hello(session, hello)
                 )
                 return
-            is_current = session.state is State.HELLO_BARRIER
-            if not is_current and needs_receipt_barrier(context, hello.join.header.voter_index):
-                self._call_after_barrier(
-                    session, State.HELLO_BARRIER, lambda: self._handle_hello(session, hello)
-                )
-                return
             self._scheduler.handle_cast(
                 Cast(session, hello, join_id, self._runtime.get_monotonic_s())
             )
@@ -232,21 +237,25 @@ class Gateway:
             case entries.SubtotalCommitted():
                 voters = sorted(casts_by_voter.keys() & entry.subtotal.voter_indexes)
                 for receipt in build_receipts(self._context, index, voters):
-                    self._finish_casts(receipt.voter_index, frames.Counted(receipt))
+                    self._send_receipt(receipt, entry.subtotal.cluster_id)
                 self._admitted.advance_cluster(entry.subtotal.cluster_id)
             case entries.ClusterReassigned() | entries.ClusterAborted():
                 self._admitted.advance_cluster(entry.cluster_id)
             case entries.GraceEnded() | entries.ElectionClosed():
                 self._admitted.advance_casts(self._admitted)
             case Amended() if entry.kind is not AmendmentKind.EXTEND:
-                self._finish_casts(entry.voter_index, frames.Refused(RefusalReason.WRONG_CODE))
+                refusal = frames.Refused(RefusalReason.WRONG_CODE)
+                for cast in list(casts_by_voter.get(entry.voter_index, ())):
+                    send_outcome(self._context, cast.session, refusal)
 
-    def _finish_casts(self, voter_index: int, frame: frames.Counted | frames.Refused) -> None:
-        for cast in list(self._sessions.casts_by_voter.get(voter_index, ())):
-            if are_commits_current(self._context):
+    def _send_receipt(self, receipt: Receipt, cluster_id: bytes) -> None:
+        """A leader may have withheld this commit until after a recovery."""
+        now_s, frame = self._runtime.get_monotonic_s(), frames.Counted(receipt)
+        for cast in list(self._sessions.casts_by_voter.get(receipt.voter_index, ())):
+            if cast.has_new_deal(cluster_id, now_s):
                 cast.session.finish(frame)
             else:
-                cast.session.redirect()  # A cast may be held while this server catches up.
+                send_outcome(self._context, cast.session, frame)
 
     def _check_health(self) -> None:
         if self._idle and self._context.replica.is_on_live_branch:

@@ -10,7 +10,7 @@ from ruvera.election.electorate import KeyProof
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.admission import get_final_index
 from ruvera.node.gateway.heartbeats import IDLE_INTERVAL_S, compute_next_frame_ms
-from ruvera.node.gateway.receipts import build_receipt
+from ruvera.node.gateway.receipts import build_receipt, needs_receipt_barrier
 from ruvera.node.gateway.session import Session
 from ruvera.node.gateway.session_state import State
 from ruvera.node.lifecycle.clock import ElectionClock
@@ -63,7 +63,12 @@ class IdleSessions:
         """Repeat the Welcome after the key, period or closing time has changed."""
         schedule = self._refresh_schedule()
         for session in list(islice(self._outdated_sessions, MAX_UPDATES_PER_TICK)):
-            self._send_welcome(session, schedule, self._outdated_sessions.pop(session))
+            frame = self._outdated_sessions.pop(session)
+            if needs_receipt_barrier(self._context, frame.voter_index):
+                self._outdated_sessions[session] = frame  # A later tick sends it.
+                self._context.replica.confirm_branch(lambda _is_confirmed: None)
+            else:
+                self._send_welcome(session, schedule, frame)
 
     def _refresh_schedule(self) -> _Schedule:
         state, period = self._context.state, self._clock.period
