@@ -1,0 +1,73 @@
+"""Workloads that other tests no longer run, with the requirements of the present rules."""
+
+from unittest.mock import patch
+
+import pytest
+
+from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.node.lobby.placement import Placement
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.operators import Operators
+from tests.simulation.test_malicious_servers import FOLLOWER, create_election
+from tests.simulation.test_second_devices import add_second_devices, list_summed_sets
+from tests.support.malicious_server import ServerAttack
+
+
+def test_second_devices_without_enough_companions_enter_no_sum_and_are_counted_later():
+    with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
+        election.wait_until_open()
+        with patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER):
+            devices = election.add_devices(100, spread_s=3)
+            election.world.run_for(10)
+        election.silence_devices(devices)
+        election.wait_until(lambda: not election.get_state().open_clusters, 200, "aborts")
+        stalled_sets = list_summed_sets(election)
+        voters = frozenset().union(*stalled_sets)
+        companions = election.add_devices(300, spread_s=30)
+        assert len(companions) < 4 * len(voters)
+        devices = add_second_devices(election, voters)
+        election.wait_for_devices(devices + companions, 301)
+        assert all(device.has_receipt for device in companions)
+        assert sum(device.has_receipt for device in devices) >= 60
+        uncounted_devices = [device for device in devices if not device.has_receipt]
+        assert {device.result.reason for device in uncounted_devices} == {"too_few_voters"}
+        uncounted_voters = {device.row.voter_index for device in uncounted_devices}
+        assert uncounted_voters.isdisjoint(
+            frozenset().union(*list_summed_sets(election)[len(stalled_sets) :])
+        )
+        companions += election.add_devices(6 * len(uncounted_voters), spread_s=30)
+        wait_for_receipts(election, add_second_devices(election, uncounted_voters) + companions)
+        assert election.get_state().ballot_count == len(companions) + len(voters)
+        for members in list_summed_sets(election)[len(stalled_sets) :]:
+            assert len(members - voters) >= 4 * len(members & voters)
+
+
+@pytest.mark.parametrize("has_honest_holder", [False, True])
+def test_silent_server_blocks_a_recovery_only_if_no_other_has_the_commits(has_honest_holder):
+    with create_election(FOLLOWER) as election:
+        operators, hosts = Operators(election), election.list_honest_hosts()
+        election.wait_until_open()
+        election.world.run_for(5)
+        backups = {host: host.disk.create_snapshot() for host in hosts[has_honest_holder:]}
+        wait_for_receipts(election, election.add_devices(20))
+        election.world.run_for(5)
+        election.world.isolate_servers([FOLLOWER])
+        for host in hosts:
+            election.crash_server(host.index)
+            if host in backups:
+                host.restore_disk(backups[host])
+            record_recovery_consent(host.disk, election.manifest)
+        election.ledger.start_recovery()
+        for host in hosts:
+            host.start()
+        if not has_honest_holder:
+            election.world.run_for(100)
+            for node in election.list_honest_nodes():
+                blocker = node.context.replica.describe_blocker()
+                assert f"Start {election.manifest.servers[FOLLOWER].name} or" in blocker
+                assert "--discard-unavailable-commits" in blocker
+            operators.recover_ledger()
+        election.wait_until(lambda: not election.ledger.is_recovering, 30, "recovery")
+        assert election.get_state().ballot_count == 20 * has_honest_holder
+        wait_for_receipts(election, election.add_devices(20))
+        finish_election(election, timeout_s=300)
