@@ -109,3 +109,30 @@ A model that wrote none of them read each change to an existing test, checker or
 Each Python expected failure was run without its mark, and fails at the check that its reason concerns. Of 14 that were also run without their stated cause, 13 then pass.
 The other, receipts 10 s after a failover, has a second cause, which its reason now names.
 `test_evidence_survives_a_recovery_from_any_one_disk` only counts copies, and runs no recovery.
+
+## The strict forms after 3c110ef
+
+### Scripts
+
+Six scripts of 0.4.0 recover while a server is down, which now [waits](k181-unanswered-holder.md): `addition_before_resume_gives_two_codes`, `added_index_belongs_to_another_member`,
+`upgrade_reuses_terms`, `reissue_repeats_replaced_code`, `recover_becomes_cold_start` and `upgrade_recovery_skips_officer`. Their copies differ only in passing `--discard-unavailable-commits` to every
+`ruvera recover`. A model that did not write them compared them with the originals.
+
+- **Five are as strict.** They drop those commits on purpose, and their faults and checks are the same.
+- **`upgrade_reuses_terms` was weaker.** Its second recovery has every server, and must finish without the option. The copy passed it there too, which could hide a hang.
+
+Stricter copies first recover without the option. If a server is down, they require that every status names the option, and that no server is ready for 20 s. Only then do they pass it.
+All six pass at 3c110ef, in one run each.
+
+`damaged_roll_accepted` stops at `init`, which now refuses the roll. Its copy flips the same bit, and requires that `init` and `server` each exit with 1 and name the roll. After the repair, it requires the same 60 receipts.
+
+### Tests
+
+Each of these runs beside the changed test. None found a fault in the product.
+
+| Changed test | Strict form |
+| --- | --- |
+| The recovery tests that pass the option | `test_recovery_without_discarding.py` has their three kinds of loss without it: empty disks, restored backups, and a forged offer. For 120 s nothing may recover, and each status must name exactly the missing servers. One returning holder must then save every commit, within the old timeout. All 10 cases fail without the fix of K181. |
+| The simulation's operators | `test_silent_server_blocks_a_recovery_only_if_no_other_has_the_commits` runs whole servers without the option. The random attack seeds still always pass it. |
+| The second devices' companions | `test_second_devices_without_enough_companions_enter_no_sum_and_are_counted_later` has the old 300. The old assertion cannot hold, since 80 exposed voters need 320. All 300 and 67 of the 80 are counted, of a possible 75: each full roster has 18 companions for 4. The test requires 60. The others must enter no sum, be told why, and count once more voters come. |
+| The leader with a saturated link | `test_saturated_leader.py` has the old replicas, link and timeout, and adds only the servers' `OutageMonitor`. So the moved test does not pass merely through other traffic. |

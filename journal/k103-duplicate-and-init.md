@@ -10,4 +10,4 @@ by that committed entry, on each connection. The process exits only if its own k
 A key directory of 0.4.0 may have neither although its server signed rounds, so a repeated `init` counts only in a start of all servers.
 Test: `test_repeated_or_late_init_needs_all_servers_at_the_first_start`.
 
-**K42.** During a recovery, status named a cold start's number of servers. It now names `Q`; `test_start_with_a_quorum_of_consents_is_a_recovery` checks that.
+**Cost.** A peer sends one entry for each such pre-vote. After a repeated `init`, the first start waits for every server.

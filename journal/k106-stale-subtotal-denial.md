@@ -5,3 +5,4 @@
 - **Fix.** Both pass one first, as `/v1/receipts` does.
 - **Test.** `tests/server/test_stale_follower.py`. That test was flaky under load: after 15 s the follower left the leader that withheld its commits.
   It now keeps that leader, which is the stricter case.
+- **Cost.** Each denial waits for a read barrier, and a server without a quorum denies nothing.

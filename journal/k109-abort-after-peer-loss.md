@@ -6,3 +6,4 @@
 - **Fix.** A dialed socket removes its reader before it closes. Removing it afterwards could remove that of another socket.
 - **Test.** `tests/server/test_sockets.py`.
 - **Failed attempt.** A first test asked uvloop for the stale reader, and passed without the fix. The test now redials in a process of its own, which aborts on 0.4.0.
+- **Cost.** One call to the event loop when a dialed socket closes.

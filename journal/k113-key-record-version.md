@@ -5,3 +5,5 @@ A model tester started a new release on keys that 0.3.0 had not yet run with. Al
 **Cause and fix.** A missing election record was created in the latest version. It is now created as `{"version": 1}`, which every release reads.
 
 **Test.** `test_registration_creates_a_file_that_every_release_reads`.
+
+**Cost.** None at run time.

@@ -9,3 +9,5 @@ Reported by a model tester as two observations and a lead. Each was reproduced b
 | An undecodable `--organization` ended in a traceback | It is refused before the verification. | `test_unusable_option_is_refused_with_its_cause` |
 
 Failed attempt: erasing the TLS key first. The identity cannot be loaded without it, so an interruption would have left the more important key.
+
+**Cost.** A repeated `keys erase` cannot check that the keys belong to the record's election, since the identity is already gone.

@@ -6,10 +6,8 @@ A full start lost 20 receipted ballots, although two servers knew of them.
 **Cause.** The record only kept its own server from counting as data.
 
 **Fix.** The record now holds the commit's certificate and recoveries. A server without data offers it, and no server without consent votes until its log has that commit, or one that supersedes it.
-A recovery needs no further option. Refusing only this server's own vote, as the report suggested, would still have let four snapshots start without it.
+[K181](k181-unanswered-holder.md) says when a recovery gives it up. Refusing only this server's own vote, as the report suggested, would still have let four snapshots start without it.
 
-The same tester found a regression: a wiped server that started beside the holder of a dropped log fetched that log, and later exited. A server without consent now fetches nothing that lacks a recovery which a key directory proves.
-
-**Tests.** `test_commit_in_one_key_directory_prevents_a_start_without_it`, `test_recorded_commit_that_a_recovery_dropped_prevents_no_full_start` and `test_wiped_server_of_the_recovered_ledger_fetches_no_dropped_log`.
+**Tests.** `test_commit_in_one_key_directory_prevents_a_start_without_it` and `test_recorded_commit_that_a_recovery_dropped_prevents_no_full_start`.
 
 **Cost.** The record grows to about 10 KB with 200 servers. A server without data votes about 3 s later.

@@ -10,3 +10,4 @@
 - **Failed attempt.** We first spared a row if a short row had the same value in that column. A model tester showed that this missed shifted empty cells, and left one valid list without a remedy.
 - **No fix.** If the only condition is an empty cell, `2,Berg, Eva` under `member_id,name,removed by` equals a valid row byte for byte. The summary lists `Eva` as not eligible.
 - **Tests.** `test_header_is_the_first_record_that_is_no_data` and the three on shifted rows in `tests/admin/test_roll_commands.py`, of which one is expected to fail.
+- **Cost.** A valid list whose rows only look shifted needs `--keep shifted`, and a sparse last column needs a name.

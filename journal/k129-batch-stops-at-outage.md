@@ -4,3 +4,4 @@
 - **Cause.** Each member's step now reads the ledger first, outside the submission's retries.
 - **Fix.** After the command's first read, that read is retried for the command's timeout.
 - **Test.** `test_batch_continues_after_an_outage_between_two_members` in `tests/admin/test_amending.py`.
+- **Cost.** If the servers stay down, the command waits for its whole timeout, and holds the lock of the officer's files meanwhile.

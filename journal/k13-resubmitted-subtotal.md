@@ -6,3 +6,4 @@
   loses receipted ballots to spare an audit gap. We did not build it.
 - **No fix.** Nobody has that evidence, so the ledger can only count the subtotal without it, or refuse receipted ballots. The ballots count once, and `verify` exits with 3 and names them. `test_subtotal_that_is_submitted_again_counts_only_with_evidence` in
   `tests/node/test_evidence_after_recovery.py` is expected to fail.
+- **Cost.** None, since the product is unchanged.

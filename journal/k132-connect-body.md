@@ -5,3 +5,4 @@
 - **Fix.** CONNECT aborts the connection.
 - **Test.** `test_body_of_a_connect_request_is_not_parsed_as_requests` in `tests/server/test_request_limits.py`.
 - **Rerun.** The same workload now peaks at 97 MiB, and 60 of 60 casts got a receipt.
+- **Cost.** A CONNECT request gets no error response.

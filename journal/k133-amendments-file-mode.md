@@ -4,3 +4,4 @@
 - **Cause.** The file is now replaced by a rename instead of appended to.
 - **Fix.** The rename goes to the link's target, and the new file gets the old group and mode.
 - **Test.** `test_file_of_amendments_keeps_its_mode_and_its_symbolic_link` in `tests/admin/test_amending.py`.
+- **Cost.** The officer needs write access to the directory of the link's target.

@@ -8,3 +8,5 @@ Suspected by a model review of 0.4.0. Both need a recovery and a malicious serve
 - **Checkpoint.** The export's median compared only sizes. A checkpoint with another root of the same size no longer supports a candidate.
   Test: `test_dropped_checkpoint_of_the_honest_size_is_not_exported` in `tests/admin/test_malicious_server.py`. A dropped checkpoint whose size lies between those of two honest
   servers still fails that export, which can be repeated once they agree.
+
+**Cost.** An attester reads each member's amendment history. An export needs further answers if two checkpoints of one size differ.

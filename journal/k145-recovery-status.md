@@ -9,3 +9,5 @@ Model testers saw three messages.
 | "needs the consent of 5; 8 of the 8 have run `ruvera recover`" | No message covered the wait of 10 s | It describes that wait |
 
 **Tests.** `test_status_names_the_holder_that_has_not_consented`, `test_status_states_the_missing_quorum` and `test_status_asks_for_no_consent_once_a_quorum_has_given_it`.
+
+**Cost.** None at run time. The messages' wording changed.

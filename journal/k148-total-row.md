@@ -7,3 +7,4 @@
 - **Failed attempt.** Checking only the last row missed subtotals, as a second model tester showed.
 - **No fix.** Within the list, a count that lies among the IDs and has a foreign label looks like a member: a shuffled list of the IDs 1 to n has about one such row by chance.
 - **Test.** `test_total_row_is_doubtful_if_the_id_is_not_the_first_column` in `tests/admin/test_doubtful_rows.py`.
+- **Cost.** A real member without an address whose row matches one of these patterns needs a decision before the import.

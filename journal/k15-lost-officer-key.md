@@ -9,3 +9,5 @@ Test: `test_voters_who_wait_for_a_waived_officer_are_told_that_voting_has_closed
 and the promises allow a refusal but no wrong count. `test_voting_resumes_without_the_officers_key` is expected to fail.
 
 We did not diagnose the eleventh review's failed script. `tests/ledger/test_resumption_rules.py` covers replayed waivers, and openings after one.
+
+**Cost.** None at run time: only a reason and a status message changed.

@@ -6,3 +6,4 @@
 - **Failed attempt.** Doing so only with an empty disk missed backups, and restarts during the repair, as a model tester showed.
 - **Failed attempt.** Counting those servers as lost would also excuse their silence, and bring back [K108](k108-ready-without-evidence.md).
 - **Test.** `test_wiped_substitute_is_ready_only_with_its_copy` in `tests/node/test_evidence_repair.py`.
+- **Cost.** A server that starts while others are down fetches and stores copies for them, even if they return within 60 s. It is ready only after that.

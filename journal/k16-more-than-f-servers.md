@@ -13,3 +13,4 @@
 - **No rule can stop them.** Voting and closing must work with `Q` servers, and two sets of `Q` share only `2Q - n`. If those are malicious, each honest half sees a valid election in which the other half is down, and must decrypt it.
   `2Q - n` is `f + 1` if `n - f` is odd, as with 8 or 9 servers, and otherwise `f + 2`. So more attesters gain at most one server, as a manifest with a larger `f` does: 6 instead of 5 of 200.
 - **Open.** Both tests in `tests/privacy/test_forged_subtotal.py` are expected to fail.
+- **Cost.** None, since the product is unchanged.

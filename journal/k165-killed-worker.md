@@ -4,3 +4,4 @@
 - **Cause.** `BrokenProcessPool` was not among the expected errors.
 - **Fix.** The message names the cause, and says to repeat the command.
 - **Test.** `test_killed_worker_gives_an_error_that_names_the_cause` in `tests/election/test_parallel.py`.
+- **Cost.** None: only the message changed.

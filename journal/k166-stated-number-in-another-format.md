@@ -5,3 +5,4 @@
 - **Fix.** A cell that equals a stated value only as a number is an error, until it is stated too.
 - **Rejected.** Comparing numbers: the classes `1.1` and `1.10` may differ.
 - **Test.** `test_stated_number_in_another_format_needs_its_own_statement` in `tests/admin/test_roll_commands.py`.
+- **Cost.** A list that has `1.1` and `1.10` as different classes must state both.

@@ -6,3 +6,4 @@
   extension moves the legal deadline, and never ends if nobody else votes. Noise makes the count wrong. Any minimum also fails against that many accomplices or equal votes.
 - **No fix within the brief.** Its own minimum, ten ballots in each revealed sum, holds. `test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster` in
   `tests/simulation/test_open_attacks.py` is expected to fail.
+- **Cost.** None, since the product is unchanged.

@@ -11,3 +11,4 @@
   The check needs no state, and no honest server submits such a payload. `test_ledger_does_not_grow_with_one_servers_malformed_entries` failed before.
 - **Open: well-formed entries.** The fix does not stop a server that adapts. A quota on rejected entries would not either: at least half of one follower's 1,000 downtime reports were accepted within 3 s.
   `test_ledger_does_not_grow_with_one_servers_valid_entries` in `tests/simulation/test_open_attacks.py` is expected to fail.
+- **Cost.** A malformed submission is no longer in the ledger, so the record does not show it.

@@ -1,8 +1,8 @@
-# K25, K34 and K35: recoveries that might never finish
+# K25: a malicious server delays a recovery
 
-Model reviewers suspected all three by reading.
+Model reviewers suspected it by reading.
 
-**K25, fixed in part.** A malicious holder could block a recovery by proving a commit and withholding it. `--discard-unavailable-commits` now ends that wait. Stalls count for each peer, so one certificate after another
+**Fixed in part.** A malicious holder could block a recovery by proving a commit and withholding it. `--discard-unavailable-commits` now ends that wait. Stalls count for each peer, so one certificate after another
 gains nothing, and a slow source does not keep a server from asking another. Tests: `test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time` and `test_slow_source_does_not_prevent_asking_another`.
 
 Three delays remain, none with a loss. A malicious server that a cold start needs can force a recovery by silence, which looks like a crash; only a smaller quorum would help.
@@ -17,5 +17,4 @@ Each of the three has an expected failure. We built a fix for each of the last t
 The halted server holds real commits, perhaps their only honest copy, so truncating them is no fix either. After the leader stops, three members and an empty disk remain. Only a new consent or a smaller quorum can start those.
 For the forced recovery, the reachable servers cannot tell the silent one from an honest holder of the only copy of a commit.
 
-**K34 and K35, not reproduced.** Servers now fetch the latest commit before any lock, and a lock that contradicts it is discarded or ignored. `test_recovery_simulation.py` crashes leaders in a recovery's first rounds,
-with dropped branches and reused terms. No seed hung or raised `InvariantError`.
+**Cost.** A holder that withholds its commit blocks a recovery until `Q` operators pass that option, and for a minute after. The option also gives up the ballots of an honest holder whose transfer stalls for that minute.

@@ -6,3 +6,4 @@
 - **Not reproduced.** The handshake limit of a replay has no exception for the last 5 minutes; [cold-start-under-load.md](cold-start-under-load.md) describes an earlier state.
 - **Open.** The delay, which the brief allows. Firefox's ClientHello is the same for a status page and a vote, so the two share a limit. `test_firefox_readers_leave_a_device_its_handshake_in_an_overload` in
   `tests/server/test_public_port.py` is expected to fail.
+- **Cost.** None, since the product is unchanged.

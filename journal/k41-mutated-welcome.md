@@ -20,3 +20,5 @@ tickets. The 19 slowest casts all belong to one roster:
 | 4.9 to 5.2 | The gateways refresh the tickets, and the lobby seats them. Receipts follow by 5.7 s. |
 
 Nobody was exposed or uncounted. The delay is at most one roster timeout and one refresh interval, so we changed no code.
+
+**Cost.** None, since the product is unchanged.

@@ -16,3 +16,5 @@ Of 80 attack seeds, with 24 losses of disks, none needed more. `test_recovery_si
 
 **No fix is possible** for the strictest form, because no disk has the subtotal any more.
 `test_receipts_outlast_a_recovery_from_older_disks` is expected to fail.
+
+**Cost.** None for the product: this concerns only its tests.

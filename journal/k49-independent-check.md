@@ -17,3 +17,5 @@ At 068eed4, the forging, withholding, equivocating and censoring scenarios each 
 
 **Dropped receipts.** The new scenario `recover_and_drop_receipts` restores every disk to a backup, which drops 40 receipts. Look-ups must deny exactly those, and their voters must be
 counted once on new devices. It passed. The checks judge the earlier receipts against the dropped ledger, and excuse one only if no restored log has its entry. Two corrupted histories test that.
+
+**Cost.** None for the product: this concerns only its tests.

@@ -11,3 +11,5 @@ refusal to recover, and passed once it was [replaced](changed-tests-0.5.md). At 
 
 **Open.** Safari, phones and systemd have never been run. Power loss was last tested before 0.3.0, and no fix of 0.5.0 ran on several machines.
 We did not measure the write of a vote to the key directory. Every review so far has found faults, so more are likely.
+
+**Cost.** None for the product: this concerns only its tests.

@@ -1,4 +1,4 @@
-# K56 and K11: a second recovery restored the dropped log
+# K56: a second recovery restored the dropped log
 
 Two model testers made a first recovery reuse terms, through an upgrade or restored keys. A second one preferred the dropped log, and lost 20 of 20 newer receipted ballots.
 
@@ -8,9 +8,9 @@ Two model testers made a first recovery reuse terms, through an upgrade or resto
 A commit whose recoveries are a strict subset of another's is superseded; otherwise terms decide. That equals "the only branch with a recovery after the common prefix",
 but an empty server can evaluate it without holding either log. A dropped branch then delays nobody, and its holder exits.
 
-An empty server that starts long before any holder of the real log can still fetch the dropped one. Once a holder runs, that server refuses to vote. Every message now says to keep such a directory.
-
 **Tests.** The last tests with `dropped` in `tests/consensus/test_rollback.py`, `test_first_commit_of_the_upgrade_stores_its_term_with_the_keys`, and `test_recovery_simulation.py`.
 The order of branches is not in `safety.py`, so the model checker does not cover it; `test_branch_order_by_terms_alone_loses_commits` is its mutant.
 
 **Limit.** Two recoveries from the same snapshots of both directories yield branches that neither terms nor recoveries order reliably. Both hold receipts, so no choice keeps all.
+
+**Cost.** Each offer and commit proof grows by a quorum's signatures and an inclusion proof for each recovery.

@@ -6,3 +6,4 @@
   It depends on the servers that are down for 60 s, not on the live list, so a brief failure moves nothing.
 - **Test.** `test_copies_span_the_three_live_regions_while_the_fourth_is_down` in `tests/node/test_evidence_repair.py`.
 - **Left.** The third copy follows 60 s after a region's loss. A holder that returns within every 60 s gets no substitute, and fetches its own copies.
+- **Cost.** While a region is down, substitute copies cross regions. We did not measure that traffic.

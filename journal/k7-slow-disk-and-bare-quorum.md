@@ -14,3 +14,5 @@ Every timeout has a maximum, so there is still a limit. The tests cover 3 s.
 A rule that resumes in the first loses receipts in the second. The key directory does not help, because a restored machine has both directories rolled back.
 The same argument, without X, shows why three of five cannot commit. The ledger resumes when one more server returns, and the grace pauses meanwhile.
 `test_bare_quorum_resumes_after_one_restart` is the expected failure.
+
+**Cost.** That of [K93](k93-flapping-ledger.md) for the slow disk.

@@ -11,3 +11,5 @@
   election is meant, and 0.4.0's form of the command names none. The code that it prints is rejected.
 - **Test.** `test_voter_index_of_a_dropped_addition_may_belong_to_another_member` in `tests/admin/test_restoration.py`; `test_rows_of_another_election_on_the_same_roll_select_nobody` in `test_amending.py`.
 - **Cost.** The helpdesk answers "unknown" for a row that the ledger lacks.
+- **Rerun at 3c110ef**, on real processes. After the recovery, ANNA and BORIS each got a receipt. A second election is refused, also with a history that 0.4.0 wrote.
+  With the history moved away it starts, `amend reissue ANNA` gives no code, and BORIS is counted.

@@ -9,3 +9,5 @@ A recovery now keeps every commit that a reachable server can prove, and the clo
 
 So the product can only make the loss explicit. It needs `Q` operators' consent, is in the record and on the certificate, and pauses voting until the officer resumes.
 A server with a dropped log is never ready beside the recovered ledger. `test_recovery_keeps_commits_that_no_disk_holds` is expected to fail.
+
+**Cost.** None, since the product is unchanged.

@@ -1,7 +1,7 @@
-# K85 and K5: members who return never get the roster
+# K85: members who return never get the roster
 
 Two model testers found it on real processes. After 12.5 s without a network, all 25 members of the last roster were exposed and
-lost, although nobody had dealt. A lost region did the same to 17 of 32 voters (K5).
+lost, although nobody had dealt. A [lost region](k5-region-loss-stalls-roster.md) did the same.
 
 **Cause.** Only a member with the roster can sign `Dissolve`, and the `Dissolving` stage did not offer it.
 
@@ -19,4 +19,3 @@ hold the reserve for half of the grace. The rules of dissolving and exposure are
 faults at random steps across the close. At 2123dab, 41 of them lost 444 voters. With this fix and those of K87, K3 and K4, none lost any.
 
 **Cost.** Without companions, the abort comes after 150 to 170 s, and the stall can depose an honest leader. The remainder is [K1](k1-exposed-voters.md).
-K5's other cause, a second roster for one join, is part of [K4](k4-lost-rosters.md).

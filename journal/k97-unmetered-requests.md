@@ -7,3 +7,4 @@
 - **Failed attempt.** Refusing outside the budget and closing the connection left 55% of a core: the client kept sending during the TLS shutdown.
   A client that floods a closing connection still costs CPU time, like any flood (K21).
 - **Tests.** `tests/server/test_request_limits.py`, `tests/server/test_logs.py`.
+- **Cost.** A path of over 512 bytes is refused, and long headers use up a connection's budget sooner.

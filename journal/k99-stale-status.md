@@ -11,3 +11,5 @@ Found by a model tester of 0.4.0, in Chromium.
 
 Tests: `web/tests/browser/status-page.test.ts` with replaced API responses, `web/tests/unit/server-search.test.ts`, and
 `test_status_without_a_quorum_states_no_closing_time_as_current` in `tests/server/test_commands.py`. Translations have version 4.
+
+**Cost.** Translation files have a new version, and an older one shows the new messages in English. Without a quorum, the page may show no closing time.
