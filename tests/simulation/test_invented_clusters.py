@@ -4,10 +4,14 @@ import pytest
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.coordinator.messages import RosterCopy
+from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.lobby.messages import StartCluster
-from ruvera.protocol.frames import Release
+from ruvera.protocol.frames import Release, Report
+from ruvera.protocol.member import Member
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.observers import list_entries
+from tests.simulation.test_last_roster import record_two_absences
 from tests.simulation.test_open_attacks import reserve_joins, reserve_voters
 from tests.simulation.test_ticket_claims import add_waiting_voters
 from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
@@ -47,7 +51,7 @@ def test_cluster_of_replayed_joins_is_aborted_within_a_minute(election):
     assert not election.get_state().open_clusters
 
 
-@expect_loss("K22: the ledger believes the reports of an invented cluster")
+@pytest.mark.parametrize("grace_s", [30, 300])
 def test_reports_of_invented_clusters_keep_nobody_out_of_the_last_roster(election):
     election.schedule_close(5)
     voters, replica = (0, 1, 2, 3), election.world.hosts[0].program.context.replica
@@ -59,6 +63,51 @@ def test_reports_of_invented_clusters_keep_nobody_out_of_the_last_roster(electio
         election.world.run_for(1)
     assert election.get_state().abort_count == 2
     assert list_uncounted_voters(election, add_voters(election, 20)) == []
+
+
+@pytest.mark.parametrize(("grace_s", "close_delay_s"), [(30, 5), (300, 7200)])
+def test_absences_of_invented_clusters_keep_nobody_out_of_a_roster(election, close_delay_s):
+    record_two_absences(election, tuple(range(8)), has_rosters=False)
+    election.schedule_close(close_delay_s)
+    wait_for_receipts(election, election.add_devices(20, rtt_ms=70), timeout_s=40)
+
+
+def add_invalid_dealer(election, monkeypatch):
+    """Add voter 0, whom every member of its rosters reports."""
+    confirm_set = Member.confirm_set
+
+    def report_dealer(member, proposal):
+        members = election.privacy.clusters[proposal.cluster_id].roster.members
+        voters = [item.header.voter_index for item in members]
+        if 0 in voters:
+            return Report(proposal.cluster_id, voters.index(0) + 1)
+        return confirm_set(member, proposal)
+
+    monkeypatch.setattr(Member, "confirm_set", report_dealer)
+    election.add_devices(1, rtt_ms=70, behavior="bad_shares")
+
+
+def test_invented_aborts_do_not_cancel_a_real_report(election, monkeypatch):
+    add_invalid_dealer(election, monkeypatch)
+    wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
+    report_count = election.get_state().get_report_count(0)
+    replica = election.world.hosts[0].program.context.replica
+    for _ in range(3):
+        cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
+        opening = ClusterOpened(cluster_id, 0, (100,), ())
+        replica.submit(encode_entry(add_signature(election.configuration, opening, 0)))
+        replica.submit(encode_entry(ClusterAborted(cluster_id, proof, (), (0,))))
+    election.world.run_for(5)
+    pools = [node.lobby._pool.voters for node in election.list_honest_nodes()]
+    assert {voters[0].report_count for voters in pools if voters} == {report_count} != {0}
+
+
+def test_invalid_dealer_whose_rosters_are_evicted_strands_nobody(election, monkeypatch):
+    monkeypatch.setattr(RosterCache, "has_joins", lambda *_: False)
+    election.schedule_close(5)
+    add_invalid_dealer(election, monkeypatch)
+    wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
+    assert 2 <= len(list_entries(election, ClusterAborted)) <= 5
 
 
 @pytest.mark.parametrize(

@@ -55,9 +55,20 @@ def test_last_roster_counts_the_members_who_bar_coordinators(election, barred_co
     assert election.list_exposed_voters() == []
 
 
-def record_two_absences(election, voter_indexes):
+def treat_as_real(election, cluster_id):
+    """Let every server find a roster for the invented `cluster_id`."""
+    for node in election.list_honest_nodes():
+        cache = node.lobby._roster_cache
+        cache.has_joins = lambda key, voters, has_joins=cache.has_joins: (
+            key == cluster_id or has_joins(key, voters)
+        )
+
+
+def record_two_absences(election, voter_indexes, has_rosters=True):
     for coordinator in range(2):
         cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
+        if has_rosters:
+            treat_as_real(election, cluster_id)
         opening = ClusterOpened(cluster_id, coordinator, voter_indexes, ())
         replica = election.list_honest_nodes()[0].context.replica
         replica.submit(encode_entry(add_signature(election.configuration, opening, coordinator)))

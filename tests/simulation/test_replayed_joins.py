@@ -30,6 +30,7 @@ from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import RawDevice
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.test_last_roster import treat_as_real
 from tests.support.ledgers import add_signature, create_dissolve_proof
 
 VOTER = MALICIOUS_SERVER = 0
@@ -197,6 +198,7 @@ def test_presence_proof_holds_for_one_gateway_and_one_reservation(election):
 def invent_cluster(election, voters, absent_voters=(), reported_voters=()):
     """Open and dissolve a cluster of `voters` in one commit, so no lobby sees them reserved."""
     cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
+    treat_as_real(election, cluster_id)
     opening = ClusterOpened(cluster_id, MALICIOUS_SERVER, voters, ())
     replica = election.list_honest_nodes()[0].context.replica
     replica.submit(encode_entry(add_signature(election.configuration, opening, MALICIOUS_SERVER)))

@@ -13,6 +13,7 @@ from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.fault_watch import FaultWatch
+from ruvera.node.lobby.incident_check import IncidentCheck
 from ruvera.node.lobby.lapse_watch import LapseWatch
 from ruvera.node.lobby.messages import (
     CancelRoster,
@@ -60,8 +61,9 @@ class Lobby:
         self._clusters = ClusterWatch(context, self._faults, self._record_fault)
         self._lapses = LapseWatch(context, self._pool, self._clusters)
         self._sender = RosterSender(context, placement, self._faults, self._clusters)
+        self._incidents = IncidentCheck(context, roster_cache)
         self._rosters = RosterBuilder(
-            context, placement, clock, self._pool, self._clusters, self._sender
+            context, placement, clock, self._pool, self._clusters, self._sender, self._incidents
         )
         self._driver = RuleDriver(
             context,
@@ -222,6 +224,7 @@ class Lobby:
         """Seat the root's voters, and return the size of its reserve."""
         driver = self._driver
         self._record_departures(now_s)
+        self._check_incidents(now_s)
         if now_s - self._last_non_root_s < timing.HANDOVER_DELAY_S:
             # Until the previous root's handover has arrived, its tickets seem to be new or absent.
             return driver.seat_surplus(now_s, size)
@@ -231,6 +234,12 @@ class Lobby:
             driver.seat_overdue_voters(now_s)
         self._wait_reason = reason or LobbyWaitReason.TOO_FEW_UNEXPOSED
         return reserve_count
+
+    def _check_incidents(self, now_s: float) -> None:
+        if self._placement.traffic.is_heavy():
+            return  # The servers soon evict a real roster too, and spare seats are plentiful.
+        if self._incidents.dismiss_invented_incidents(self._pool.voters.values(), now_s):
+            self._driver.rule.raise_hold(now_s, now_s + timing.TICK_INTERVAL_S)
 
     def _list_due_voters(self, now_s: float) -> list[WaitingVoter]:
         """Return all voters if this lobby is too slow to seat them, and otherwise the slow ones."""

@@ -6,6 +6,7 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.node.lobby.cluster_watch import ClusterWatch
+from ruvera.node.lobby.incident_check import IncidentCheck
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.roster_sender import LastRosterLimits, RosterSender
 from ruvera.node.lobby.rule import MAX_GRACE_SHARE
@@ -45,6 +46,7 @@ class RosterBuilder:
         pool: TicketPool,
         clusters: ClusterWatch,
         sender: RosterSender,
+        incidents: IncidentCheck,
     ) -> None:
         self._context = context
         self._manifest = context.manifest
@@ -53,6 +55,7 @@ class RosterBuilder:
         self._pool = pool
         self._clusters = clusters
         self._sender = sender
+        self._incidents = incidents
 
     def get_late_member_timeout_s(self) -> float:
         """Return how long the last voters wait for a member who has not answered its roster."""
@@ -129,4 +132,5 @@ class RosterBuilder:
         for roster in select_rosters(self._manifest, candidates, policy):
             for voter in roster:
                 self._pool.remove_seated_voter(voter.ticket.voter_index)
+                self._incidents.record_seat(voter.ticket.voter_index)
             self._sender.send_roster(roster, limits)
