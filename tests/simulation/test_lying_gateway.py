@@ -3,9 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.protocol.frames import Deal, Roster, decode_device_frame, decode_server_frame
+from ruvera.protocol.frames import (
+    Deal,
+    Roster,
+    Waiting,
+    WaitReason,
+    decode_device_frame,
+    decode_server_frame,
+)
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
+from tests.simulation.test_excuses import withhold_tickets
 from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
 
 GATEWAY = 2
@@ -43,3 +51,24 @@ def test_voters_whose_gateway_spoils_their_deals_are_counted(election, monkeypat
     election.schedule_close(5)
     devices = add_voters(election, 3, region=GATEWAY) + add_voters(election, 17, region=1)
     assert list_uncounted_voters(election, devices) == []
+
+
+@pytest.mark.parametrize(
+    "claims_queue",
+    [False, pytest.param(True, marks=expect_loss("K27: a device cannot check a claimed queue"))],
+)
+def test_voter_leaves_a_gateway_that_withholds_its_ticket(election, monkeypatch, claims_queue):
+    send_to_device = DeviceSocket.send_to_device
+
+    def claim_queue(socket, data):
+        if socket.host.index == GATEWAY and isinstance(frame := decode_server_frame(data), Waiting):
+            data = encode(replace(frame, reason=WaitReason.QUEUED))
+        send_to_device(socket, data)
+
+    if claims_queue:
+        monkeypatch.setattr(DeviceSocket, "send_to_device", claim_queue)
+    [device] = withhold_tickets(election, 1)
+    election.world.run_for(60)
+    add_voters(election, 32, region=1)
+    election.world.run_for(30)
+    assert device.has_receipt

@@ -118,7 +118,9 @@ def test_voters_after_a_reserve_that_has_left_are_counted(election):
     assert list_uncounted_voters(election, add_voters(election, 3)) == []
 
 
-@expect_loss("K30: no server can check a report")
+@pytest.mark.parametrize(
+    "grace_s", [300, pytest.param(30, marks=expect_loss("K30: no time is left to test a report"))]
+)
 def test_voter_with_two_false_reports_is_counted_in_the_last_cluster(election, monkeypatch):
     monkeypatch.setattr(ElectionState, "get_report_count", lambda _, voter: 2 * (voter == 0))
     election.schedule_close(5)

@@ -1,6 +1,7 @@
 """The two ways in which a lobby seats voters, and which tickets are candidates for each."""
 
 from collections.abc import Collection
+from math import inf
 
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.node.context import NodeContext
@@ -100,7 +101,9 @@ class RosterBuilder:
             may_retry=self._has_time_to_retry() and oldest_age_s < MAX_HOLD_AGE_S - ROOT_TURN_S,
             retry_timeout_s=max(remaining_s - DEVICE_TIMEOUT_S, 0.0),
         )
-        candidates = self._list_candidates(now_s, max_report_count=int(can_retry))
+        # Earlier reports may all be false. Only a roster shows that, so the first one ignores them.
+        is_first_attempt = limits.may_retry and not self._clusters.reported_abort_count
+        candidates = self._list_candidates(now_s, inf if is_first_attempt else int(can_retry))
         policy = SeatingPolicy(
             MIN_SET_SIZE,
             seats_everyone=True,
@@ -116,7 +119,7 @@ class RosterBuilder:
     def _get_remaining_time_s(self) -> float:
         return max(self._clock.get_time_until_close_s(), 0.0) + self._clock.get_remaining_grace_s()
 
-    def _list_candidates(self, now_s: float, max_report_count: int) -> list[WaitingVoter]:
+    def _list_candidates(self, now_s: float, max_report_count: float) -> list[WaitingVoter]:
         """Return the voters whose backoff has passed, or in the grace those with few reports."""
         voters = self._pool.voters.values()
         if self._clock.period is Period.GRACE:
