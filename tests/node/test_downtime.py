@@ -205,6 +205,38 @@ def test_outage_is_recorded_before_the_clocks_agree(server_count, running_count,
     assert not running_count or host.program.clock.get_remaining_grace_s() > 15
 
 
+@pytest.mark.parametrize(
+    ("server_count", "running_count", "clock_offset_s"), [(8, 0, -3600), (8, 1, -60), (5, 1, -60)]
+)
+def test_short_outages_before_the_clocks_agree_do_not_evict_the_long_one(
+    server_count, running_count, clock_offset_s
+):
+    ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=60)
+    ceremony.run_until_time(50)
+    for host in ceremony.hosts[running_count:]:
+        host.crash()
+    ceremony.run_until_time(125)
+    skewed_servers = [running_count, running_count + 1]
+    for host in ceremony.hosts[running_count : server_count - server_count // 4]:
+        host.clock_offset_s = clock_offset_s * (host.index in skewed_servers)
+        host.start()
+    ceremony.wait_until_ready()
+    expected_outage = pytest.approx([50, ceremony.world.now_s], abs=4)
+    for _ in range(RETAINED_REPORT_COUNT + 1):
+        ceremony.world.run_for(5)
+        ceremony.world.isolate_servers(skewed_servers)
+        ceremony.world.run_for(4)
+        ceremony.world.heal_partitions()
+    ceremony.world.run_for(5)
+    for host in ceremony.hosts:
+        host.clock_offset_s = 0
+    ceremony.world.run_for(10)
+    assert list_outages(ceremony)[0] == expected_outage
+    for server in ceremony.world.list_programs():
+        assert server.clock.get_remaining_grace_s() == pytest.approx(16, abs=4)
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=120)
+
+
 def test_second_outage_during_the_wait_for_clocks_is_recorded_separately():
     ceremony = Ceremony(4, open_s=20, close_s=30, grace_s=300)
     ceremony.run_until_time(50)

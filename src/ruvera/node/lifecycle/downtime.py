@@ -24,6 +24,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.live_time import LiveTimeStore
 from ruvera.node.lifecycle.majority_time import MAX_UNIX_TIME_S, MajorityTime
 from ruvera.node.lifecycle.witnesses import (
+    MAX_DOWNTIME_COUNT,
     Witness,
     WitnessQuery,
     find_downtime_start_s,
@@ -40,6 +41,8 @@ MIN_DOWNTIME_S = 2 * timing.PEER_TIMEOUT_S
 STALL_DETECTION_DELAY_S = STALL_TIMEOUT_S - timing.FAILURE_DETECTION_S
 # A machine that boots with a wrong clock usually corrects it within this time.
 CLOCK_AGREEMENT_TIMEOUT_S = 120.0
+# By then, every server that returned with the ledger has reported the outage.
+LATE_REPORT_TIMEOUT_S = CLOCK_AGREEMENT_TIMEOUT_S + timing.QUIET_PERIOD_S
 
 
 class DowntimeReporter:
@@ -60,7 +63,7 @@ class DowntimeReporter:
         self._query = WitnessQuery(context, time, self._build_witness)
         self._agreement_deadline_s = inf
         self._has_partial_report = False
-        # The monotonic start and end of each downtime that waits for the report of the absence.
+        # The monotonic start and end of each downtime that waits for the reports of an earlier one.
         self._queued_periods_s: list[tuple[float, float]] = []
         # This server's reported downtimes, as far as enough other servers shared them.
         self._shared_downtimes: list[Outage] = []
@@ -129,7 +132,7 @@ class DowntimeReporter:
         manifest = self._context.manifest
         honest_count = max(manifest.quorum, len(witnesses)) - manifest.fault_limit
         periods = find_shared_periods(downtime, witnesses, min(manifest.majority, honest_count))
-        self._shared_downtimes = [*self._shared_downtimes, *periods][-RETAINED_REPORT_COUNT:]
+        self._shared_downtimes = [*self._shared_downtimes, *periods][-MAX_DOWNTIME_COUNT:]
 
     def _find_live_time_s(self) -> float:
         """Return the last Unix time at which this server knows that the ledger was live."""
@@ -146,7 +149,7 @@ class DowntimeReporter:
             recent_downtime = Outage(self._store.time_s, MAX_UNIX_TIME_S)
         if recent_downtime:
             downtimes.append(recent_downtime)
-        downtimes = merge_periods(downtimes)[-RETAINED_REPORT_COUNT - 1 :]
+        downtimes = merge_periods(downtimes)[-MAX_DOWNTIME_COUNT:]
         return Witness(downtimes, self._store.is_in_data_directory)
 
     def _resolve_absence(self) -> None:
@@ -237,7 +240,8 @@ class DowntimeReporter:
             return  # The wait for the key or for the officer is part of the outage.
         downtime, now_s = self.get_recent_downtime(), self._time.get_time_s()
         monotonic_s, last_live_s = context.runtime.get_monotonic_s(), self._live_monotonic_s
-        if last_live_s is None or (downtime != self._downtime and self._is_absence_resolved):
+        may_report = self._is_absence_resolved and not self._would_evict_pending_report()
+        if last_live_s is None or (downtime != self._downtime and may_report):
             self._downtime, self._is_reported = downtime, False
             self._return_monotonic_s = monotonic_s
             self._query.cancel_query()
@@ -255,7 +259,7 @@ class DowntimeReporter:
         if (downtime is None or self._is_reported) and (period := self._find_frozen_period()):
             self._downtime = downtime = period
             self._is_reported = False
-        if downtime is None and self._queued_periods_s:
+        if downtime is None and self._queued_periods_s and may_report:
             self._downtime = downtime = self._list_ended_downtimes()[0]
             self._is_reported = False
             del self._queued_periods_s[0]
@@ -266,7 +270,21 @@ class DowntimeReporter:
             return
         if downtime is not None and abs(now_s - downtime.ended_at_s) >= MIN_DOWNTIME_S:
             self._finish_downtime(downtime)
-        self._store.store_time(now_s)
+        if not self._queued_periods_s:
+            self._store.store_time(now_s)
+
+    def _would_evict_pending_report(self) -> bool:
+        """Return whether the oldest report that the ledger retains still awaits other servers'."""
+        context = self._context
+        reports = context.state.outage_log.get_downtimes(context.runtime.server_index)
+        return (
+            len(reports) >= RETAINED_REPORT_COUNT
+            and self._time.get_time_s() - reports[0].ended_at_s < LATE_REPORT_TIMEOUT_S
+            and any(
+                item.intersects(reports[0]) and not self._is_recorded(item)
+                for item in self._shared_downtimes
+            )
+        )
 
     def _create_report(self, downtime: Outage) -> DowntimeReported:
         context, server = self._context, self._context.runtime.server_index

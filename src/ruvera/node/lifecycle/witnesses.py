@@ -6,7 +6,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from ruvera.ledger.outages import RETAINED_REPORT_COUNT, Outage, find_overlaps, merge_periods
+from ruvera.ledger.outages import Outage, find_overlaps, merge_periods
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.majority_time import MAX_UNIX_TIME_S, MajorityTime, UnixSeconds
@@ -14,6 +14,8 @@ from ruvera.serialization import Record
 
 # The wait for the replies of all live servers, which covers a detour around a broken link.
 REPLY_TIMEOUT_S = 3 * timing.PEER_TIMEOUT_S
+# More downtimes do not fit into the time for which a report can wait for the clocks.
+MAX_DOWNTIME_COUNT = 64
 
 
 class DowntimeRequest(Record, frozen=True, tag="downtime_request"):
@@ -33,9 +35,7 @@ class DowntimeReply(Record, frozen=True, tag="downtime_reply"):
     """The sender's latest downtimes, reported or not. None if it has no record of that time."""
 
     request_id: int
-    downtimes: (
-        Annotated[tuple[Downtime, ...], msgspec.Meta(max_length=RETAINED_REPORT_COUNT + 1)] | None
-    )
+    downtimes: Annotated[tuple[Downtime, ...], msgspec.Meta(max_length=MAX_DOWNTIME_COUNT)] | None
     has_data_record: bool = True
 
 
