@@ -186,7 +186,7 @@ def test_live_coordinator_that_withholds_its_round_is_replaced(election, monkeyp
     cluster_id, coordinator = wait_for_cluster(election)
     cluster_round = election.world.hosts[coordinator].program.coordinator.rounds[cluster_id]
     cluster_round.stage = RoundStage(cluster_round)
-    monkeypatch.setattr(cluster_round, "check_timers", lambda: None)
+    monkeypatch.setattr(cluster_round, "check_timers", lambda _: None)
     wait_for_receipts(election, devices, timeout_s=90 + fault_hold_s)
     assert len(list_entries(election, ClusterReassigned)) == 1
     assert election.list_exposed_voters() == []

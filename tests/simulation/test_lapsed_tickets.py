@@ -184,18 +184,35 @@ def test_old_casts_that_resume_before_the_close_are_seated_in_time(election, wai
     wait_for_receipts(election, election.devices)
 
 
-@pytest.mark.parametrize(
-    "first_gap_s",
-    [
-        7,
-        pytest.param(
-            35,
-            marks=pytest.mark.xfail(
-                strict=True, raises=ViolationError, reason="K194: one voter's age has no witness"
-            ),
-        ),
-    ],
-)
+def test_old_casts_that_return_to_another_root_are_seated_in_time(election, monkeypatch):
+    monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
+    election.schedule_close(262)
+    devices = election.add_devices(3, rtt_ms=70)
+    election.world.run_for(10)
+    DeviceNetwork(election, monkeypatch).disconnect_devices(devices, 220)
+    election.world.run_for(60)
+    election.crash_server(election.list_honest_nodes()[0].placement.get_root_lobby())
+    election.world.run_for(150)
+    election.add_devices(14, rtt_ms=70)
+    wait_for_receipts(election, election.devices)
+
+
+def test_wait_before_an_earlier_cluster_does_not_explain_an_overstated_wait(election):
+    election.schedule_close(290)
+    socket = send_hello(election, 100)
+    election.world.run_for(8)
+    socket._session.handle_disconnect()
+    wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
+    election.world.run_for(election.close_s - 50 - election.world.now_s)
+    election.add_devices(14, rtt_ms=70)
+    election.world.run_for(20)
+    send_hello(election, 100, earlier_wait_ms=262_000)
+    election.world.run_for(5)
+    election.add_devices(3, rtt_ms=70)
+    wait_for_receipts(election, election.devices)
+
+
+@pytest.mark.parametrize("first_gap_s", [7, 35])
 def test_casts_are_seated_in_time_after_the_crash_of_their_root(election, monkeypatch, first_gap_s):
     # As among many servers, the next root has not hosted these tickets before.
     monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)

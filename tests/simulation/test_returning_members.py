@@ -21,11 +21,6 @@ from tests.simulation.observers import (
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.violations import ViolationError
 
-EXPECT_EARLY_ABORT = pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="K1: long before the close, later voters are expected",
-)
 EXPECT_LATER_ABORT = pytest.mark.xfail(
     strict=True, raises=ViolationError, reason="K1: an abort after 30 s strands returning members"
 )
@@ -61,7 +56,7 @@ def test_stalled_cluster_waits_for_its_members_while_no_companion_waits(
     assert election.list_exposed_voters() == []
 
 
-@pytest.mark.parametrize("close_delay_s", [10, pytest.param(3600, marks=EXPECT_EARLY_ABORT)])
+@pytest.mark.parametrize("close_delay_s", [10, 3600])
 @pytest.mark.parametrize("frame_type", [Roster, Certificate])
 def test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few(
     election, network, frame_type, close_delay_s
@@ -74,7 +69,6 @@ def test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few(
     assert election.list_exposed_voters() == []
 
 
-@EXPECT_EARLY_ABORT
 def test_stalled_cluster_waits_for_its_members_after_a_burst(election, network):
     network.disconnect_devices(election.add_devices(16, rtt_ms=70), 40, Certificate)
     election.world.run_for(1)
@@ -152,7 +146,7 @@ def test_partly_sent_roster_is_on_two_disks(election, network, monkeypatch, cond
     assert election.list_exposed_voters() == []
 
 
-@pytest.mark.parametrize("close_delay_s", [1, pytest.param(3600, marks=EXPECT_EARLY_ABORT)])
+@pytest.mark.parametrize("close_delay_s", [1, 3600])
 def test_adopted_cluster_waits_for_the_members_who_missed_its_roster(
     election, network, close_delay_s
 ):
@@ -255,18 +249,7 @@ def test_stalled_cluster_is_aborted_before_the_casts_of_its_survivors_expire(ele
     wait_for_receipts(election, survivors + companions)
 
 
-@pytest.mark.parametrize(
-    "close_delay_s",
-    [
-        10,
-        pytest.param(
-            100,
-            marks=pytest.mark.xfail(
-                strict=True, raises=ViolationError, reason="K196: a cast of 150 s ends the wait"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("close_delay_s", [10, 100, 150])
 def test_stalled_cluster_of_held_casts_waits_for_its_members(election, network, close_delay_s):
     election.schedule_close(close_delay_s)
     election.add_devices(9, rtt_ms=70)
@@ -274,4 +257,39 @@ def test_stalled_cluster_of_held_casts_waits_for_its_members(election, network, 
     network.disconnect_devices(election.add_devices(11, rtt_ms=70)[:9], 80, Certificate)
     election.world.run_for(45)
     election.add_devices(12, rtt_ms=70, clock_offset_s=-200)
+    wait_for_receipts(election, election.devices)
+
+
+def test_successor_aborts_a_cluster_before_the_casts_of_its_survivors_expire(election, network):
+    survivors = election.add_devices(9, rtt_ms=70)
+    election.world.run_for(150)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("ruvera.node.lobby.rule.MAX_TICKET_HOLD_S", 5)
+        survivors += election.add_devices(2, rtt_ms=70)
+        network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
+        election.world.run_for(30)
+    wait_for_receipts(election, survivors + election.add_devices(50, rtt_ms=70))
+
+
+@pytest.mark.parametrize(
+    ("offline_count", "frame_type", "waiting_count"), [(20, Roster, 12), (15, Certificate, 20)]
+)
+def test_members_who_return_after_a_minute_of_the_grace_are_counted(
+    election, network, offline_count, frame_type, waiting_count
+):
+    """Until their return, these equal the dropouts of the cases with EXPECT_LATER_ABORT."""
+    election.schedule_close(1)
+    network.disconnect_devices(election.add_devices(20, rtt_ms=70)[:offline_count], 60, frame_type)
+    election.world.run_for(1)
+    election.add_devices(waiting_count, rtt_ms=70, clock_offset_s=-200)
+    wait_for_receipts(election, election.devices)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="K1: the companions are seated after the abort"
+)
+def test_members_who_return_after_an_abort_with_enough_companions_are_counted(election, network):
+    network.disconnect_devices(election.add_devices(20, rtt_ms=70)[:9], 130, Certificate)
+    election.world.run_for(30)
+    election.add_devices(80, rtt_ms=70)
     wait_for_receipts(election, election.devices)

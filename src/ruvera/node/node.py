@@ -68,6 +68,7 @@ class TallyNode:
             rosters,
             self.clock,
             lambda: self.gateway.is_overloaded,
+            lambda cluster_id: self.supervisor.get_cluster_age_s(cluster_id),
         )
         self.supervisor = Supervisor(context, self.clock, placement.companions, rosters)
         self.omission_watch = OmissionWatch(context, placement, self.clock)

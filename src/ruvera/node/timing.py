@@ -48,6 +48,8 @@ LOBBY_TIMEOUT_S = CAST_DEADLINE_S - ROUND_TIMEOUT_S / 2
 LAST_SEAT_WAIT_S = CAST_TIMEOUT_S - DEVICE_TIMEOUT_S
 # The root lobby seats a cast of this age, so that its roster precedes the gateway's timeout.
 MAX_HOLD_AGE_S = LOBBY_TIMEOUT_S - DEVICE_TIMEOUT_S
+# A cast of this age has just the time for an abort and one more cluster.
+LAST_ABORT_AGE_S = MAX_HOLD_AGE_S - ROOT_TURN_S
 
 
 def verify_ascending(*durations_s: float) -> None:

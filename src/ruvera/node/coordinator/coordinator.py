@@ -54,6 +54,7 @@ class Coordinator:
         rosters: RosterCache,
         election_clock: ElectionClock,
         is_overloaded: Callable[[], bool],
+        get_cluster_age_s: Callable[[bytes], float],
     ) -> None:
         self.rounds: dict[bytes, Round] = {}
         self._context = context
@@ -62,6 +63,7 @@ class Coordinator:
         self._rosters = rosters
         self._election_clock = election_clock
         self._is_overloaded = is_overloaded
+        self._get_cluster_age_s = get_cluster_age_s
         self._standby = Standby(context, rosters)
         self._clock = LiveClock(context)
         self._last_live_s = context.runtime.get_monotonic_s()
@@ -200,7 +202,7 @@ class Coordinator:
             ):
                 self._poll_members(cluster_round)
             else:
-                cluster_round.check_timers()
+                cluster_round.check_timers(self._get_cluster_age_s(cluster_id))
 
     def _is_responsible(self, cluster_id: bytes) -> bool:
         state, own_index = self._context.state, self._context.runtime.server_index

@@ -52,24 +52,28 @@ class RoundStage:
         """Count `stall_timeout_s` from now."""
         self._stall_start_s = self.round.clock.get_time_s()
 
-    def is_stalled(self) -> bool:
-        """Return whether to abort the cluster before the round's deadline."""
-        if self.round.clock.get_time_s() - self._stall_start_s < self.stall_timeout_s:
+    def is_stalled(self, cluster_age_s: float) -> bool:
+        """Return whether to abort the cluster before the round's deadline.
+
+        `cluster_age_s` includes the rounds of earlier coordinators.
+        """
+        cluster_round, cluster_id = self.round, self.round.cluster_id
+        if cluster_round.clock.get_time_s() - self._stall_start_s < self.stall_timeout_s:
             return False
-        cluster = self.round.context.state.open_clusters.get(self.round.cluster_id)
+        cluster = cluster_round.context.state.open_clusters.get(cluster_id)
         # Members without a reservation who missed the roster may have joined other clusters.
         is_unreserved = cluster is not None and not cluster.reserved_voters
-        return self.has_companions() or (is_unreserved and not self._should_await_free_members())
-
-    def _should_await_free_members(self) -> bool:
-        """Long before the close, the lobby would meanwhile seat the dealers' companions."""
-        rosters, cluster_id = self.round.rosters, self.round.cluster_id
-        return self.round.placement.is_close_near() and bool(rosters.list_awaited_joins(cluster_id))
+        if is_unreserved and not cluster_round.rosters.list_awaited_joins(cluster_id):
+            return True
+        is_abort_useful = cluster_round.placement.companions.is_abort_useful(cluster_id)
+        return self.has_companions() or (is_abort_useful and cluster_age_s >= ROUND_TIMEOUT_S)
 
     def has_companions(self) -> bool:
         """Return whether the members would soon find another cluster."""
         ballot_count = self.round.context.state.ballot_count
-        return ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
+        # The ballots of a burst that has ended promise no companions.
+        has_traffic = self.round.placement.traffic.get_voter_rate() > 0
+        return has_traffic and ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
 
     def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
         """Serve a reserved voter whose device has no roster."""
@@ -208,7 +212,7 @@ class Round:
         message = self._attachments.get((gateway, voter))
         return message is None or is_attachment_proved(self.context, self.rosters, gateway, message)
 
-    def check_timers(self) -> None:
+    def check_timers(self, cluster_age_s: float) -> None:
         """Advance the stage. An overdue one continues until the requested abort is committed."""
         if self.stage.get_age_s() >= PROBE_DELAY_S:
             for voter in self._silent_voters:
@@ -217,7 +221,7 @@ class Round:
             self._started_s = self.clock.get_time_s()
         is_abort_useful = self.placement.companions.is_abort_useful(self.cluster_id)
         deadline_s = self._started_s + (ROUND_TIMEOUT_S if is_abort_useful else CLUSTER_TIMEOUT_S)
-        is_overdue = self.clock.get_time_s() >= deadline_s or self.stage.is_stalled()
+        is_overdue = self.clock.get_time_s() >= deadline_s or self.stage.is_stalled(cluster_age_s)
         if is_overdue and self.cluster_id not in self.context.state.abort_requests:
             self._abort_submitter.submit_if_due(self._abort_request)
         self.stage.advance()

@@ -81,6 +81,11 @@ class Supervisor:
         context.runtime.subscribe(AmendmentBlocked, self._handle_blocked_amendment)
         context.machine.subscribe_commits(self._handle_commit)
 
+    def get_cluster_age_s(self, cluster_id: bytes) -> float:
+        """Return the live time for which this process has seen `cluster_id` open."""
+        now_s = self._clock.get_time_s()
+        return now_s - self._first_seen_s.get(cluster_id, now_s)
+
     def _needs_ticks(self) -> bool:
         has_clusters = self._context.replica.is_leader and self._context.state.open_clusters
         return bool(has_clusters or self._submitted_s or self._adoptions)

@@ -25,8 +25,8 @@ from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.messages import ClaimReply, ClaimTickets, ReleaseTickets, TicketsDiscarded
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import (
-    CLUSTER_TIMEOUT_S,
     DEVICE_TIMEOUT_S,
+    LAST_ABORT_AGE_S,
     LOBBY_TIMEOUT_S,
     PEER_TIMEOUT_S,
     PROBE_DELAY_S,
@@ -165,7 +165,8 @@ class AdmittedCasts:
         elif cluster_id not in state.open_clusters and get_final_index(state, cast.voter_index):
             self._refuse_cast(cast, RefusalReason.CLOSED)
         else:
-            if self._runtime.get_monotonic_s() - cast.started_s >= CLUSTER_TIMEOUT_S:
+            age_s = self._runtime.get_monotonic_s() - cast.started_s
+            if LAST_ABORT_AGE_S <= age_s < LOBBY_TIMEOUT_S:
                 self._placement.companions.report_old_cast(self._placement.get_root_lobby())
             live_time_s = self._live_clock.get_time_s()
             self._schedule_attempt(attempt, attempt.relay.follow_cluster(cluster_id, live_time_s))

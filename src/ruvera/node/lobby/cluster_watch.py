@@ -15,6 +15,7 @@ from ruvera.election.entries import (
     Verdict,
 )
 from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.aborts import MIN_ABORT_AGE_S
 from ruvera.node.lobby.fault_watch import FaultWatch
 from ruvera.node.lobby.messages import Ticket
 from ruvera.node.lobby.rule import ROSTER_SIZE
@@ -69,7 +70,7 @@ class ClusterWatch:
         self._adoption_times_s: dict[bytes, float] = {}
         # Clusters that have ended, with the time until which they still count as stalled.
         self._ended: list[_Cluster] = []
-        self._last_open_s = -inf
+        self._last_open_s = self._last_deferral_s = -inf
         # The clusters that were aborted in the grace with a report.
         self.reported_abort_count = 0
         self.last_lost_roster_s = -inf
@@ -125,6 +126,10 @@ class ClusterWatch:
         stalled = [item for item in self._open.values() if now_s >= item.time_s]
         return sum(cluster.voter_count for cluster in (*stalled, *self._ended))
 
+    def needs_companions(self, now_s: float) -> bool:
+        """Return whether a cluster whose abort was deferred is open, or has just ended."""
+        return now_s - self._last_deferral_s < ARRIVAL_SPREAD_S
+
     def list_stalled_openings(self, now_s: float) -> list[ClusterOpened]:
         """Return the entry of each stalled cluster, except the adopted ones."""
         clusters = self._context.state.open_clusters
@@ -144,6 +149,12 @@ class ClusterWatch:
                 self._open[cluster_id] = _Cluster(adopted_s, ROSTER_SIZE)
         if self._seats or self._open:
             self._last_open_s = now_s
+        if any(
+            now_s - item.time_s >= MIN_ABORT_AGE_S - ARRIVAL_SPREAD_S
+            and (self.needs_companions(now_s) or key not in self._context.state.abort_requests)
+            for key, item in self._open.items()
+        ):
+            self._last_deferral_s = now_s
         for cluster_id in self._open.keys() - self._context.state.open_clusters.keys():
             self._end_cluster(cluster_id, is_exposed=False)
         self._ended = [item for item in self._ended if now_s < item.time_s]

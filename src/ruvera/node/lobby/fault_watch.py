@@ -34,8 +34,6 @@ class FaultWatch:
         # Until this earlier time, even those with a working network may still be in their backoff.
         self.backoff_end_s = -inf
         self.last_fault_s = self.last_departure_s = -inf
-        # Until this time, tickets may arrive whose measured waits a failed root has lost.
-        self.root_failover_end_s = -inf
 
     def check_ledger(self, now_s: float) -> bool:
         """Return whether the ledger is live. Call it on every tick, and before any seating."""
@@ -52,8 +50,6 @@ class FaultWatch:
                 interval_s = now_s - self._departures_s.get(server, -inf)
                 if interval_s >= MIN_FAULT_INTERVAL_S or server == self._root:
                     self._on_fault()
-                if server in (self._root, self._placement.get_previous_root()):
-                    self.root_failover_end_s = now_s + QUIET_PERIOD_S
                 self._departures_s[server] = self.last_fault_s = self.last_departure_s = now_s
             self._live_servers = replica.live_servers
         self._root = self._placement.get_root_lobby()

@@ -32,6 +32,7 @@ from ruvera.node.lobby.seating import (
     list_slow_voters,
 )
 from ruvera.node.lobby.tickets import TicketPool
+from ruvera.node.lobby.wait_record import WaitRecord
 from ruvera.runtime import call_periodically
 
 # These fit into a peer frame, and include the largest reserve. Gateways repeat any others.
@@ -60,6 +61,7 @@ class Lobby:
         self._faults = FaultWatch(context, placement, self._record_fault)
         self._clusters = ClusterWatch(context, self._faults, self._record_fault)
         self._lapses = LapseWatch(context, self._pool, self._clusters)
+        self._waits = WaitRecord(context, placement)
         self._sender = RosterSender(context, placement, self._faults, self._clusters)
         self._incidents = IncidentCheck(context, roster_cache)
         self._rosters = RosterBuilder(
@@ -72,7 +74,9 @@ class Lobby:
             self._faults,
             self._clusters,
             self._lapses,
+            self._waits,
             self._rosters,
+            placement.traffic,
             is_overloaded,
         )
         self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS
@@ -191,7 +195,9 @@ class Lobby:
             if not self._is_root():
                 self._lapses.send_handover(now_s, self._placement.get_root_lobby())
         self._was_root = self._is_root()
-        if not self._was_root:
+        if self._was_root:
+            self._waits.announce_if_due(self._pool.voters.values(), now_s)
+        else:
             self._last_non_root_s = now_s
             self._hand_over_voters(self._list_due_voters(now_s), now_s)
 

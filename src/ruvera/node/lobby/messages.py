@@ -54,6 +54,13 @@ class HandOverLapses(Record, frozen=True, tag="hand_over_lapses"):
     hold_ms: Index
 
 
+class WaitsMeasured(Record, frozen=True, tag="waits_measured"):
+    """Tells every server how long the oldest voters have waited in the root lobby."""
+
+    voter_indexes: Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
+    waits_ms: Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
+
+
 class WithdrawTicket(Record, frozen=True, tag="withdraw_ticket"):
     """Removes the ticket of a device that has left."""
 
@@ -70,7 +77,7 @@ class CompanionsWaiting(Record, frozen=True, tag="companions_waiting"):
 
 
 class OldCastSeated(Record, frozen=True, tag="old_cast_seated"):
-    """Tells the root lobby that a cluster's member has used CLUSTER_TIMEOUT_S of its cast."""
+    """Tells the root lobby that the cast of a cluster's member is LAST_ABORT_AGE_S old."""
 
 
 class StartCluster(Record, frozen=True, tag="start_cluster"):

@@ -17,7 +17,6 @@ from ruvera.node.lobby.companions import CompanionWatch
 from ruvera.node.lobby.rule import ROSTER_SIZE
 from ruvera.node.lobby.traffic import RATE_WINDOW_S, ROOT_TICKET_RATE, RateMeter, TrafficMeter
 from ruvera.node.timing import (
-    CLOSING_PERIOD_S,
     HANDOVER_DELAY_S,
     ROOT_TURN_S,
     TICKET_REFRESH_INTERVAL_S,
@@ -227,10 +226,6 @@ class Placement:
     def is_exempt(self) -> bool:
         """Return whether this server takes no role, because it leads, is slow or is not live."""
         return self._context.runtime.server_index not in self._get_workers(self._own_region)
-
-    def is_close_near(self) -> bool:
-        """Return whether the root's reserve keeps companions for stalled clusters."""
-        return self._clock.get_time_until_close_s() <= CLOSING_PERIOD_S
 
     def is_surging(self) -> bool:
         """Return whether this is a large region with over twice its share of the planned peak."""

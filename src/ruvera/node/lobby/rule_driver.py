@@ -16,17 +16,19 @@ from ruvera.node.lobby.roster_builder import RosterBuilder
 from ruvera.node.lobby.rule import LobbyWaitReason, SeatingRule
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.lobby.tickets import TicketPool
+from ruvera.node.lobby.traffic import TrafficMeter
+from ruvera.node.lobby.wait_record import WaitRecord
 from ruvera.node.timing import (
     ARRIVAL_SPREAD_S,
     CLOSING_PERIOD_S,
     CLUSTER_TIMEOUT_S,
     DEVICE_TIMEOUT_S,
+    LAST_ABORT_AGE_S,
     LAST_SEAT_WAIT_S,
     LOBBY_TIMEOUT_S,
     MAX_HOLD_AGE_S,
     QUIET_PERIOD_S,
     ROSTER_TIMEOUT_S,
-    ROUND_TIMEOUT_S,
 )
 
 # The root refreshes and hands over this many tickets within its timeouts.
@@ -45,10 +47,11 @@ class RuleDriver:
     faults: FaultWatch
     clusters: ClusterWatch
     lapses: LapseWatch
+    waits: WaitRecord
     rosters: RosterBuilder
+    traffic: TrafficMeter
     is_overloaded: Callable[[], bool]
     rule: SeatingRule = field(default_factory=SeatingRule)
-    companion_hold_until_s: float = -inf
 
     def update_close_times(self, now_s: float) -> None:
         """Give `rule` the close and the end of the grace, which an amendment or an outage moves."""
@@ -60,10 +63,8 @@ class RuleDriver:
         """Line 1: seat the oldest voters beyond the reserve, and return the reserve's size."""
         companion_count = self._count_companions(now_s)
         reserve_count = self.rule.compute_reserve_count(now_s, companion_count)
-        # A cluster of this age is open only for lack of companions, who must await its abort.
-        if self.clusters.list_stalled_openings(now_s + ARRIVAL_SPREAD_S - ROUND_TIMEOUT_S):
-            self.companion_hold_until_s = now_s + ARRIVAL_SPREAD_S
-        if now_s < self.companion_hold_until_s:
+        # The wait for absent members must not use up the companions that an abort would have had.
+        if self.clusters.needs_companions(now_s) and not self.traffic.is_heavy():
             reserve_count = max(reserve_count, companion_count)
         self.rosters.seat_oldest(now_s, size, reserve_count)
         return reserve_count
@@ -124,7 +125,7 @@ class RuleDriver:
     def is_abort_useful(
         self, now_s: float, roster_cache: RosterCache, has_old_member: bool
     ) -> bool:
-        """Return whether the companions suffice for all stalled members, or must be seated soon.
+        """Return whether the companions suffice for all stalled members, or a deadline is near.
 
         Without a roster, as in an invented cluster, no member's return is worth a wait.
         """
@@ -134,13 +135,12 @@ class RuleDriver:
         count = sum(not voter.exposure_count and not voter.ticket.is_silent for voter in voters)
         # A malicious server can stall a cluster, so the last voters keep time for more rosters.
         margin_s = min(max(self.context.manifest.grace_s / 2, CLOSING_PERIOD_S), CLUSTER_TIMEOUT_S)
+        required_count = self._count_companions(now_s)
+        if has_old_member or self._compute_oldest_age_s(voters, now_s) >= LAST_ABORT_AGE_S:
+            required_count //= 2  # The abort then counts as many members as it may strand.
         return count >= MIN_SET_SIZE and (
-            count >= self._count_companions(now_s)
-            # Line 1 would seat the companions, and later voters are expected.
-            or now_s < self.rule.closes_at_s - CLOSING_PERIOD_S
-            or has_old_member
-            or self.rule.grace_ends_at_s - now_s <= margin_s
-            or self._compute_oldest_age_s(voters, now_s) >= CLUSTER_TIMEOUT_S
+            count >= required_count
+            or self.rule.grace_ends_at_s - now_s <= margin_s + ARRIVAL_SPREAD_S
             or not all(
                 roster_cache.has_joins(opening.cluster_id, opening.voter_indexes)
                 for opening in self.clusters.list_stalled_openings(now_s)
@@ -191,19 +191,19 @@ class RuleDriver:
 
         One overstated wait would use up the reserve. A stated age therefore counts only if ten
         voters state it, or if a measured wait plus a reconnection or an outage explains it. A
-        restart or a failed root loses the measured waits. A second voter's statement replaces them.
+        restart loses the measured waits. A second voter's statement replaces them.
         """
         if len(voters) < MIN_SET_SIZE:
             return 0.0
         time_s = self.clock.get_time_s()
-        first_arrived_s = min(voter.first_arrived_s for voter in voters)
+        first_arrived_s = min(self.waits.get_arrival_s(voter, now_s) for voter in voters)
         arrived_at_s = time_s - (now_s - first_arrived_s)
         for outage in reversed(self.context.state.outages):
             if outage.ended_at_s + QUIET_PERIOD_S < arrived_at_s:
                 break
             arrived_at_s = min(arrived_at_s, outage.started_at_s)
         explained_s = time_s - arrived_at_s + QUIET_PERIOD_S
-        if first_arrived_s < max(self.faults.reconnection_end_s, self.faults.root_failover_end_s):
+        if first_arrived_s < self.faults.reconnection_end_s:
             explained_s = max(explained_s, now_s - voters[1].cast_s + QUIET_PERIOD_S)
         oldest_s, tenth_s = now_s - voters[0].cast_s, now_s - voters[MIN_SET_SIZE - 1].cast_s
         return max(min(oldest_s, explained_s), tenth_s)
