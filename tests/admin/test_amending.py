@@ -361,3 +361,48 @@ def test_codes_files_in_another_directory_are_locked_too(election, run_command):
     election.submission_hooks = [lambda _: lock_states.extend(map(is_locked, (FIRST, SECOND)))]
     run_command(f"amend reissue A1 --election {SECOND}/election --codes {FIRST}/codes.csv")
     assert lock_states == [True, True]
+
+
+@pytest.mark.parametrize(
+    ("header", "options"),
+    [
+        ("First name,Last name", "--column 'First name=Ana' --column 'Last name=Berg1'"),
+        ("Vorname,Name", "--column Vorname=Ana --name Berg1"),
+    ],
+)
+def test_addition_is_compared_by_the_name_in_the_columns(create_election, header, options):
+    election = create_election(f"member_id,{header},email", "M{0},Ana,Berg{0},m{0}@example.org")
+    result = election.run_command(f"amend add X1 {options} --email m1@example.org", 1)
+    assert "resembles the member 'M1'" in result.stderr
+
+
+def test_copy_doubts_the_namesake_of_a_member_whom_another_copy_reissued(create_election):
+    election = create_election("member_id,name,email", "M{0},Ana Berg{0},m{0}@example.org")
+    election.run_command("amend reissue M2 --email new@example.org")
+    result = election.run_command(
+        "amend add X1 --name 'Ana Berg2' --email new@example.org", 1, SECOND
+    )
+    assert "may be the member 'M2'" in result.stderr
+    assert election.is_working(election.get_code(f"amend add X2 {EVA}", SECOND))
+
+
+def add_member_between_recoveries(election):
+    election.recover_ledger(0)
+    election.run_command("amend resume --yes")
+    election.run_command("amend add N1")
+    election.recover_ledger(0)
+    election.run_command("amend resume --yes")
+
+
+def test_refused_repetition_after_two_recoveries_names_a_working_remedy(election):
+    add_member_between_recoveries(election)
+    assert "members on that copy" in election.run_command("amend add N1", 1, SECOND).stderr
+    assert election.is_working(election.get_code("amend add N2"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K209: only the first copy has the recovery's ID"
+)
+def test_copy_repeats_an_addition_from_between_two_recoveries(election):
+    add_member_between_recoveries(election)
+    assert election.is_working(election.get_code("amend add N1", SECOND))

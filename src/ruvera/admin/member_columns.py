@@ -18,8 +18,8 @@ _SPELLINGS = {
     "member_id": r"id|(member(ship)?|medlems?|mitglieds?)(id|number|nummer|num|no|nr)",
     "name": r"(full|member|display)name|namn",
     "email": r"(member|contact|primary)?(e?mail|epost)(addr|add?resse?)?1?",
-    "first_name": r"(given|fore|vor)name|förnamn",
-    "last_name": r"(family|sur|nach)name|efternamn",
+    "first_name": r"(first|given|fore|vor)name|förnamn",
+    "last_name": r"(last|family|sur|nach)name|efternamn",
 }
 
 
@@ -52,11 +52,7 @@ class MemberColumns:
         """Return the member in `cells`, and the normalized cells of `other_names`."""
         cells = [*map(normalize_text, cells), *[""] * len(self.header.columns)]
         member_id, name, email, first_name, last_name = [cells[index] for index in self._indexes]
-        # Beside a first name, a column "name" holds the last name or the full name.
-        if not _contains_words(name, first_name):
-            name = f"{first_name} {name or last_name}".strip()
-        elif not _contains_words(name, last_name):
-            name = f"{name} {last_name}".strip()
+        name = _join_name(name, first_name, last_name)
         member = Member(email if self.is_email_the_id else member_id, name, email)
         return member, [cells[index] for index in self._other_indexes]
 
@@ -68,6 +64,15 @@ class MemberColumns:
             and any(find_cells(cells, _SPELLINGS[name]) for name in ("member_id", "email"))
             and not any(map(str.isdigit, self.split_row(cells)[0].member_id))
         )
+
+
+def complete_name(name: str, other_names: list[str], other_cells: list[str]) -> str:
+    """Return `name` with the first and last name in `other_cells`, as an import would store it."""
+    first_name, last_name = (
+        next((other_cells[index] for index in find_cells(other_names, _SPELLINGS[field_name])), "")
+        for field_name in ("first_name", "last_name")
+    )
+    return _join_name(name, first_name, last_name)
 
 
 def read_columns(
@@ -112,6 +117,13 @@ def _find_unambiguous_header(
         if sum(column in _SPELLINGS for column in header.columns) > 1 and not may_be_member:
             return header, data_lines
     return None
+
+
+def _join_name(name: str, first_name: str, last_name: str) -> str:
+    # Beside a first name, a column "name" holds the last name or the full name.
+    if not _contains_words(name, first_name):
+        return f"{first_name} {name or last_name}".strip()
+    return name if _contains_words(name, last_name) else f"{name} {last_name}".strip()
 
 
 def _contains_words(text: str, words: str) -> bool:

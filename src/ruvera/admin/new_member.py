@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from ruvera.admin.codes_file import CodeRow, CodesFile
 from ruvera.admin.member import Member, fold_search_text, split_name
 from ruvera.count_format import format_count
-from ruvera.election.amendments import AmendmentLog
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.errors import InputError
 
 
@@ -65,9 +65,37 @@ def check_no_unknown_additions(codes: CodesFile, log: AmendmentLog) -> None:
             f"{codes.amendments_path} lacks {format_count(len(indexes), 'member')} whom another "
             f"copy of the files or an interrupted command has added (the first is voter "
             f"{indexes[0]}), so this may be the same person. Repeat those `amend add` commands "
-            "here without --allow-similar, which adds nobody twice. Pass that option only if this "
-            "is another person"
+            "here without --allow-similar, which adds nobody twice. If a repetition gets this "
+            "error too, as it can after two recoveries, add all further members on that copy. "
+            "Pass --allow-similar only if this is another person"
         )
+
+
+def check_no_unknown_addresses(codes: CodesFile, log: AmendmentLog, member: Member) -> None:
+    """Raise InputError if another copy may have given the address of `member` to a namesake."""
+    reissues = [item for item in log.entries if item.kind is AmendmentKind.REISSUE]
+    if not member.email or not reissues:
+        return
+    known_keys = {
+        row.derive_public_key()
+        for latest_row in codes.read_candidates([])
+        for row in latest_row.iterate_versions()
+    }
+    indexes = {
+        item.voter_index
+        for item in reissues
+        if item.public_key not in known_keys and log.is_member(item.voter_index)
+    }
+    for row in codes.iterate_rows() if indexes else ():
+        if row.find_voter_index(log) in indexes and (
+            split_name(row.member.name) == split_name(member.name)
+        ):
+            raise InputError(
+                f"{member.member_id!r} may be the member {row.member.member_id!r} "
+                f"({row.member.name!r}), whose code another copy of the files has reissued, "
+                "possibly to this address. Add the member on that copy, or pass --allow-similar "
+                "if they are two members"
+            )
 
 
 def _find_similar_rows(
