@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -263,6 +264,34 @@ def test_resume_without_servers_saves_the_unconfirmed_receipt(ledger, tmp_path, 
     result = run_command(tmp_path, "vote", "--code", code, "--resume", "--output", path)
     assert result.exit_code == 3 and "do not confirm" in result.stderr
     assert path.read_bytes() == encode_receipt(receipt)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_choice_that_is_not_stored_is_not_to_be_resumed(
+    ledger, tmp_path, monkeypatch, is_interrupted
+):
+    def fail_write(_store, state):
+        if is_interrupted and not has_stalled.is_set():
+            has_stalled.set()
+            time.sleep(0.5)
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            has_ended.wait(60)
+        raise OSError("No space left on device")
+
+    has_stalled, has_ended = threading.Event(), threading.Event()
+    monkeypatch.setattr("ruvera.client.state_store.FileStateStore.save", fail_write)
+    monkeypatch.setattr("ruvera.client.voter.LAST_WRITE_TIMEOUT_S", 0.01)
+    code, choice = format_code(ledger.election.credentials[0]), ledger.manifest.options[1]
+    # A shell's background job ignores SIGINT.
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        result = run_command(tmp_path, "vote", "--code", code, "--choice", choice)
+    finally:
+        has_ended.set()
+        signal.signal(signal.SIGUSR1, previous_handler)
+    assert result.exit_code == 1 and "again without --resume" in result.stderr
+    assert ("interrupted" if is_interrupted else "No space") in result.stderr
+    assert "continue with" not in result.stderr
 
 
 async def test_library_cast_ends_while_a_write_of_its_state_stalls(ledger, monkeypatch):

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from threading import Thread
+from threading import Event, Thread
 
 import click
 
@@ -86,10 +86,16 @@ def cast_vote(
     region_index = None if region is None else _find_label(manifest.region_names, region, "region")
     credential = parse_code(prompt_code() if code is None else code)
     option_index = None if choice is None else _find_label(manifest.options, choice, "choice")
+    progress_reported = Event()
+
+    def report_progress(progress: CastProgress) -> None:
+        progress_reported.set()
+        _print_progress(progress)
+
     with open_file_store(state_directory, manifest, credential.voter_index) as store:
         try:
             client = VoterClient(
-                manifest, None, credential, store, region=region_index, on_progress=_print_progress
+                manifest, None, credential, store, region=region_index, on_progress=report_progress
             )
         except RuveraError as error:
             raise InputError(f"{store.path}: {error}") from error
@@ -99,10 +105,10 @@ def cast_vote(
                 option_index = _prompt_choice(manifest)
             try:
                 result = asyncio.run_coroutine_threadsafe(client.cast(option_index), loop).result()
-            except KeyboardInterrupt:
-                raise RuveraError(
-                    "interrupted before a receipt arrived; continue with `ruvera vote --resume`"
-                ) from None
+            except (KeyboardInterrupt, RuveraError) as error:
+                # The client reports no progress until the cast's choice is durable.
+                is_choice_stored = resume or progress_reported.is_set()
+                raise _report_failure(error, is_choice_stored) from None
     is_unconfirmed = resume and result.reason == "unconfirmed_receipt"
     receipt = client.device.stored_receipt if is_unconfirmed else result.receipt
     if is_unconfirmed and receipt is not None and client.device.is_receipt_omitted:
@@ -113,6 +119,21 @@ def cast_vote(
     if receipt is not None and output_path is not None:
         save_receipt(receipt, output_path)
     raise click.exceptions.Exit(EXIT_CODES[result.outcome])
+
+
+def _report_failure(error: KeyboardInterrupt | RuveraError, is_choice_stored: bool) -> RuveraError:
+    """Say how to continue a cast that `error` has ended, and return the error to raise."""
+    if not is_choice_stored:
+        # A second Ctrl-C, while the client closes, would replace the returned error.
+        print_line(
+            "This choice may not be stored. Run `ruvera vote` again without "
+            "--resume, which could send an earlier choice.",
+            err=True,
+        )
+    if isinstance(error, RuveraError):
+        return error
+    remedy = "; continue with `ruvera vote --resume`" if is_choice_stored else ""
+    return RuveraError(f"interrupted before a receipt arrived{remedy}")
 
 
 def _check_stored_receipt(
