@@ -82,3 +82,11 @@ def test_suspended_server_is_named(election, monkeypatch):
         [warning] = status.warnings
         assert warning.code == "suspended_servers"
         assert warning.message.startswith(f"{election.manifest.servers[2].name}:")
+
+
+def test_election_time_ignores_one_wrong_clock(election):
+    election.world.hosts[0].clock_offset_s = 600
+    election.world.run_for(20)
+    wrong_status, correct_status, *_ = build_statuses(election)
+    assert wrong_status.time_s == pytest.approx(correct_status.time_s + 600, abs=2)
+    assert wrong_status.election_time_s == pytest.approx(correct_status.time_s, abs=2)

@@ -96,6 +96,7 @@ class StatusResponse(Struct, frozen=True):
     wait_reasons: list[str] = []
     refresh_after_s: float = MIN_REFRESH_INTERVAL_S
     quorum: int | None = None
+    election_time_s: UnixSeconds | None = None
 
     def list_servers(self) -> list[ServerStatus]:
         """Return the servers of all regions, in order of index."""

@@ -75,6 +75,7 @@ class StatusBuilder:
             blocker_details=blockers,
             warnings=list(self._find_warnings(servers)),
             version=own_status.version,
+            election_time_s=self._node.clock.get_time_s(),
             grace_s=manifest.grace_s,
             queued_device_count=self._node.gateway.queued_count,
             wait_reasons=list(self._find_wait_reasons()),

@@ -28,7 +28,7 @@ export type Conduct = z.output<typeof Conduct>;
 
 export const Status = z.extend(Conduct, {
   manifest_digest: z.string(),
-  time_s: z.number(),
+  election_time_s: z.number(),
   phase: z.nullable(z.enum(["key_generation", "open", "closed", "decrypted"])),
   period: z.nullable(z.enum(["before_opening", "open", "grace", "closed"])),
   remaining_grace_s: z.nullable(z.number()),

@@ -35,7 +35,8 @@ function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) 
           turnout={turnout}
           memberCount={result?.member_count ?? live?.status.electorate_size ?? manifest.rollSize}
           endS={
-            conduct.grace_ended_at_s ?? (live && !result ? live.status.time_s : conduct.closes_at_s)
+            conduct.grace_ended_at_s ??
+            (live && !result ? live.status.election_time_s : conduct.closes_at_s)
           }
         />
       )}
@@ -47,7 +48,7 @@ function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) 
         <p class="hint source full-width">
           {translate("status.source", {
             server: live.server.name,
-            time: formatTime(live.status.time_s),
+            time: formatTime(live.status.election_time_s),
           })}
         </p>
       )}

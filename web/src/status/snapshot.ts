@@ -60,8 +60,8 @@ export async function fetchFinalSnapshot(): Promise<Snapshot | null> {
 }
 
 /** Returns when the grace ends if the ledger stays available. */
-export function getGraceEndS({ time_s, remaining_grace_s }: Status): number {
-  return time_s + (remaining_grace_s ?? 0);
+export function getGraceEndS({ election_time_s, remaining_grace_s }: Status): number {
+  return election_time_s + (remaining_grace_s ?? 0);
 }
 
 async function fetchServerStatus(server: Server, signal: AbortSignal) {

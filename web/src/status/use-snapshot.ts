@@ -81,8 +81,8 @@ async function pollSnapshots(
 /** Returns the interval that the server asks for, or the time until the period changes. */
 function computeIntervalS(status: Status): number {
   const periodEndsInS = {
-    before_opening: manifest.opensAtS - status.time_s,
-    open: status.closes_at_s - status.time_s,
+    before_opening: manifest.opensAtS - status.election_time_s,
+    open: status.closes_at_s - status.election_time_s,
     grace: status.remaining_grace_s ?? 0,
     closed: 0,
   }[status.period ?? "closed"];

@@ -60,7 +60,7 @@ test("the code screen follows the opening, the grace and its end", async () => {
   await page.goto(election.siteUrl);
   await page.getByText("Voting has not opened yet").waitFor();
   // The page must not wait for this interval, which is longer than the rest of the period.
-  changes = { refresh_after_s: 600, time_s: election.closesAtS - 1 };
+  changes = { refresh_after_s: 600, election_time_s: election.closesAtS - 1 };
   await page.getByText("Voting has not opened yet").waitFor({ state: "detached" });
   changes = { refresh_after_s: 600, period: "grace", remaining_grace_s: 1 };
   await page.getByText("Grace period: until about").waitFor();
@@ -68,6 +68,20 @@ test("the code screen follows the opening, the grace and its end", async () => {
   changes = { period: "closed" };
   await page.getByText("You can still enter your code to see your receipt").waitFor();
   expect(await page.getByText("Grace period").count()).toBe(0);
+});
+
+test("the stated end of the grace ignores the answering server's own clock", async () => {
+  const page = await openDevice(browser, { timezoneId: "UTC" });
+  const { closesAtS } = election;
+  await page.route("**/v1/status", async (route) => {
+    const status = (await (await route.fetch()).json()) as object;
+    const times = { time_s: closesAtS + 600, election_time_s: closesAtS, remaining_grace_s: 30 };
+    await route.fulfill({ json: { ...status, ...times, period: "grace" } });
+  });
+  await page.goto(election.siteUrl);
+  expect(await page.getByText("Grace period: until about").innerText()).toContain(
+    new Date(1000 * (closesAtS + 30)).toISOString().slice(11, 16),
+  );
 });
 
 test("one server's false status changes nothing for a member with a verified one", async () => {
