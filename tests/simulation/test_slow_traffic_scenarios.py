@@ -2,8 +2,11 @@
 
 import pytest
 
+from ruvera.protocol.frames import Certificate
+from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.observers import list_roster_sizes
 from tests.simulation.outages import end_outage, start_outage
 
 
@@ -74,3 +77,23 @@ def test_outage_in_the_grace_costs_no_cast_of_the_minutes_before_the_close(
     end_outage(election)
     election.wait_until_open()
     wait_for_receipts(election, devices)
+
+
+def test_voter_who_returns_during_the_cluster_that_it_missed_shows_no_slow_traffic(
+    election, monkeypatch
+):
+    network = DeviceNetwork(election, monkeypatch)
+    monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
+    absent_devices = election.add_devices(1)
+    election.world.run_for(1)
+    network.disconnect_devices(absent_devices, 1000)
+    election.world.run_for(15)
+    members = election.add_devices(20)
+    network.disconnect_devices(members, 15, Certificate)
+    election.wait_until(lambda: list_roster_sizes(election) == [20], 60, "first roster")
+    network.disconnect_devices(absent_devices, 0)
+    pools = [node.lobby._pool for node in election.list_honest_nodes()]
+    election.wait_until(lambda: any(pool.voters for pool in pools), 14, "returned ticket")
+    election.add_devices(20)
+    wait_for_receipts(election, members)
+    election.wait_until(lambda: list_roster_sizes(election) == [20, 21], 10, "second roster")

@@ -132,7 +132,11 @@ class RosterBuilder:
         policy: SeatingPolicy,
         limits: LastRosterLimits | None = None,
     ) -> None:
-        for roster in select_rosters(self._manifest, candidates, policy):
+        rosters = list(select_rosters(self._manifest, candidates, policy))
+        if rosters and policy.seats_everyone:
+            # The wait of a voter who has missed these rosters would suggest slow traffic.
+            self._pool.forget_departed_voters()
+        for roster in rosters:
             for voter in roster:
                 self._pool.remove_seated_voter(voter.ticket.voter_index)
                 self._incidents.record_seat(voter.ticket.voter_index)

@@ -100,7 +100,7 @@ class TicketPool:
         if sender != context.runtime.server_index:
             verify_ticket(context, ticket)
         if len(self._first_arrivals_s) >= 2 * MAX_TICKET_COUNT:
-            self._forget_departed_voters()
+            self.forget_departed_voters()
         # A cast that a cluster has sent back can outlast LOBBY_TIMEOUT_S.
         is_old_cast = ticket.earlier_wait_ms / 1000 >= MAX_HOLD_AGE_S
         max_wait_s = LAST_SEAT_WAIT_S if is_old_cast else LOBBY_TIMEOUT_S
@@ -152,7 +152,7 @@ class TicketPool:
         }
         if self._ballot_count != self._context.state.ballot_count:
             self._ballot_count = self._context.state.ballot_count
-            self._forget_departed_voters()
+            self.forget_departed_voters()
 
     def expire_penalties(self, now_s: float) -> bool:
         """Make each voter reliable after MAX_PENALTY_S, and return whether any became so."""
@@ -208,7 +208,7 @@ class TicketPool:
             voter.was_displaced, voter.displaced = True, ()
         selected.displaced = tuple(voters)
 
-    def _forget_departed_voters(self) -> None:
+    def forget_departed_voters(self) -> None:
         """Forget the first arrival of each voter who is not waiting."""
         self._first_arrivals_s = {key: voter.first_arrived_s for key, voter in self.voters.items()}
 
