@@ -292,6 +292,7 @@ def test_choice_that_is_not_stored_is_not_to_be_resumed(
     assert result.exit_code == 1 and "again without --resume" in result.stderr
     assert ("interrupted" if is_interrupted else "No space") in result.stderr
     assert "continue with" not in result.stderr
+    assert is_interrupted or "unknown whether a ballot with this code counts" in result.stderr
 
 
 async def test_library_cast_ends_while_a_write_of_its_state_stalls(ledger, monkeypatch):

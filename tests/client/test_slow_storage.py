@@ -1,5 +1,6 @@
 """A slow or stalled store delays frames, and never loses the order of its writes."""
 
+import asyncio
 import os
 import threading
 import time
@@ -63,6 +64,20 @@ def test_failed_last_write_does_not_hide_the_receipt(network, caplog):
 
     assert network.cast_ballot(lambda _: MockConnection([network.counted]), FullDiskStore()).receipt
     assert "cannot save the device state: No space" in caplog.text
+
+
+async def test_write_that_failed_before_the_cast_does_not_end_it(network):
+    class FailingStore(MemoryStateStore):
+        def save(self, state):
+            if errors:
+                raise errors.pop()
+            super().save(state)
+
+    errors = [OSError("No space left on device")]
+    client = network.create_client(lambda _: MockConnection([network.counted]), FailingStore())
+    await client.open()
+    await asyncio.wait([client._task])
+    assert (await client.cast(0)).receipt
 
 
 def test_resume_repeats_a_failed_last_write(network):

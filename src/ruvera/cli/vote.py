@@ -130,8 +130,13 @@ def _report_failure(error: KeyboardInterrupt | RuveraError, is_choice_stored: bo
             "--resume, which could send an earlier choice.",
             err=True,
         )
-    if isinstance(error, RuveraError):
+    if isinstance(error, InputError):
         return error
+    if isinstance(error, RuveraError):
+        return RuveraError(
+            f"{error}. It is unknown whether a ballot with this code counts; remove the cause and "
+            "run `ruvera vote` again, which shows its receipt if so"
+        )
     remedy = "; continue with `ruvera vote --resume`" if is_choice_stored else ""
     return RuveraError(f"interrupted before a receipt arrived{remedy}")
 

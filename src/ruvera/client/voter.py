@@ -121,7 +121,10 @@ class VoterClient:
         async with self._cast_lock:
             if self._task is not None and self._task.cancelling():
                 await self._stop_task()
-            if not self._is_running():
+            # A write that failed before this cast is repeated by it.
+            with suppress(RuveraError):
+                self._is_running()
+            if self._task is None:
                 self.device.open()
             self.device.timer_clock = asyncio.get_running_loop().time
             try:
