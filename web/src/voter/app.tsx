@@ -38,7 +38,7 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
     view: { kind: code || finalState ? "loading" : "code" },
   });
   const { view, member } = state;
-  const graceEndS = usePublicSchedule(state, (schedule) => {
+  const publicSchedule = usePublicSchedule(state, (schedule) => {
     void callSession((session) => session.followSchedule(schedule));
   });
   const [isOwnerConfirmed, setIsOwnerConfirmed] = useState(!isRestored);
@@ -151,6 +151,6 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
         );
     }
   };
-  const context = { ...state, isScheduleShown: isScheduleShown(view), graceEndS };
+  const context = { ...state, isScheduleShown: isScheduleShown(view), ...publicSchedule };
   return <SessionContext.Provider value={context}>{renderScreen()}</SessionContext.Provider>;
 }

@@ -7,13 +7,13 @@ import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, formatTime, translate } from "../ui/translation.ts";
 import type { SessionState } from "../worker/views.ts";
+import type { PublicSchedule } from "./use-public-schedule.ts";
 
 const STEP_COUNT = 4;
 
-interface ScreenContext extends Omit<SessionState, "view"> {
+interface ScreenContext extends Omit<SessionState, "view">, PublicSchedule {
   /** False for a view that does not follow the schedule, whose times could thus be stale. */
   isScheduleShown: boolean;
-  graceEndS: number | null;
 }
 
 export const INITIAL_STATE: Omit<SessionState, "view"> = {
@@ -24,6 +24,7 @@ export const SessionContext = createContext<ScreenContext>({
   ...INITIAL_STATE,
   isScheduleShown: true,
   graceEndS: null,
+  isCloseUnconfirmed: false,
 });
 
 interface ScreenProps {
@@ -35,7 +36,11 @@ interface ScreenProps {
 
 /** One state of the voter page. Its heading takes the focus, so a screen reader announces it. */
 export function Screen({ title, step, badge, children }: ScreenProps) {
-  const { member, schedule, isScheduleShown, graceEndS } = useContext(SessionContext);
+  const { member, schedule, isScheduleShown, graceEndS, isCloseUnconfirmed } =
+    useContext(SessionContext);
+  const closingTime = isCloseUnconfirmed
+    ? translate("status.period_unknown", { start: formatDateTime(manifest.opensAtS) })
+    : translate("site.closing_time", { time: formatDateTime(schedule.closesAtS) });
   const heading = useRef<HTMLHeadingElement>(null);
   useLayoutEffect(() => {
     document.title = `${title} · ${translate("site.name")}`;
@@ -48,9 +53,7 @@ export function Screen({ title, step, badge, children }: ScreenProps) {
   return (
     <section class="card">
       <div class={`context hint ${isScheduleShown ? "" : "screen-only"}`}>
-        {isScheduleShown && (
-          <p>{translate("site.closing_time", { time: formatDateTime(schedule.closesAtS) })}</p>
-        )}
+        {isScheduleShown && <p>{closingTime}</p>}
         {isScheduleShown && graceEndS !== null && (
           <p>{translate("site.grace_end", { time: formatTime(graceEndS) })}</p>
         )}

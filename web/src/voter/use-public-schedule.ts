@@ -1,4 +1,5 @@
 import { useEffect } from "preact/hooks";
+import { isStatusCurrent } from "../status/schedule.ts";
 import { fetchStatusSnapshot, getGraceEndS, type Snapshot } from "../status/snapshot.ts";
 import { type SnapshotSource, useSnapshot } from "../status/use-snapshot.ts";
 import type { Schedule, SessionState } from "../worker/views.ts";
@@ -13,21 +14,29 @@ const SOURCE: SnapshotSource = {
   isFinal: ({ live }) => live?.status.phase === "closed" || live?.status.phase === "decrypted",
 };
 
-/** Calls `onSchedule` with each schedule that one server reports, and returns the grace's end. */
+export interface PublicSchedule {
+  graceEndS: number | null;
+  /** Whether only servers without a quorum, which may lack an extension, report the close. */
+  isCloseUnconfirmed: boolean;
+}
+
+/** Calls `onSchedule` with each schedule that the servers report. */
 export function usePublicSchedule(
   state: SessionState,
   onSchedule: (schedule: Schedule) => void,
-): number | null {
+): PublicSchedule {
   const { snapshot } = useSnapshot(SOURCE, getInitialDelayMs(state));
+  const status = snapshot?.live?.status;
+  const isCloseReported = status?.period === "grace" || status?.period === "closed";
+  const isCloseUnconfirmed = isCloseReported && !isStatusCurrent(status);
   useEffect(() => {
     const schedule = snapshot && getSchedule(snapshot);
     // A server that has not caught up knows no extension.
-    if (schedule?.period) onSchedule(schedule);
+    if (schedule?.period && !isCloseUnconfirmed) onSchedule(schedule);
   }, [snapshot]);
-  const status = snapshot?.live?.status;
-  return status?.period === "grace" && state.schedule.period === "grace"
-    ? getGraceEndS(status)
-    : null;
+  const isGrace = status?.period === "grace" && state.schedule.period === "grace";
+  const graceEndS = isGrace && !isCloseUnconfirmed ? getGraceEndS(status) : null;
+  return { graceEndS, isCloseUnconfirmed };
 }
 
 /** Returns whether `view` follows the schedule. A queued device must not add to the overload. */

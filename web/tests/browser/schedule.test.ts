@@ -82,7 +82,23 @@ test("the stated end of the grace ignores the answering server's own clock", asy
   expect(await page.getByText("Grace period: until about").innerText()).toContain(
     new Date(1000 * (closesAtS + 30)).toISOString().slice(11, 16),
   );
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
+
+test.for(["grace", "closed"])(
+  "servers without a quorum do not end voting with %s",
+  async (period) => {
+    const page = await openDevice(browser);
+    await page.route("**/v1/status", async (route) => {
+      const status = (await (await route.fetch()).json()) as object;
+      await route.fulfill({ json: { ...status, period, has_quorum: false } });
+    });
+    await page.goto(election.siteUrl);
+    await page.getByText(/cannot be confirmed now|Voting closed/).waitFor();
+    expect(await page.locator("main").innerText()).not.toMatch(/closed|grace|Closing time:/);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  },
+);
 
 test("one server's false status changes nothing for a member with a verified one", async () => {
   await election.callController("replace_frames", { waiting: ["refused", "too_few_voters", null] });
