@@ -123,6 +123,20 @@ def test_evidence_survives_every_loss_of_disks_that_the_ledger_survives():
         assert fetch_evidence(election, 0, entry) is not None
 
 
+def test_every_quorum_has_the_evidence_that_is_committed_while_a_region_is_down():
+    with SimulatedElection(seed=0, server_count=25) as election:
+        election.wait_until_open()
+        manifest = election.manifest
+        for index, server in enumerate(manifest.servers):
+            if server.region == 3:
+                election.crash_server(index)
+        election.world.run_for(5)
+        for _ in range(6):
+            commit_subtotal(election)
+        for entry in election.ledger.subtotals:
+            assert len(list_copy_hosts(election, entry)) > manifest.server_count - manifest.quorum
+
+
 @pytest.mark.xfail(strict=True, raises=LookupError, reason="K12: not every server has the evidence")
 def test_evidence_survives_a_recovery_from_any_one_disk(election):
     entry = commit_subtotal(election)

@@ -47,6 +47,8 @@ class EvidenceRepair:
         self._lost_servers: set[int] = set()
         # Down ever since this server started, so it may have been their substitute.
         self._absent_servers: set[int] | None = None
+        # For each server that is down, the first ledger index that it may have missed.
+        self._first_missed_indexes: dict[int, int] = {}
         self._unscanned = range(0)
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
@@ -105,7 +107,7 @@ class EvidenceRepair:
             self._outage_scan_s = now_s + RESCAN_DELAY_S
             self._unscanned = range(len(context.state.subtotal_indexes))
 
-    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+    def _handle_entry(self, index: int, entry: Entry, verdict: Verdict) -> None:
         """Have a holder check its copy, since only an attestation shows that it was sent one.
 
         The first scan covers the entries of a replay.
@@ -115,7 +117,7 @@ class EvidenceRepair:
             isinstance(entry, SubtotalCommitted)
             and verdict.is_accepted
             and self._context.replica.is_ready
-            and self._is_holder(entry)
+            and self._is_holder(index, entry)
             and all(item.server_index != runtime.server_index for item in entry.attestations)
         ):
             runtime.send(runtime.server_index, EvidenceMissing(entry.subtotal.cluster_id))
@@ -140,6 +142,9 @@ class EvidenceRepair:
         self._absent_servers = (
             servers if self._absent_servers is None else servers & self._absent_servers
         )
+        self._first_missed_indexes = {
+            server: self._first_missed_indexes.get(server, context.state.size) for server in servers
+        }
         lost_servers = set()
         for server in servers:
             first_s, last_s = self._down_times_s.get(server, (now_s, now_s))
@@ -158,10 +163,13 @@ class EvidenceRepair:
     def _schedule_scan(self, time_s: float) -> None:
         self._scan_times_s = self._scan_times_s or [time_s]
 
-    def _is_holder(self, entry: SubtotalCommitted) -> bool:
+    def _is_holder(self, index: int, entry: SubtotalCommitted) -> bool:
         replaced_servers = self._lost_servers.union(self._absent_servers or ())
         own_index = self._context.runtime.server_index
-        return self._holders.is_archive(entry, own_index) or (
+        down_servers = (
+            item for item, first in self._first_missed_indexes.items() if first <= index
+        )
+        return self._holders.is_archive(entry, own_index, down_servers) or (
             own_index in self._holders.list_current_holders(entry, replaced_servers)
         )
 
@@ -170,7 +178,7 @@ class EvidenceRepair:
         entry = decode_entry(context.replica.read_entries(index, 1)[0][0])
         if not isinstance(entry, SubtotalCommitted):
             return
-        if not self._is_holder(entry):
+        if not self._is_holder(index, entry):
             self.missing_clusters.discard(entry.subtotal.cluster_id)
             return
         subtotal = entry.subtotal
