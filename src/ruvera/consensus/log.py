@@ -27,7 +27,12 @@ from ruvera.election.checkpoint import (
     QuorumKind,
     hash_ledger_leaf,
 )
-from ruvera.election.entries import Recovered, get_entry_version, try_decode_entry
+from ruvera.election.entries import (
+    Recovered,
+    get_entry_version,
+    is_from_before_its_version,
+    try_decode_entry,
+)
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InvariantError
 
@@ -43,6 +48,12 @@ MAX_UNSYNCED_ENTRIES = 4096
 MAX_PENDING_CALLBACKS = 1024
 # Far below MAX_UNSYNCED_ENTRIES, so that a leader cannot make a passive server backlogged.
 MAX_UNFLUSHED_ENTRIES = 256
+
+
+def has_old_verdict(record: LogRecord) -> bool:
+    """Return whether `record` was judged by an earlier release that could not decode it."""
+    is_rejected = is_from_before_its_version(record.payload, record.verdict)
+    return is_rejected and try_decode_entry(record.payload) is not None
 
 
 class StateMachine(Protocol):
@@ -229,7 +240,7 @@ class Log:
         """Return how many leading `records` have this log's payloads from `first_index` on."""
         own_records = self.read_records(first_index, min(first_index + len(records), self.size))
         for known_count, (own, other) in enumerate(zip(own_records, records, strict=False)):
-            if own.payload != other.payload:
+            if own.payload != other.payload or has_old_verdict(own) != has_old_verdict(other):
                 return known_count
         return len(own_records)
 
