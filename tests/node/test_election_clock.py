@@ -70,6 +70,22 @@ def test_slow_clock_in_a_bare_quorum_does_not_prolong_the_grace(ceremony):
     check_transition(ceremony, GRACE_END_S, Period.GRACE, Period.CLOSED)
 
 
+@pytest.mark.parametrize("clock_offset_s", [86_400, -86_400])
+def test_stopped_servers_clock_error_does_not_add_up_with_later_ones(clock_offset_s):
+    ceremony = Ceremony(5, close_s=150, grace_s=20)
+    *running_hosts, stopped_host = ceremony.list_hosts_from_leader()
+    ceremony.run_until_time(10)
+    stopped_host.clock_offset_s = clock_offset_s
+    ceremony.run_until_time(40)
+    stopped_host.crash()
+    ceremony.run_until_time(41)
+    for host in running_hosts[:2]:
+        host.clock_offset_s = clock_offset_s
+    check_transition(ceremony, 150, Period.OPEN, Period.GRACE)
+    ceremony.run_until_time(175)
+    assert all(host.program.clock.has_grace_expired() for host in running_hosts)
+
+
 def test_fast_clocks_of_a_minority_do_not_convince_a_restarted_server(ceremony):
     *fast_hosts, restarted_host, first, second = ceremony.list_hosts_from_leader()
     for host in fast_hosts:

@@ -57,10 +57,18 @@ class _Reading(NamedTuple):
         return self.wall_time_s - self.sent_at_s
 
 
+class _Median(NamedTuple):
+    """The median's offset, and the result of `is_confirmed`, at a monotonic time."""
+
+    computed_at_s: float
+    offset_s: float
+    is_confirmed: bool
+
+
 class MajorityTime:
     """Reads the peers' clocks in turn, so a server can misstate only its own.
 
-    A reading never expires: the clock of a server that is down still counts.
+    The clock of a silent server still counts, but only as the median at its last reading.
     """
 
     def __init__(self, context: NodeContext) -> None:
@@ -74,6 +82,7 @@ class MajorityTime:
         self._max_offsets_s: dict[int, float] = {}
         self._min_offsets_s: dict[int, float] = {}
         self._median_offset_s = 0.0
+        self._last_medians: dict[int, _Median] = {}
         self._poll_index = context.runtime.server_index
         self._stepped_servers: set[int] = set()
         self._fast_poll_until_s = -inf
@@ -125,6 +134,7 @@ class MajorityTime:
         return server_count >= clock_count
 
     def _poll_peers(self) -> None:
+        self._replace_stale_readings()
         self._read_own_clock()
         context, server_count = self._context, self._context.manifest.server_count
         # A failed probe routes the requests through the leader.
@@ -144,6 +154,18 @@ class MajorityTime:
             receivers.update(indexes)
         self._runtime.broadcast(sorted(receivers), TimeRequest(now_s))
 
+    def _replace_stale_readings(self) -> None:
+        """Keep a silent server's clock error from adding up with later errors of other servers."""
+        turn_s = self._context.manifest.server_count * POLL_INTERVAL_S
+        oldest_s = self._runtime.get_monotonic_s() - turn_s - MAX_ROUND_TRIP_S
+        for server, median in self._last_medians.items():
+            if median.computed_at_s >= oldest_s:
+                continue
+            if median.is_confirmed:
+                self._max_offsets_s[server] = median.offset_s
+            if (offset_s := self._min_offsets_s.get(server)) is not None:
+                self._min_offsets_s[server] = min(offset_s, median.offset_s, self._median_offset_s)
+
     def _read_own_clock(self) -> None:
         offset_s = self._runtime.get_wall_time_s() - self._runtime.get_monotonic_s()
         self._update_median(self._runtime.server_index, offset_s)
@@ -162,6 +184,7 @@ class MajorityTime:
             self._update_median(sender, reading.max_offset_s)
         else:
             self._record_reading(sender, reading)
+        self._last_medians[sender] = _Median(now_s, self._median_offset_s, self.is_confirmed())
 
     def _record_reading(self, server: int, reading: _Reading) -> None:
         readings = self._readings[server]
