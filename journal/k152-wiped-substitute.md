@@ -7,3 +7,5 @@
 - **Failed attempt.** Counting those servers as lost would also excuse their silence, and bring back [K108](k108-ready-without-evidence.md).
 - **Test.** `test_wiped_substitute_is_ready_only_with_its_copy` in `tests/node/test_evidence_repair.py`.
 - **Cost.** A server that starts while others are down fetches and stores copies for them, even if they return within 60 s. It is ready only after that.
+- **Rerun at 3c110ef.** The tester's script passes, but it allows 10% of the rows to be missing, and one server lacked 2 of 86. So we compared each key in 12 more repairs.
+  Three servers then lacked four copies. All four were surplus: the server was neither a holder nor a substitute of that subtotal.

@@ -386,7 +386,7 @@ def test_omitted_last_cells_need_no_decision(run_command):
 )
 def test_row_that_shifts_into_a_column_that_must_be_empty_is_refused(run_command):
     write_members("member_id,name,removed by\n1,Ann\n2,Berg, Eva\n3,Cy,Bo\n")
-    run_command(f"{IMPORT_COMMAND} --eligible 'removed by='", 1)
+    assert "line 3: " in run_command(f"{IMPORT_COMMAND} --eligible 'removed by='", 1).stderr
 
 
 def test_stated_number_in_another_format_needs_its_own_statement(run_command):

@@ -76,6 +76,10 @@ class EligibilityFilter:
                 f"--date-format is {date_format!r}, expected %Y in it: a year needs four digits, "
                 "since 62 may be 1962 or 2062. Export the dates with such years"
             )
+        if date_format and "%M" in date_format and not re.search("%[HI]", date_format):
+            raise InputError(
+                f"--date-format is {date_format!r}, but %M means minutes; write %m for the month"
+            )
         self._column_names = column_names
         self._date_format = date_format
         self._conditions: dict[int, _Condition] = {}

@@ -16,6 +16,7 @@ from ruvera.admin.member import Member, is_email_address, is_rounded_id, validat
 from ruvera.admin.member_columns import MemberColumns, read_columns
 from ruvera.admin.member_table import MemberTable
 from ruvera.admin.shifted_rows import ShiftedRows
+from ruvera.admin.short_rows import ShortRows
 from ruvera.admin.total_rows import IdTotals, has_total_label
 from ruvera.count_format import format_count
 from ruvera.csv_input import check_csv_file, read_bounded_lines
@@ -146,8 +147,8 @@ class _RowParser:
         self._unnamed_value_lines = array("Q")
         self._row_count = 0
         self._id_totals = IdTotals()
-        # The line of the latest row, if its ID is a total of those above.
-        self._total_line_number: int | None = None
+        self._short_rows = ShortRows(self._header.columns, bool(self._filter.get_stated_values()))
+        self._keeps_short_rows = options.decisions.keeps_kind("short")
         self._line_numbers_by_note: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))
 
     def parse_rows(self, lines: Iterator[str]) -> None:
@@ -176,12 +177,10 @@ class _RowParser:
             for column in self._shifted_rows
             for line_number, value in column.list_rows()[:MAX_LISTED_ROWS]
         ]
+        self._report_short_rows()
         if self._errors:
             raise InputError("\n  ".join(["correct these rows:", *self._errors]))
         self._filter.check_values_were_seen()
-        if self._total_line_number in self.table.line_numbers[-1:]:
-            description = "its member_id is the count or the sum of the IDs above"
-            self.table.doubt_last_row(Doubt("non-member", description))
 
     def build_member_list(self, skipped_indexes: list[int]) -> MemberList:
         table, skipped = self.table, set(skipped_indexes)
@@ -249,15 +248,19 @@ class _RowParser:
                 raise _DecimalIdError
             member = Member(re.sub(r"\D", "", match[1]), member.name, member.email)
             self._line_numbers_by_note["IDs whose number format was removed"].append(line_number)
-        self._id_totals.add_id(member.member_id)
         if doubt := self._find_invalid_id(member, len(cells)):
+            self._id_totals.add_invalid_row()
             self.table.add_row(line_number, member, other_cells, [doubt])
             return
         validate_member(member, "".join(other_cells))
         self._row_count += 1
         has_address = is_email_address(member.email)
-        may_be_total = self._id_totals.may_be_total and not has_address
-        self._total_line_number = line_number if may_be_total else None
+        label_cells = (cells[0], member.name) if member.name else cells
+        label = None if has_address else next(filter(has_total_label, label_cells), None)
+        self._id_totals.add_id(member.member_id, has_label=label is not None)
+        if self._id_totals.may_be_total and not has_address:
+            self.table.possible_total_line_numbers.add(line_number)
+        self._short_rows.add_row(line_number, len(cells), has_address)
         for column in self._shifted_rows:
             column.add_row(line_number, len(cells), other_cells)
         if len(cells) >= len(self._header.columns):
@@ -279,8 +282,8 @@ class _RowParser:
         if self._columns.may_be_header(line_number, cells):
             description = f"if this is the header, delete line {self._header.first_line_number}"
             doubts.append(Doubt("header", description))
-        if not has_address and (self._id_totals.is_total or has_total_label(cells[0])):
-            doubts.append(Doubt("non-member", f"{cells[0]!r} may be the label of a total"))
+        if not has_address and self._id_totals.is_total:
+            doubts.append(Doubt("non-member", f"{label or cells[0]!r} may be the label of a total"))
         if member.email and not has_address:
             doubts.append(Doubt("email", f"{member.email!r} is not one email address"))
         notes = self._line_numbers_by_note
@@ -293,6 +296,15 @@ class _RowParser:
             )
             doubts.append(Doubt("rounded-id", description))
         self.table.add_row(line_number, member, other_cells, doubts)
+
+    def _report_short_rows(self) -> None:
+        description = "it has fewer cells than most rows; look for a missing cell or a line break"
+        for line_number in self._short_rows.list_line_numbers():
+            is_eligible = self.table.add_doubt(line_number, Doubt("short", description))
+            if not (is_eligible or self._keeps_short_rows) and len(self._errors) < MAX_LISTED_ROWS:
+                self._errors.append(
+                    f"line {line_number}: {description}, or pass --keep short if it is not eligible"
+                )
 
     def _describe_surplus(self, cell_count: int) -> str:
         header = self._header
@@ -322,6 +334,13 @@ class _RowParser:
         columns, delimiter = self._header.columns, self._header.delimiter
         return len(cells) < len(columns) or any(
             cell.count(delimiter) >= (1 if column == "name" else len(columns) - 1)
-            for column, cell in zip(columns, cells, strict=False)
+            or self._is_row_start(cell.splitlines()[-1].split(delimiter), index)
+            for index, (column, cell) in enumerate(zip(columns, cells, strict=False))
             if len(cell.splitlines()) > 1
+        )
+
+    def _is_row_start(self, cells: list[str], column_index: int) -> bool:
+        """Return whether `cells` may be a row up to a stray quotation mark at `column_index`."""
+        return len(cells) > max(column_index, 1) and (
+            not cells[-1].strip() or is_email_address(self._columns.split_row(cells)[0].email)
         )

@@ -2,6 +2,7 @@
 
 import re
 from array import array
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Hashable
 from hashlib import sha256
@@ -22,7 +23,7 @@ from ruvera.errors import InputError
 from ruvera.serialization import encode
 
 # A feature of more than this fraction of the rows is the list's format, and marks no total row.
-_MAX_OUTLIER_FRACTION = 1 / 3
+MAX_OUTLIER_FRACTION = 1 / 3
 _find_digit = re.compile(r"\d").search
 _find_letter = re.compile(r"[^\W\d_]").search
 _match_date = re.compile(r"\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4}").fullmatch
@@ -36,6 +37,8 @@ class MemberTable:
         self.encoded_other_cells: list[bytes] = []
         self.line_numbers = array("Q")
         self.shared_email_line_numbers = array("Q")
+        # The rows whose ID is the count or the sum of those above, which may be by chance.
+        self.possible_total_line_numbers: set[int] = set()
         self.identity_rule = IdentityRule(case_sensitive_ids)
         self._doubts: defaultdict[int, list[Doubt]] = defaultdict(list)
         self._indexes_by_feature: defaultdict[str, array[int]] = defaultdict(lambda: array("I"))
@@ -73,13 +76,17 @@ class MemberTable:
         if doubts or index in self._groups:
             self._doubts[index] = doubts
 
-    def doubt_last_row(self, doubt: Doubt) -> None:
-        """Add `doubt` to the row that was added last."""
-        self._doubts[len(self.encoded_members) - 1].append(doubt)
+    def add_doubt(self, line_number: int, doubt: Doubt) -> bool:
+        """Add `doubt` to the row at `line_number`, and return whether the table has that row."""
+        index = bisect_left(self.line_numbers, line_number)
+        if has_row := line_number in self.line_numbers[index : index + 1]:
+            self._doubts[index].append(doubt)
+        return has_row
 
     def apply_decisions(self, decisions: Decisions) -> tuple[list[int], list[DoubtfulRow]]:
         """Return the indexes of the skipped rows, and the undecided rows. Call this once."""
         self._add_outlier_doubts()
+        self._add_final_total_doubts()
         decisions.check_line_numbers({self.line_numbers[index] for index in self._doubts})
         undecided_rows = []
         for index, doubts in sorted(self._doubts.items()):
@@ -152,13 +159,23 @@ class MemberTable:
         features_by_index = {
             index: feature
             for feature, indexes in self._indexes_by_feature.items()
-            if len(indexes) <= _MAX_OUTLIER_FRACTION * len(self.encoded_members)
+            if len(indexes) <= MAX_OUTLIER_FRACTION * len(self.encoded_members)
             for index in indexes
             if not is_email_address(self._get_member(index).email)
         }
         for index, feature in features_by_index.items():
             description = f"{self._get_member(index).member_id!r} may be a total or a comment"
             self._doubts[index].append(Doubt("non-member", f"{description}: {feature}"))
+
+    def _add_final_total_doubts(self) -> None:
+        """Doubt each possible total that only a footer follows."""
+        for index in reversed(range(len(self.line_numbers))):
+            if any(doubt.kind in ("non-member", "no-id") for doubt in self._doubts.get(index, ())):
+                continue
+            if self.line_numbers[index] not in self.possible_total_line_numbers:
+                return
+            description = "its member_id is the count or the sum of the IDs above"
+            self._doubts[index].append(Doubt("non-member", description))
 
     def _compare_id(self, index: int, member: Member) -> tuple[int, int]:
         """Return the indexes of the first rows with an equal and with a similar ID."""

@@ -7,6 +7,8 @@ has_total_label = re.compile(r"\b(sub)?totals?\b", re.I).search
 _match_integer = re.compile(r"[0-9]{1,30}").fullmatch
 # An ID equals the count or the sum of fewer rows too often by chance.
 _MIN_ROW_COUNT = 5
+# Among IDs of at least this value, a smaller count is no coincidence either.
+_MIN_DISTANT_ID = 100
 
 
 class IdTotals:
@@ -19,20 +21,33 @@ class IdTotals:
     def __init__(self) -> None:
         self.is_total = self.may_be_total = False
         self._count = self._sum = self._totaled_count = 0
+        # Rows without a valid ID, which a spreadsheet may count: all, and since the last total.
+        self._invalid_count = self._recent_invalid_count = 0
         self._min_number: float = inf
         self._latest_number = 0
 
-    def add_id(self, member_id: str) -> None:
-        """Count the ID of the next row."""
+    def add_invalid_row(self) -> None:
+        """Count a row without a valid ID, such as a repeated header."""
+        self._invalid_count += 1
+        self._recent_invalid_count += 1
+
+    def add_id(self, member_id: str, has_label: bool) -> None:
+        """Count the ID of the next row, which is a total if it `has_label`."""
         number = int(member_id) if _match_integer(member_id) else 0
-        counts = (self._count, self._count - self._totaled_count)
-        is_count = number >= _MIN_ROW_COUNT and number in counts
+        min_count = 1 if _MIN_DISTANT_ID <= self._min_number < inf else _MIN_ROW_COUNT
+        is_count = number >= min_count and any(
+            0 < count <= number <= count + invalid_count
+            for count, invalid_count in (
+                (self._count, self._invalid_count),
+                (self._count - self._totaled_count, self._recent_invalid_count),
+            )
+        )
         is_sum = self._count >= _MIN_ROW_COUNT and 0 < number == self._sum
-        self.is_total = is_count and 2 * number < self._min_number
+        self.is_total = has_label or (is_count and 2 * number < self._min_number)
         self.may_be_total = (is_count or is_sum) and number - 1 != self._latest_number
         self._latest_number = number
         if self.is_total:
-            self._totaled_count = self._count
+            self._totaled_count, self._recent_invalid_count = self._count, 0
         else:
             self._count, self._sum = self._count + 1, self._sum + number
             self._min_number = min(self._min_number, number or inf)

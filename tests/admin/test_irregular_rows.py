@@ -1,0 +1,91 @@
+"""Total rows and rows with too few cells never change the roll silently."""
+
+from pathlib import Path
+
+import pytest
+
+CHECK_COMMAND = "roll check members.csv"
+HEADER = "member_id,name,email"
+IDS = range(1001, 1013)
+SMALL_IDS = (1, 2, 3, 5, 6, 8, 9, 10, 14, 15, 17, 20)
+
+
+def build_rows(member_ids, suffix=""):
+    return [f"{item},Ana Berg{item},m{item}@example.org{suffix}" for item in member_ids]
+
+
+def write_rows(*rows):
+    Path("members.csv").write_text("\n".join(rows) + "\n")
+
+
+@pytest.mark.parametrize("label", ["Total", "Summa"])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [*build_rows(IDS[:4]), "4,{},", *build_rows(IDS[4:]), "8,{},", "12,{},"],
+        [*build_rows(IDS[:6]), HEADER, *build_rows(IDS[6:]), "12,{},"],
+        [*build_rows(IDS[:6]), HEADER, *build_rows(IDS[6:]), "13,{},"],
+        [*build_rows(SMALL_IDS), "12,{},", "Exported 2030-01-05,,", "---,,"],
+    ],
+)
+def test_count_in_the_id_column_gets_no_code(run_command, rows, label):
+    write_rows(HEADER, *(row.format(label) for row in rows))
+    run_command(CHECK_COMMAND, 1)
+    assert run_command(f"{CHECK_COMMAND} --skip non-member").stdout.startswith("12 members")
+
+
+@pytest.mark.parametrize("column", ["name", "branch"])
+def test_label_of_a_total_is_doubtful_with_any_number(run_command, column):
+    write_rows(f"member_id,{column}", "77,Subtotal", *(f"{item},North" for item in IDS))
+    assert "line 2: [non-member] 'Subtotal'" in run_command(CHECK_COMMAND, 1).stderr
+
+
+def test_fragment_after_an_unquoted_line_break_is_doubtful(run_command):
+    rows = [*build_rows(IDS, ",Main St 1,Lund"), *build_rows([1013], ",Main St\n12B,Lund")]
+    write_rows(f"{HEADER},address,city", *rows)
+    command = f"{CHECK_COMMAND} --eligible all"
+    assert "line 15: [short]" in run_command(command, 1).stderr
+    assert run_command(f"{command} --skip short").stdout.startswith("13 members")
+
+
+@pytest.mark.parametrize("suffix", ["", ",city"])
+@pytest.mark.parametrize(
+    ("status", "condition", "member_count"), [("left", "!=left", 13), ("active", "=active", 12)]
+)
+def test_missing_cell_does_not_change_who_is_eligible(
+    run_command, suffix, status, condition, member_count
+):
+    rows = [*build_rows([5], f",,left{suffix}"), *build_rows([6], f",{status}{suffix}")]
+    write_rows(f"{HEADER},phone,status{suffix}", *build_rows(IDS, f",555,active{suffix}"), *rows)
+    command = f"{CHECK_COMMAND} --eligible status{condition} --keep shifted"
+    assert "line 15: " in run_command(command, 1).stderr
+    assert run_command(f"{command} --keep short").stdout.startswith(f"{member_count} members")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [HEADER, *build_rows(IDS), "1013,Eva Ek"],
+        [f"{HEADER},city", *build_rows(IDS, ",Lund"), *build_rows([1013])],
+        [f"{HEADER},city,note", *build_rows(IDS), "1013,Eva Ek"],
+        [f"{HEADER},address,note", *build_rows([*IDS, 1013], ',"Main St\nA, B, Lund, Sweden",')],
+    ],
+)
+def test_omitted_last_cells_and_postal_addresses_need_no_decision(run_command, rows):
+    write_rows(*rows)
+    assert run_command(f"{CHECK_COMMAND} --eligible all").stdout.startswith("13 members")
+
+
+@pytest.mark.parametrize("house", ["", "H1"])
+def test_stray_quotation_marks_do_not_merge_short_rows(run_command, house):
+    rows = [*build_rows([5], f',"{house}'), *build_rows([6], f',{house}",moved')]
+    write_rows(f"{HEADER},house,note", *rows, *build_rows(IDS, ",H2"))
+    assert "merge lines 2 to 3" in run_command(f"{CHECK_COMMAND} --eligible all", 1).stderr
+
+
+def test_date_format_with_minutes_for_the_month_is_refused(run_command):
+    write_rows(f"{HEADER},ended", *build_rows(IDS, ",15.06.2031"))
+    command = f"{CHECK_COMMAND} --eligible ended>=2030-03-01 --date-format"
+    assert "%m" in run_command(f"{command} %d.%M.%Y", 1).stderr
+    write_rows(f"{HEADER},ended", *build_rows(IDS, ",15.06.2030 10:30"))
+    assert run_command(f"{command} '%d.%m.%Y %H:%M'").stdout.startswith("12 members")
