@@ -1,10 +1,8 @@
 """Absences that a malicious coordinator has invented."""
 
 from tests.simulation.test_last_roster import record_two_absences
-from tests.simulation.test_unavoidable_losses import expect_loss
 
 
-@expect_loss("K110: a roster ignores absences only in the last hour, or with few members left")
 def test_voters_with_two_false_absences_join_the_only_roster_early_in_the_election(election):
     record_two_absences(election, tuple(range(8)))
     devices = election.add_devices(20, rtt_ms=70)

@@ -71,9 +71,8 @@ class RosterBuilder:
         return 0.0 if is_cluster_expected else DEVICE_TIMEOUT_S
 
     def waive_absences(self, now_s: float) -> None:
-        """Admit the voters who missed earlier rosters to what is probably the last one."""
-        if self.get_late_member_timeout_s():
-            self._pool.waive_absences(now_s, MAX_ABSENCE_COUNT if self._has_time_to_retry() else 0)
+        """Admit the voters who missed earlier rosters to one that may be the last."""
+        self._pool.waive_absences(now_s, MAX_ABSENCE_COUNT if self._has_time_to_retry() else 0)
 
     def seat_oldest(self, now_s: float, size: int, reserve_count: int) -> None:
         """Form rosters of `size` for as long as `reserve_count` unexposed voters stay."""
