@@ -25,7 +25,7 @@ export class ExposureHistory {
     private readonly stateKey: string,
   ) {}
 
-  /** Returns the state `data` with the sums of the member's replaced codes and deleted states. */
+  /** Returns the state `data` with the sums and the beginning of replaced codes and deleted states. */
   async restoreExposureCount(data: Uint8Array | null): Promise<Uint8Array | null> {
     const marker = this.#getMemberMarker(this.stateKey);
     if (!(await marker.isClaimed())) await marker.claim();
@@ -36,22 +36,30 @@ export class ExposureHistory {
     const otherKeys = (await listStateKeys()).filter(
       (key) => key !== this.stateKey && key.startsWith(bytesToHex(this.manifestDigest)),
     );
-    const otherCounts = await Promise.all(otherKeys.map((key) => this.#countStoredSums(key)));
+    const otherStates = await Promise.all(otherKeys.map((key) => this.#readMemberState(key)));
     // A state is deleted only after its count is stored, so the count must be read second.
     const record = await getSumCountStore(state).read();
-    state.exposure_count = Math.max(state.exposure_count, decodeSumCount(record), ...otherCounts);
+    state.exposure_count = Math.max(state.exposure_count, decodeSumCount(record));
+    state.began_in_time ||= record !== null;
+    for (const other of otherStates.filter((item) => item !== null)) {
+      state.exposure_count = Math.max(state.exposure_count, countSums(other));
+      state.began_in_time ||= other.began_in_time;
+      state.began_at_s ??= other.began_at_s;
+    }
     return encodeDeviceState(state);
   }
 
-  /** Returns the number of this member's sums in the state under `key`. */
-  async #countStoredSums(key: string): Promise<number> {
+  /** Returns the state under `key` if it is this member's, or a substitute for a damaged one. */
+  async #readMemberState(key: string): Promise<DeviceState | null> {
     const data = await new StateStore(key).read();
-    if (!data) return 0;
+    if (!data) return null;
     if (isDamagedState(data)) {
-      return (await this.#getMemberMarker(key).isClaimed()) ? MAX_AUTOMATIC_SUM_COUNT : 0;
+      if (!(await this.#getMemberMarker(key).isClaimed())) return null;
+      const state = createDeviceState(this.manifestDigest, this.credential.voterIndex);
+      return { ...state, exposure_count: MAX_AUTOMATIC_SUM_COUNT };
     }
     // Loading another member's state throws.
-    return loadDeviceState(data, this.manifestDigest, this.credential).then(countSums, () => 0);
+    return loadDeviceState(data, this.manifestDigest, this.credential).catch(() => null);
   }
 
   /** Returns the row whose existence shows that `stateKey` is this member's, even if damaged. */

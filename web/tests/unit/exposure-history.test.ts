@@ -10,7 +10,11 @@ import {
   SUM_COUNT_KEY_PREFIX,
 } from "../../src/client/state-store.ts";
 import { hashFields } from "../../src/crypto/hashing.ts";
-import { loadDeviceState } from "../../src/protocol/device-state.ts";
+import {
+  createDeviceState,
+  encodeDeviceState,
+  loadDeviceState,
+} from "../../src/protocol/device-state.ts";
 import { Device } from "../../src/protocol/device.ts";
 import { minimizeStates } from "../../src/worker/voter-runner.ts";
 import { credential, election, getDeviceVector, manifest } from "../support/vectors.ts";
@@ -29,11 +33,24 @@ async function saveOtherState(data: Uint8Array): Promise<void> {
   await store.save(data);
 }
 
-async function getExposureCount(): Promise<number | null> {
+async function restoreState() {
   const history = new ExposureHistory(manifest.digest, credential, `${KEY_PREFIX}/own`);
   const data = await history.restoreExposureCount(null);
-  return data && (await loadDeviceState(data, manifest.digest, credential)).exposure_count;
+  return data && loadDeviceState(data, manifest.digest, credential);
 }
+
+async function getExposureCount(): Promise<number | undefined> {
+  return (await restoreState())?.exposure_count;
+}
+
+test.for([0, 1])("a timely beginning applies to no other member (offset %i)", async (offset) => {
+  const state = createDeviceState(manifest.digest, credential.voterIndex + offset);
+  await saveOtherState(encodeDeviceState({ ...state, began_in_time: true, began_at_s: 7 }));
+  expect(await restoreState()).toMatchObject({
+    began_in_time: offset === 0,
+    began_at_s: offset === 0 ? 7 : null,
+  });
+});
 
 test("a replaced code's unresolved seat counts as an exposure", async () => {
   await saveOtherState(getDeviceVector("proposal").state);
@@ -86,5 +103,6 @@ test("clearing the state of a tab that closed at its receipt keeps the sum", asy
   vi.stubGlobal("navigator", { locks: { request } });
   await minimizeStates();
   expect(await listStateKeys()).toEqual([]);
+  expect((await restoreState())?.began_in_time).toBe(true);
   expect(await getExposureCount()).toBe(1);
 });
