@@ -92,3 +92,12 @@ async def test_code_is_not_ignored_beside_a_voter_index(ledger, responses, run_r
     responses.append((200, write_receipt(ledger, tmp_path / "receipt.json")))
     result = await run_receipt("--voter", 0, "--code", format_code(ledger.election.credentials[1]))
     assert result.exit_code == 2 and "mutually exclusive" in result.stderr
+
+
+async def test_file_of_a_dropped_addition_is_not_in_the_count(
+    ledger, responses, run_receipt, tmp_path
+):
+    write_receipt(ledger, tmp_path / "receipt.json")
+    responses += [(404, ErrorResponse("not_on_roll", ""))] * 2
+    result = await run_receipt(tmp_path / "receipt.json")
+    assert result.exit_code == 1 and "not in the count" in result.stderr

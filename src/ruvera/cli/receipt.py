@@ -18,7 +18,7 @@ from ruvera.cli.client_support import (
     prompt_code,
 )
 from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
-from ruvera.client.api import UnreachableError
+from ruvera.client.api import ApiError, UnreachableError
 from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S
 from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.files import write_new_file
@@ -171,11 +171,19 @@ def check_receipt_is_counted(
     receipt: Receipt,
     credential: Credential | None,
 ) -> None:
+    def fetch_counted_receipt() -> Receipt | None:
+        try:
+            return _fetch_receipt(manifest, source, receipt.voter_index, credential)
+        except ApiError as error:
+            if error.code == "not_on_roll":  # A recovery has dropped the member's addition.
+                return None
+            raise
+
     summary = summarize_receipt(manifest, receipt)
-    counted = _fetch_receipt(manifest, source, receipt.voter_index, credential)
+    counted = fetch_counted_receipt()
     if counted is None:
         time.sleep(BARRIER_INTERVAL_S)  # A server's denial may be that old.
-        counted = _fetch_receipt(manifest, source, receipt.voter_index, credential)
+        counted = fetch_counted_receipt()
     if counted is None or summarize_receipt(manifest, counted).commitment != summary.commitment:
         advice = (
             "Vote again while voting is open"
