@@ -10,6 +10,9 @@ const MAX_INTERVAL_S = 600;
 // A request to a dead server costs it nothing, whereas a busy server needs relief.
 const MAX_BACKOFF_S: Record<SearchFailure, number> = { unreachable: 10, busy: 120 };
 const JITTER_FRACTION = 0.25;
+// A snapshot from before a sleep is shown as stale unless the next one arrives within this time.
+const OVERDUE_TIMEOUT_MS = 2000;
+const CLOCK_CHECK_INTERVAL_MS = 1000;
 
 export interface SnapshotSource {
   fetchLive: (onProvisional?: (snapshot: Snapshot) => void) => Promise<Snapshot | SearchFailure>;
@@ -57,12 +60,15 @@ async function pollSnapshots(
 ): Promise<void> {
   let [delayMs, failureCount, isLive] = [initialDelayMs, 0, false];
   for (;;) {
-    await sleep(delayMs, signal);
-    await waitUntilVisible();
+    const isOverdue = await waitUntilDue(delayMs, signal);
     if (signal.aborted) return;
+    // The search takes far longer to fail.
+    const staleTimer: ReturnType<typeof setTimeout> | undefined =
+      isLive && isOverdue ? setTimeout(onResult, OVERDUE_TIMEOUT_MS, "unreachable") : undefined;
     const result: Snapshot | SearchFailure = isLive
       ? await fetchLive()
       : ((await fetchFinalSnapshot()) ?? (await fetchLive(onResult)));
+    clearTimeout(staleTimer);
     onResult(result);
     isLive = typeof result !== "string";
     let intervalS;
@@ -88,6 +94,20 @@ function computeIntervalS(status: Status): number {
   }[status.period ?? "closed"];
   const limitS = periodEndsInS > 0 ? periodEndsInS : Infinity;
   return Math.max(Math.min(status.refresh_after_s, limitS, MAX_INTERVAL_S), MIN_INTERVAL_S);
+}
+
+/** Waits `delayMs` and for a visible page. Returns whether that took much longer, as in a sleep. */
+async function waitUntilDue(delayMs: number, signal: AbortSignal): Promise<boolean> {
+  const dueAtMs = Date.now() + delayMs;
+  const controller = new AbortController();
+  // A sleep can stop timers.
+  const timer = setInterval(() => {
+    if (Date.now() >= dueAtMs) controller.abort();
+  }, CLOCK_CHECK_INTERVAL_MS);
+  await sleep(delayMs, AbortSignal.any([signal, controller.signal]));
+  clearInterval(timer);
+  await waitUntilVisible();
+  return Date.now() - dueAtMs > 1000 * MIN_INTERVAL_S;
 }
 
 async function waitUntilVisible(): Promise<void> {

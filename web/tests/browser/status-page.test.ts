@@ -72,6 +72,15 @@ test("shows the turnout and the servers, and claims no server when the connectio
   await checkScreen(page, "status-unreachable");
 });
 
+test("marks the status from before a sleep as stale, although timers stopped", async () => {
+  const page = await openDevice(browser);
+  await openStatus(page, { refresh_after_s: 600 });
+  await page.getByText("Voting is open").waitFor();
+  await page.route("**/v1/**", () => undefined);
+  await page.evaluate("void (Date.now = () => new Date().getTime() + 3_600_000)");
+  await page.getByText("No tally server answers.").waitFor();
+});
+
 test("shows a minority's status while it still searches for a server with a quorum", async () => {
   const page = await openDevice(browser);
   const minorityShown = page.getByText("Voting is interrupted").waitFor();
