@@ -13,6 +13,7 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.seating import MAX_ABSENCE_COUNT
 from ruvera.node.lobby.tickets import MAX_PENALTY_S, is_ticket_current, verify_ticket
 from ruvera.node.submission import sign_entry
+from ruvera.node.timing import ROOT_TURN_S
 from ruvera.protocol.device import CAST_TIMEOUT_S
 from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.frames import (
@@ -91,6 +92,16 @@ def test_replayed_ticket_does_not_keep_the_voter_from_a_seat(election, mode):
     call_periodically(runtime, 0.02, replay_ticket)
     # A replay that claims a present device wins half of the draws. The others must cost no roster.
     verify_voter_is_counted(election, timeout_s=CAST_TIMEOUT_S if mode == "present" else 60)
+
+
+def test_replay_through_the_gateways_own_lobby_does_not_replace_its_ticket(election, monkeypatch):
+    monkeypatch.setattr(Placement, "select_root", lambda *_: 4)
+    election.world.run_for(ROOT_TURN_S)
+    devices = election.add_devices(12, region=2, rtt_ms=70)
+    election.world.run_for(1)
+    replay = SubmitTickets((create_ticket(election, gateway=2),))
+    election.world.hosts[MALICIOUS_SERVER].runtime.send(2, replay)
+    wait_for_receipts(election, devices, timeout_s=30)
 
 
 @pytest.mark.parametrize("join_count", [1, 3])

@@ -124,13 +124,15 @@ class Lobby:
             return
         now_s = self._runtime.get_monotonic_s()
         ticket_error: VerificationError | None = None
+        # Any server can put a replay into a gateway's lobby, whose handover must not vouch for it.
+        source = None if message.lobby_waits_ms else sender
         for ticket in message.tickets[:MAX_HANDOVER_COUNT]:
             if (seat := self._clusters.find_seat(ticket.voter_index)) is None:
                 try:
-                    self._add_ticket(sender, ticket, now_s)
+                    self._add_ticket(source, ticket, now_s)
                 except VerificationError as error:
                     ticket_error = error  # This ledger may only lack the voter's amendment.
-            elif sender == ticket.gateway != seat.voter.ticket.gateway:
+            elif source == ticket.gateway != seat.voter.ticket.gateway:
                 seat.later_ticket = ticket
         if message.lobby_waits_ms and self._is_recent_root(sender):
             for ticket, wait_ms in zip(message.tickets, message.lobby_waits_ms, strict=False):
@@ -143,7 +145,7 @@ class Lobby:
         if ticket_error is not None:
             raise ticket_error
 
-    def _add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
+    def _add_ticket(self, sender: int | None, ticket: Ticket, now_s: float) -> None:
         self._pool.add_ticket(sender, ticket, now_s)
         # A wrong clock only costs a claim.
         delay_s = abs(self._runtime.get_wall_time_s() - ticket.sent_at_s)

@@ -77,8 +77,8 @@ class TicketPool:
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
         context.machine.subscribe(self._handle_entry, ClusterAborted, ClusterOpened)
 
-    def add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
-        """Add or refresh `ticket`."""
+    def add_ticket(self, sender: int | None, ticket: Ticket, now_s: float) -> None:
+        """Add or refresh `ticket`. `sender` is None for a ticket that a lobby has handed over."""
         context, state, voter_index = self._context, self._context.state, ticket.voter_index
         if not is_ticket_current(state, ticket):
             return
