@@ -458,3 +458,79 @@ def test_slow_disks_that_complete_their_writes_are_no_outage(fsync_s, slow_ranks
     run_with_submissions(ceremony, 60)
     ceremony.world.run_for(20)
     assert list_outages(ceremony) == []
+
+
+def restart_hosts(ceremony, hosts, down_s):
+    for host in hosts:
+        host.crash()
+    ceremony.world.run_for(down_s)
+    for host in hosts:
+        host.start()
+    ceremony.wait_until_ready()
+
+
+def mark_open_case(value, reason):
+    return pytest.param(
+        value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    )
+
+
+@pytest.mark.parametrize(
+    "clock_offset_s", [5, -5, mark_open_case(3600, "K199: no time was live by both clocks")]
+)
+def test_restart_during_the_wait_for_clocks_does_not_return_the_used_grace(clock_offset_s):
+    ceremony = Ceremony(8, open_s=20, close_s=60, grace_s=120)
+    ceremony.run_until_time(50)
+    for host in ceremony.hosts:
+        host.crash()
+        host.clock_offset_s = clock_offset_s * (host.index in (4, 5))
+    restart_hosts(ceremony, ceremony.hosts[:6], 20)
+    ceremony.world.run_for(60)
+    restart_hosts(ceremony, ceremony.hosts[:6], 5)
+    ceremony.world.run_for(10)
+    for server in ceremony.world.list_programs():
+        assert 48 < server.clock.get_remaining_grace_s() < 65
+
+
+@pytest.mark.parametrize(
+    "clock_offset_s", [-20, mark_open_case(-3600, "K218: by their clocks, no time has passed")]
+)
+def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_pause(clock_offset_s):
+    ceremony = Ceremony(5, open_s=20, close_s=60, grace_s=300)
+    ceremony.run_until_time(50)
+    for host in ceremony.hosts[2:]:
+        host.crash()
+        host.clock_offset_s = clock_offset_s
+    restart_hosts(ceremony, ceremony.hosts[2:4], 60)
+    ceremony.world.run_for(140)
+    restart_hosts(ceremony, ceremony.hosts[:1], 30)
+    ceremony.world.run_for(10)
+    for host in ceremony.hosts[:2]:
+        assert host.program.clock.get_remaining_grace_s() == pytest.approx(150, abs=6)
+
+
+@pytest.mark.parametrize("late_server_count", [0, 3])
+def test_recovery_from_backups_keeps_every_outage(late_server_count, monkeypatch):
+    ceremony = Ceremony(5, close_s=1000)
+    ceremony.run_until_time(20)
+    backups = [host.disk.create_snapshot() for host in ceremony.hosts]
+    for _ in range(3 * RETAINED_REPORT_COUNT):
+        ceremony.world.isolate_servers([0, 1])
+        ceremony.world.run_for(7)
+        ceremony.world.heal_partitions()
+        ceremony.world.run_for(7)
+    expected_outages = list_outages(ceremony)
+    assert len(expected_outages) == 3 * RETAINED_REPORT_COUNT
+    for host, backup in zip(ceremony.hosts, backups, strict=True):
+        host.restore_disk(backup)
+
+    def delay_reports():
+        for host in ceremony.hosts[:late_server_count]:
+            submitter = host.program.clock._downtime._submitter
+            monkeypatch.setattr(submitter, "submit_if_due", lambda _: None)
+
+    ceremony.world.schedule(1, delay_reports)
+    recover_hosts(ceremony, ceremony.hosts)
+    monkeypatch.undo()
+    ceremony.world.run_for(20)
+    assert list_outages(ceremony)[:-1] == [pytest.approx(item, abs=1) for item in expected_outages]

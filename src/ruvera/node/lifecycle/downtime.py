@@ -1,5 +1,6 @@
 """Reports each period in which this server saw no live ledger."""
 
+from itertools import chain
 from math import inf
 
 from ruvera.consensus.disk_monitor import STALL_TIMEOUT_S
@@ -61,8 +62,9 @@ class DowntimeReporter:
         self._store = LiveTimeStore(context, closing_store)
         self._start_monotonic_s = self._return_monotonic_s = context.runtime.get_monotonic_s()
         self._query = WitnessQuery(context, time, self._build_witness)
-        self._agreement_deadline_s = inf
-        self._has_partial_report = False
+        self._agreement_deadline_s, self._eviction_time_s = inf, -inf
+        # The Unix time from which the absence is downtime, while its end waits for the clocks.
+        self._down_at_s: float | None = None
         # The monotonic start and end of each downtime that waits for the reports of an earlier one.
         self._queued_periods_s: list[tuple[float, float]] = []
         # This server's reported downtimes, as far as enough other servers shared them.
@@ -159,7 +161,8 @@ class DowntimeReporter:
             self._agreement_deadline_s, now_s + CLOCK_AGREEMENT_TIMEOUT_S
         )
         is_time_known = now_s >= self._agreement_deadline_s or self._time.is_confirmed()
-        if self._has_partial_report and not is_time_known:
+        if self._down_at_s is not None and not is_time_known:
+            self._store.store_live_periods(self._down_at_s, self._list_certain_live_periods())
             return
         if (witnesses := self._query.poll_witnesses()) is None:
             return
@@ -175,9 +178,21 @@ class DowntimeReporter:
             return
         # No minority's clocks move this end too late, so its report need not wait for them.
         returned_at_s = max(self._time.get_min_time_s() - elapsed_s, peer_return_s)
+        self._down_at_s = max(returned_at_s, self._store.time_s)
         if partial_downtime := self._find_absence(returned_at_s, witnesses):
             self._store.add_downtime(partial_downtime)
-        self._has_partial_report = True
+            self._down_at_s = partial_downtime.started_at_s
+
+    def _list_certain_live_periods(self) -> list[tuple[float, float]]:
+        """Return when this process saw a live ledger, whichever minority of the clocks is wrong."""
+        now_s = self._context.runtime.get_monotonic_s()
+        max_offset_s = self._time.get_max_time_s() - now_s
+        min_offset_s = self._time.get_min_time_s() - now_s
+        times_s = [self._return_monotonic_s, *chain(*self._queued_periods_s), now_s]
+        return [
+            (start_s + max_offset_s, end_s + min_offset_s)
+            for start_s, end_s in zip(times_s[::2], times_s[1::2], strict=True)
+        ]
 
     def _find_absence(self, returned_at_s: float, witnesses: list[Witness]) -> Outage | None:
         """Return the first downtime of this process, if it ended at Unix time `returned_at_s`."""
@@ -250,7 +265,7 @@ class DowntimeReporter:
         self._live_monotonic_s = monotonic_s
         self._is_failure_recorded = False
         if missing_downtimes := self._store.list_missing_downtimes():
-            self._submitter.submit_if_due(encode_entry(self._create_report(missing_downtimes[0])))
+            self._report_missing_downtime(missing_downtimes[0])
             return
         if not self._is_absence_resolved:
             self._resolve_absence()
@@ -272,6 +287,16 @@ class DowntimeReporter:
             self._finish_downtime(downtime)
         if not self._queued_periods_s:
             self._store.store_time(now_s)
+
+    def _report_missing_downtime(self, downtime: Outage) -> None:
+        """Report `downtime`, but let the other servers repeat the report that it would evict."""
+        state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
+        reports = state.outage_log.get_downtimes(self._context.runtime.server_index)
+        if len(reports) < RETAINED_REPORT_COUNT or any(map(reports[0].intersects, state.outages)):
+            self._eviction_time_s = now_s + timing.QUIET_PERIOD_S
+        elif now_s < self._eviction_time_s:
+            return
+        self._submitter.submit_if_due(encode_entry(self._create_report(downtime)))
 
     def _would_evict_pending_report(self) -> bool:
         """Return whether the oldest report that the ledger retains still awaits other servers'."""

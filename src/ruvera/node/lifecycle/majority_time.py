@@ -1,7 +1,7 @@
 """The Unix time of a majority of the servers, so that a minority's wrong clocks have no effect."""
 
 from collections import defaultdict, deque
-from heapq import nlargest
+from heapq import nlargest, nsmallest
 from math import inf
 from typing import Annotated, NamedTuple
 
@@ -105,6 +105,16 @@ class MajorityTime:
         """Return the latest time that a majority's clocks, or else all read ones, have reached."""
         offsets_s = nlargest(self._context.manifest.majority, self._max_offsets_s.values())
         return self._runtime.get_monotonic_s() + offsets_s[-1]
+
+    def get_max_time_s(self) -> float:
+        """Return the first time that a majority's clocks, or all read ones, have not passed."""
+        offsets_s = nsmallest(self._context.manifest.majority, self._max_offsets_s.values())
+        return self._runtime.get_monotonic_s() + offsets_s[-1]
+
+    def get_clock_error_s(self, server: int) -> float:
+        """Return how far the clock of `server` is ahead of the median, or 0 if not measurably."""
+        error_s = self._max_offsets_s.get(server, self._median_offset_s) - self._median_offset_s
+        return error_s if abs(error_s) > MAX_ROUND_TRIP_S else 0.0
 
     def has_reading(self, server: int) -> bool:
         """Return whether this process has read the clock of `server`."""

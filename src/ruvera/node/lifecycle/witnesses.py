@@ -44,6 +44,15 @@ class Witness(NamedTuple):
 
     downtimes: list[Outage] | None
     has_data_record: bool
+    clock_error_s: float = 0.0
+
+    def list_possible_downtimes(self, default: Outage) -> list[Outage]:
+        """Return `downtimes`, read both as the majority's times and as its own clock's."""
+        if self.downtimes is None:
+            return [default]
+        error_s = self.clock_error_s
+        shifted = [Outage(start_s - error_s, end_s - error_s) for start_s, end_s in self.downtimes]
+        return merge_periods(self.downtimes + shifted)
 
 
 class WitnessQuery:
@@ -76,7 +85,10 @@ class WitnessQuery:
         has_enough = len(servers) >= context.manifest.quorum - context.manifest.fault_limit
         if has_enough and (not missing_servers or now_s >= self._deadline_s):
             self._deadline_s = inf
-            return list(self._replies.values())
+            return [
+                witness._replace(clock_error_s=self._time.get_clock_error_s(server))
+                for server, witness in self._replies.items()
+            ]
         if now_s >= self._resend_at_s:
             self._resend_at_s = now_s + timing.PROBE_DELAY_S
             context.runtime.broadcast(missing_servers, DowntimeRequest(self._request_id))
@@ -89,7 +101,7 @@ class WitnessQuery:
         self._deadline_s = inf
 
     def _handle_request(self, sender: int, request: DowntimeRequest) -> None:
-        downtimes, has_data_record = self._build_witness()
+        downtimes, has_data_record, _ = self._build_witness()
         records = None if downtimes is None else tuple(Downtime(*item) for item in downtimes)
         self._context.runtime.send(
             sender, DowntimeReply(request.request_id, records, has_data_record)
@@ -121,7 +133,7 @@ def find_shared_periods(
     periods = [
         Outage(max(start_s, downtime.started_at_s), min(end_s, downtime.ended_at_s))
         for witness in witnesses
-        for start_s, end_s in ([downtime] if witness.downtimes is None else witness.downtimes)
+        for start_s, end_s in witness.list_possible_downtimes(downtime)
     ]
     return find_overlaps(
         [item for item in periods if item.started_at_s < item.ended_at_s], min_count
