@@ -281,10 +281,19 @@ def test_leader_that_stops_after_omitting_an_empty_server_needs_no_second_consen
     strict=True, raises=TimeoutError, reason="K187: the first round outlasts the leader's timeout"
 )
 def test_cold_start_finishes_on_links_that_carry_a_running_ledger():
-    cluster = start_cluster(24)
+    for seed in range(3):
+        cluster = start_cluster(24, seed)
+        for host in cluster.hosts:
+            host.uplink_bytes_per_s = 3 * SLOW_BYTES_PER_S
+        cluster.world.run_for(10)
+        assert all(replica.is_live for replica in cluster.list_replicas())
+        cluster.restart_servers(cluster.indexes)
+        cluster.wait_until_live(timeout_s=60)
+
+
+def test_cold_start_uses_relays_after_a_first_round_that_saturated_the_uplink():
+    cluster = ReplicaCluster(64)
     for host in cluster.hosts:
-        host.uplink_bytes_per_s = 3 * SLOW_BYTES_PER_S
-    cluster.world.run_for(10)
-    assert all(replica.is_live for replica in cluster.list_replicas())
-    cluster.restart_servers(cluster.indexes)
-    cluster.wait_until_live(timeout_s=60)
+        host.uplink_bytes_per_s = 200_000
+    cluster.start_servers(cluster.indexes)
+    cluster.wait_until_live(timeout_s=40)

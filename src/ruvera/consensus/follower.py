@@ -173,7 +173,11 @@ class Follower:
         if append.term == context.term and context.safety.view is not None:
             return True
         # Another peer could replay all rounds of a past term to a server that has restarted.
-        if view is None or sender != leader:
+        has_voted = view is not None and any(
+            (vote.server, vote.nonce) == (context.server_index, context.nonce)
+            for vote in view.votes
+        )
+        if view is None or (sender != leader and not has_voted):
             context.runtime.send(leader, ViewRequest(append.term))
             return False
         verify_view_signatures(context.manifest, view)

@@ -104,13 +104,17 @@ class Leader:
         self._is_stopped = False
 
     def start(self) -> None:
-        """Append the term's first entries and send them directly, since no relay is proven yet."""
+        """Append the term's first entries and send them, by default without the unproven relays."""
         context, log, view = self._context, self._context.log, self._mandate.view
         unprepared_records = log.read_records(view.base.size, log.size)
         log.truncate(view.base.size)
         self._round_number = 1
         append = self._build_append(self._mandate.first_payloads, self._round_number, view=view)
-        context.runtime.broadcast(context.peers, append)
+        if context.is_ready or context.last_append_s == -inf:
+            context.runtime.broadcast(context.peers, append)
+        else:  # An earlier cold start failed, perhaps since this large round saturated an uplink.
+            silent_servers = set(context.peers).difference(self._voter_nonces)
+            self._fan_out.send_message(append, self._detector.relay_ranks_s, silent_servers)
         self._last_round_s = append.sent_at_s
         self._append_locally(append)
         for record in unprepared_records:
