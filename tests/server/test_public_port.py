@@ -33,6 +33,7 @@ from ruvera.server.client_hello import (
     ClientKind,
 )
 from ruvera.server.connection_pool import ConnectionPool
+from ruvera.server.cpu_scheduler import CpuScheduler
 from ruvera.server.sockets import AcceptDecision
 from tests.server.support import wait_for_disconnect, wait_until
 from tests.support.elections import HOST
@@ -208,6 +209,44 @@ async def test_invalid_request_ends_only_its_connection(deployment, sessions, mo
         await wait_for_disconnect(reader, writer)
     assert sessions == []
     assert (await deployment.send_request("/healthz")).status == 200
+
+
+INVALID_REQUESTS = [b"GET /a b HTTP/1.1\r\n\r\n", b"GET /v1/vote HTTP/1.1\r\nHost: a\r\n\r\n"]
+
+
+async def fetch_response_header(deployment, request):
+    reader, writer = await deployment.open_stream()
+    writer.write(request)
+    header = await reader.readuntil(b"\r\n\r\n")
+    writer.transport.abort()
+    return header.decode().lower()
+
+
+@pytest.mark.parametrize("data", INVALID_REQUESTS)
+async def test_error_outside_the_routes_names_the_election(deployment, sessions, data):
+    header = await fetch_response_header(deployment, data)
+    assert " 400 " in header and f"ruvera-manifest: {deployment.manifest.digest.hex()}" in header
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K224: only routed requests reach the CPU budget"
+)
+@pytest.mark.parametrize("data", INVALID_REQUESTS)
+async def test_error_outside_the_routes_uses_the_budget(deployment, sessions, monkeypatch, data):
+    costs_s = []
+    monkeypatch.setattr(CpuScheduler, "charge_cpu", lambda *values: costs_s.append(values[-1]))
+    await fetch_response_header(deployment, data)
+    assert sum(costs_s) > 0
+
+
+async def test_blank_lines_do_not_end_the_first_requests_timeout(deployment, sessions, monkeypatch):
+    monkeypatch.setattr(public_port, "REQUEST_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(public_port, "ReaderConnection", connection_class := Mock())
+    _, writer = await deployment.open_stream()
+    writer.write(b"\r\n\r\n")
+    await wait_until(lambda: connection_class.called or writer.is_closing())
+    writer.transport.abort()
+    connection_class.assert_not_called()
 
 
 async def test_silent_tls_handshake_times_out(deployment, sessions, monkeypatch):

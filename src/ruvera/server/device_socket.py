@@ -50,14 +50,16 @@ def is_parsable_request(header: bytes) -> bool:
     return True
 
 
-def create_device_protocol(gateway: Gateway) -> asyncio.BufferedProtocol:
+def create_device_protocol(
+    gateway: Gateway, error_headers: dict[str, str]
+) -> asyncio.BufferedProtocol:
     """Return the protocol for one connection that requests the WebSocket upgrade."""
-    create_listener = partial(_accept_request, gateway)
+    create_listener = partial(_accept_request, gateway, error_headers)
     return WebSocketProtocol(create_listener, MAX_DEVICE_FRAME_BYTES, _READ_BUFFER_BYTES)
 
 
 def _accept_request(
-    gateway: Gateway, request: WSUpgradeRequest
+    gateway: Gateway, error_headers: dict[str, str], request: WSUpgradeRequest
 ) -> WSListener | WSUpgradeResponseWithListener:
     # Firefox sends "keep-alive, Upgrade", and picows accepts only the single token.
     if "upgrade" in request.headers.get("Connection", "").lower():
@@ -70,7 +72,7 @@ def _accept_request(
     except (RuntimeError, VerificationError) as error:
         body = msgspec.json.encode(ErrorResponse("bad_request", ascii(str(error))))
         response = WSUpgradeResponse.create_error_response(
-            HTTPStatus.BAD_REQUEST, body, {"Content-Type": "application/json"}
+            HTTPStatus.BAD_REQUEST, body, {**error_headers, "Content-Type": "application/json"}
         )
         return WSUpgradeResponseWithListener(response, None)
 

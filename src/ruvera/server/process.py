@@ -140,7 +140,14 @@ async def start_components(
     metrics = ServerCollector(node, status_builder, transport, storage, admission).create_registry()
     application = create_application(node, status_builder, metrics)
     await resources.enter_async_context(
-        serve_public_port(public_socket, public_context, application, node.gateway, admission)
+        serve_public_port(
+            public_socket,
+            public_context,
+            application,
+            node.gateway,
+            admission,
+            node.context.manifest.digest,
+        )
     )
     logger.info("listening on port %d and peer port %d", server.port, server.peer_port)
     return partial(_reload_certificate, certificate, announcements)

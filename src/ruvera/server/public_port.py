@@ -24,7 +24,7 @@ from ruvera.server.reader_connection import (
     create_request,
     dispatch_request,
 )
-from ruvera.server.responses import JsonErrorHandler
+from ruvera.server.responses import JsonErrorHandler, build_common_headers
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
 from ruvera.tcp_options import coalesce_writes, defer_accept
 
@@ -48,12 +48,12 @@ class RequestRouter(asyncio.Protocol):
 
     def __init__(
         self,
-        gateway: Gateway,
+        create_device_protocol: Callable[[], asyncio.BufferedProtocol],
         create_http_protocol: Callable[[], asyncio.Protocol],
         unrouted: ConnectionPool,
         readers: ConnectionPool,
     ) -> None:
-        self._gateway = gateway
+        self._create_device_protocol = create_device_protocol
         self._create_http_protocol = create_http_protocol
         self._unrouted = unrouted
         self._readers = readers
@@ -72,12 +72,12 @@ class RequestRouter(asyncio.Protocol):
         self._request += data
         if len(self._request) > MAX_REQUEST_BYTES:
             self._transport.abort()
-        elif HEADER_TERMINATOR not in self._request:
+        elif HEADER_TERMINATOR not in self._request.lstrip(b"\r\n"):
             return
         elif self._request.startswith(_VOTE_REQUEST_PREFIXES) and is_parsable_request(
             self._request.partition(HEADER_TERMINATOR)[0]
         ):
-            device_protocol = create_device_protocol(self._gateway)
+            device_protocol = self._create_device_protocol()
             self._attach_protocol(device_protocol)
             try:
                 with coalesce_writes(self._transport.get_extra_info("socket")):
@@ -121,6 +121,7 @@ async def serve_public_port(
     application: web.Application,
     gateway: Gateway,
     admission: AdmissionControl,
+    manifest_digest: bytes,
 ) -> AsyncIterator[None]:
     """Accept connections on `listening_socket` for the duration of the context."""
     logging.getLogger("aiohttp.server").addFilter(_is_server_fault)
@@ -135,12 +136,14 @@ async def serve_public_port(
         raise InvariantError("the HTTP runner has no server after setup")
     runner.server.request_factory = partial(create_request, runner.server.request_factory)
     runner.server.request_handler = partial(dispatch_request, runner.server.request_handler)
+    error_headers = build_common_headers(manifest_digest)
     create_http_protocol = partial(
         JsonErrorHandler,
+        error_headers,
         runner.server,
         loop=asyncio.get_running_loop(),
         # A log would link a voter's address to the index in a receipt look-up.
-        access_log=None,  # type: ignore[arg-type]
+        access_log=None,
         keepalive_timeout=IDLE_TIMEOUT_S,
         auto_decompress=False,
         lingering_time=0,  # No endpoint takes a body, so none is read.
@@ -149,7 +152,8 @@ async def serve_public_port(
     )
     set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
     defer_accept(listening_socket)
-    create_router = partial(RequestRouter, gateway, create_http_protocol, unrouted, readers)
+    create_protocol = partial(create_device_protocol, gateway, error_headers)
+    create_router = partial(RequestRouter, create_protocol, create_http_protocol, unrouted, readers)
     listener = TlsListener(
         listening_socket, context, create_router, admission.admit_connection, MAX_HANDSHAKE_COUNT
     )

@@ -1,6 +1,7 @@
 """JSON responses, errors and parameter parsing for the HTTP API."""
 
 import re
+from typing import Any
 
 import msgspec
 from aiohttp import web
@@ -66,6 +67,10 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
 class JsonErrorHandler(web.RequestHandler):
     """An HTTP connection whose errors outside the middlewares also have an ErrorResponse body."""
 
+    def __init__(self, headers: dict[str, str], server: web.Server, **options: Any) -> None:
+        super().__init__(server, **options)
+        self._error_headers = headers
+
     def handle_error(
         self,
         request: web.BaseRequest,
@@ -76,17 +81,25 @@ class JsonErrorHandler(web.RequestHandler):
         reason = super().handle_error(request, status, exc, message).reason
         body = ErrorResponse(reason.lower().replace(" ", "_"), message or reason)
         response = build_json_response(body, status)
+        response.headers.update(self._error_headers)
         response.force_close()
         return response
+
+
+def build_common_headers(manifest_digest: bytes) -> dict[str, str]:
+    """Name the election, and allow any origin: all data is public, and pages have another host."""
+    return {
+        MANIFEST_HEADER: manifest_digest.hex(),
+        "Access-Control-Allow-Origin": "*",
+        "Access-Control-Expose-Headers": MANIFEST_HEADER,
+        "Cache-Control": "no-store",
+        "X-Content-Type-Options": "nosniff",
+        "Server": "ruvera",
+    }
 
 
 async def add_common_headers(
     manifest_digest: bytes, _: web.Request, response: web.StreamResponse
 ) -> None:
-    """Name the election, and allow any origin: all data is public, and pages have another host."""
-    response.headers[MANIFEST_HEADER] = manifest_digest.hex()
-    response.headers["Access-Control-Allow-Origin"] = "*"
-    response.headers["Access-Control-Expose-Headers"] = MANIFEST_HEADER
-    response.headers["Cache-Control"] = "no-store"
-    response.headers["X-Content-Type-Options"] = "nosniff"
-    response.headers["Server"] = "ruvera"
+    """Add the headers of `build_common_headers` to `response`."""
+    response.headers.update(build_common_headers(manifest_digest))

@@ -1,0 +1,11 @@
+# K224: invalid requests lacked `Ruvera-Manifest`, and new connections exceed the CPU budget
+
+- **Found by** a model tester, on a busy machine. With 32 clients, a server used 31 to 34% of a core on open connections, 60 to 66% on new ones, and
+  80 to 94% for invalid requests. All 40 voters of each run got receipts within 7 s.
+- **Cause.** The HTTP parser and the WebSocket upgrade answer outside the middlewares. TLS and the parser are charged by a fixed estimate, after they ran.
+- **Fix.** Both errors have the common headers. Blank lines no longer count as the first request. The guide lists the status 417, and the query of `/v1/vote`.
+- **Open.** The CPU of handshakes, as in K40. A handshake precedes the request that tells a reader from a voter, so a budget for it would also refuse
+  voters. Admission control does that only in an overload. No attempt was made.
+- **Tests.** `tests/server/test_public_port.py::test_error_outside_the_routes_names_the_election`, `::test_blank_lines_do_not_end_the_first_requests_timeout`,
+  and the expected failure `::test_error_outside_the_routes_uses_the_budget`.
+- **Cost.** None on the voters' path.
