@@ -24,7 +24,7 @@ from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import verify_header, verify_sealed_ballot
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
-from tests.support.clusters import create_receipt, create_welcome
+from tests.support.clusters import attach_permits, create_receipt, create_welcome
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.records import commit_subtotal
@@ -82,7 +82,8 @@ class MeasuredCluster:
         for position, device in members.items():
             reply = self._deliver_frame(device, coordinate(deals.build_proposal, draft, position))
             coordinate(confirmations.add_confirmation, position, reply.signature, reply.macs)
-        certificate, draft_data = confirmations.build_certificate(), encode(draft)
+        certificate = attach_permits(ledger, confirmations.build_certificate())
+        draft_data = encode(draft)
         own_draft = coordinate(verify_draft, manifest, key, draft_data, electorate, verified_joins)
         releases = ReleaseCollector(own_draft, certificate)
         for position, device in ledger.rng.sample(list(members.items()), len(members)):

@@ -36,9 +36,10 @@ def proofs(ledger):
     cluster.collect_deals(range(2, 13))
     cluster.certify_set(range(2, 13), range(2, 13))
     cluster_id, roster = cluster.cluster_id, encode(cluster.roster)
+    certificate = cluster.confirmations.build_certificate()
     return (
         ExposureProved(cluster_id, VOTERS, roster, b""),
-        ExposureProved(cluster_id, VOTERS[1:], roster, encode(cluster.certificate)),
+        ExposureProved(cluster_id, VOTERS[1:], roster, encode(certificate)),
     )
 
 
@@ -102,6 +103,7 @@ def test_proof_needs_the_clusters_roster_and_certificate(ledger, proofs):
         replace(set_proof, voter_indexes=VOTERS[2:], certificate=encode(smaller_set)),
         replace(set_proof, certificate=encode(fewer_signers)),
         replace(set_proof, certificate=encode(replace(certificate, macs=bytes(16)))),
+        replace(set_proof, certificate=encode(replace(certificate, permits=bytes(66)))),
     ]:
         verdict = ledger.append_payload(encode_entry(forged))
         assert verdict.rejection == Rejection.VERIFICATION_FAILED

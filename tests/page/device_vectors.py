@@ -20,6 +20,7 @@ from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
     append_amendment,
+    attach_permits,
     create_receipt,
     create_welcome,
     grant_code,
@@ -292,10 +293,15 @@ def record_complete_round(recorder: Recorder) -> None:
     recorder.add_valid("poll after the confirmation", poll)
     recorder.add_valid("certificate", certificate)
     recorder.add_valid("certificate after a dissolve", dissolve, certificate)
+    ledger, other_set = recorder.ledger, replace(certificate, positions=positions[:-1])
+    signers = range(ledger.manifest.fault_limit + 1)
     for name, changes in {
         "too few signatures": {"signatures": signatures[1:]},
         "a duplicate signature": {"signatures": (*signatures[1:], signatures[1])},
         "signatures on another set": {"positions": positions[:-1]},
+        "too few permits": {"permits": attach_permits(ledger, certificate, signers[1:]).permits},
+        "a duplicate permit": {"permits": attach_permits(ledger, certificate, [0, 0]).permits},
+        "permits for another set": {"permits": attach_permits(ledger, other_set).permits},
     }.items():
         recorder.add_invalid(f"certificate with {name}", replace(certificate, **changes))
 

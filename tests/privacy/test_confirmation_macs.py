@@ -11,7 +11,7 @@ from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
 from tests.simulation.election import SimulatedElection
-from tests.support.clusters import ScriptedCluster
+from tests.support.clusters import ScriptedCluster, attach_permits
 
 ALL_POSITIONS = tuple(range(1, 13))
 SIGNERS = range(1, 9)
@@ -35,7 +35,8 @@ def get_sent_mac(cluster, sender, receiver):
 def forge_certificate(cluster, macs, signers=SIGNERS, positions=ALL_POSITIONS):
     """Return a certificate whose signatures are all invalid."""
     signatures = tuple(MemberSignature(signer, bytes(64)) for signer in signers)
-    return frames.Certificate(cluster.cluster_id, positions, signatures, b"".join(macs))
+    certificate = frames.Certificate(cluster.cluster_id, positions, signatures, b"".join(macs))
+    return attach_permits(cluster.ledger, certificate)
 
 
 def assert_refused(cluster, frame, reason="signature is invalid"):

@@ -1,5 +1,6 @@
 """A coordinator that obtains a sum, and does not let the ledger record its voters."""
 
+from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
@@ -12,21 +13,34 @@ from ruvera.node.coordinator.finishing import Certifying, Releasing
 from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, StandbyRoster
 from ruvera.node.coordinator.roster_cache import MAX_ROSTER_COUNT
 from ruvera.node.evidence.messages import EvidenceResponse, StoreEvidence
+from ruvera.node.evidence.permits import sign_release_permit
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.submission import sign_entry
 from ruvera.serialization import encode
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_malicious_servers import FOLLOWER, create_election
-from tests.simulation.test_second_devices import add_second_devices, list_summed_sets
-from tests.simulation.test_unavoidable_losses import expect_loss
+from tests.simulation.test_second_devices import (
+    add_second_devices,
+    expose_next_cluster,
+    list_summed_sets,
+)
 from tests.support.malicious_server import ServerAttack
 
 
 def send_certificate(stage):
-    stage.round.enter_stage(Releasing(stage.round, stage._replication, stage._confirmations))
+    """Send the certificate with the holders' permits or, after a timeout, without them."""
+    if stage._replication.permits or stage.get_age_s() >= 1:
+        stage.round.enter_stage(Releasing(stage.round, stage._replication, stage._confirmations))
 
 
 def sign_without_voters(context, opening):
     return sign_entry(context, replace(opening, voter_indexes=()))
+
+
+def sign_without_first_voter(context, opening):
+    return sign_entry(context, replace(opening, voter_indexes=opening.voter_indexes[1:]))
 
 
 def sign_after_invalid_roster(context, opening):
@@ -45,43 +59,53 @@ def evict_roster_and_send_certificate(stage):
     send_certificate(stage)
 
 
-UNRECORDED = expect_loss("K19: devices do not check that the ledger would record their sum")
+def is_withheld(message):
+    """Return whether `message` would let the other servers finish the cluster."""
+    if isinstance(message, StoreEvidence):
+        return message.completion is not None
+    return isinstance(message, EvidenceResponse | StandbyRoster | RosterCopy)
 
 
-@pytest.mark.parametrize(
-    ("has_budget", "sign_opening", "certify_set"),
-    [
-        (True, sign_entry, send_certificate),
-        (True, sign_after_invalid_roster, send_certificate),
-        (True, sign_entry, evict_roster_and_send_certificate),
-        (False, sign_entry, send_certificate),
-        pytest.param(False, sign_after_invalid_roster, send_certificate, marks=UNRECORDED),
-        pytest.param(False, sign_entry, evict_roster_and_send_certificate, marks=UNRECORDED),
-        pytest.param(True, sign_without_voters, send_certificate, marks=UNRECORDED),
-    ],
-)
-def test_second_devices_enter_no_overlapping_sum(
-    monkeypatch, has_budget, sign_opening, certify_set
-):
-    monkeypatch.setattr(IncidentCounts, "has_budget", lambda *_: has_budget)
+@pytest.fixture(params=[4, 5], ids="version_{}".format)
+def wire_version(request, monkeypatch):
+    """A device of wire version 4 verifies no permit."""
+    if request.param == 4:
+        monkeypatch.setattr("ruvera.protocol.frames.PROTOCOL_VERSION", 4)
+        monkeypatch.setattr("ruvera.protocol.member.verify_permits", lambda *_: None)
+
+
+@contextmanager
+def attack_cluster(election, sign_opening, certify_set):
+    """Yield 12 devices whose coordinator submits no proof, and sums them all."""
+    election.wait_until_open()
+    election.world.message_filters.append(
+        lambda sender, _, message: sender != FOLLOWER or not is_withheld(message)
+    )
+    with (
+        patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER),
+        patch("ruvera.node.coordinator.dealing.sign_entry", sign_opening),
+        patch.object(CollectingDeals, "_select_set", lambda *_: tuple(range(1, 13))),
+        patch.object(ExposureProver, "submit_if_needed"),
+        patch.object(Certifying, "advance", certify_set),
+    ):
+        yield election.add_devices(12, rtt_ms=70, region=3)
+
+
+def count_confirmations(election):
+    return sum(len(cluster.confirmations) for cluster in election.privacy.clusters.values())
+
+
+EVASIONS = [
+    (sign_entry, send_certificate),
+    (sign_after_invalid_roster, send_certificate),
+    (sign_entry, evict_roster_and_send_certificate),
+]
+
+
+@pytest.mark.parametrize(("sign_opening", "certify_set"), EVASIONS)
+def test_second_devices_enter_no_overlapping_sum(sign_opening, certify_set):
     with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
-        election.wait_until_open()
-        election.world.message_filters.append(
-            lambda sender, _, item: (
-                sender != FOLLOWER
-                or not isinstance(
-                    item, StoreEvidence | EvidenceResponse | StandbyRoster | RosterCopy
-                )
-            )
-        )
-        with (
-            patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER),
-            patch("ruvera.node.coordinator.dealing.sign_entry", sign_opening),
-            patch.object(CollectingDeals, "_select_set", lambda *_: tuple(range(1, 13))),
-            patch.object(ExposureProver, "submit_if_needed"),
-            patch.object(Certifying, "advance", certify_set),
-        ):
-            devices = election.add_devices(12, rtt_ms=70, region=3)
+        with attack_cluster(election, sign_opening, certify_set) as devices:
             election.wait_until(lambda: list_summed_sets(election), 60, "sum")
         election.silence_devices(devices)
         election.wait_until(lambda: election.get_state().abort_count, 300, "abort")
@@ -89,3 +113,53 @@ def test_second_devices_enter_no_overlapping_sum(
         add_second_devices(election, sorted(voters)[1:], rtt_ms=70)
         election.world.run_for(200)
         assert list_summed_sets(election) == [voters]
+
+
+@pytest.mark.usefixtures("wire_version")
+@pytest.mark.parametrize(
+    ("has_budget", "sign_opening", "certify_set"),
+    [
+        *((False, *evasion) for evasion in EVASIONS),
+        (True, sign_without_voters, send_certificate),
+        (True, sign_without_first_voter, send_certificate),
+    ],
+)
+def test_no_sum_is_released_that_an_abort_would_not_record(
+    monkeypatch, has_budget, sign_opening, certify_set
+):
+    monkeypatch.setattr(IncidentCounts, "has_budget", lambda *_: has_budget)
+    with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
+        with attack_cluster(election, sign_opening, certify_set):
+            election.wait_until(lambda: count_confirmations(election) == 12, 60, "confirmations")
+            election.world.run_for(10)
+        assert not any(cluster.released_voters for cluster in election.privacy.clusters.values())
+
+
+@pytest.mark.usefixtures("wire_version")
+def test_coordinator_cannot_ignore_the_ledgers_exposure_counts(election, monkeypatch):
+    expose_next_cluster(election, lambda: election.add_devices(12, rtt_ms=70))
+    [voters] = list_summed_sets(election)
+    monkeypatch.setattr(
+        "ruvera.node.lobby.tickets.WaitingVoter",
+        lambda *arguments, **fields: WaitingVoter(*arguments, **fields | {"exposure_count": 0}),
+    )
+    monkeypatch.setattr(CollectingDeals, "_select_set", lambda *_: tuple(range(1, 12)))
+    monkeypatch.setattr(Certifying, "advance", send_certificate)
+    add_second_devices(election, sorted(voters)[1:], rtt_ms=70)
+    election.wait_until(lambda: count_confirmations(election) == 12 + 11, 200, "confirmations")
+    election.world.run_for(10)
+    assert list_summed_sets(election) == [voters]
+
+
+@pytest.mark.parametrize("permit", [None, bytes(64)], ids=["withheld", "invalid"])
+def test_holders_that_give_no_valid_permit_are_replaced(monkeypatch, permit):
+    def sign_permit(context, cluster_id, draft):
+        if context.runtime.server_index in context.state.open_clusters[cluster_id].holders[1:]:
+            return permit
+        return sign_release_permit(context, cluster_id, draft)
+
+    monkeypatch.setattr("ruvera.node.evidence.store.sign_release_permit", sign_permit)
+    with SimulatedElection(0, 17) as election:
+        election.wait_until_open()
+        wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
+        assert (election.manifest.fault_limit, election.get_state().abort_count) == (4, 0)

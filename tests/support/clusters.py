@@ -6,6 +6,7 @@ from random import Random
 from msgspec.structs import replace
 
 from ruvera.election.amendments import Amended, AmendmentKind, sign_amendment
+from ruvera.election.checkpoint import ServerSignature, pack_signatures
 from ruvera.election.cluster import DissolveProof
 from ruvera.election.credentials import Credential, generate_credential
 from ruvera.election.electorate import Electorate
@@ -15,6 +16,7 @@ from ruvera.protocol import frames
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector, ReleaseCollector
 from ruvera.protocol.device import Device, Step
 from ruvera.protocol.device_state import decode_device_state
+from ruvera.protocol.digests import compute_permit_digest
 from ruvera.protocol.evidence import encode_evidence, verify_draft
 from ruvera.protocol.outcome import CastResult
 from ruvera.protocol.roster import build_roster
@@ -147,6 +149,18 @@ def grant_code(voter: LocalVoter, kind: AmendmentKind) -> Amended:
     )
 
 
+def attach_permits(
+    ledger: LedgerBuilder, certificate: frames.Certificate, signers: Iterable[int] | None = None
+) -> frames.Certificate:
+    """Return `certificate` with the permits of `signers`, by default the first f + 1 servers."""
+    digest = compute_permit_digest(certificate.cluster_id, certificate.positions)
+    permits = (
+        ServerSignature(index, ledger.election.identities[index].signing_key.sign(digest))
+        for index in (range(ledger.manifest.fault_limit + 1) if signers is None else signers)
+    )
+    return replace(certificate, permits=pack_signatures(permits))
+
+
 class ScriptedCluster:
     """The coordinator of `voters`. A step goes to the positions `receivers`, by default to all."""
 
@@ -183,7 +197,7 @@ class ScriptedCluster:
             reply = self.members[receiver].deliver_frame(proposal)
             confirmations.add_confirmation(receiver, reply.signature, reply.macs)
         self.confirmations = confirmations
-        self.certificate = confirmations.build_certificate()
+        self.certificate = attach_permits(self.ledger, confirmations.build_certificate())
 
     def build_certificate(self, receiver: int) -> frames.Certificate:
         return self.confirmations.attach_macs(self.certificate, receiver)

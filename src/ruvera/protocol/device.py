@@ -481,7 +481,7 @@ class Device:
         if seat is None or request.cluster_id != seat.cluster.cluster_id:
             raise VerificationError("the frame is for a cluster that this device has not dealt in")
         exchange = self._create_exchange(seat.cluster, seat.position, seat.pair_keys)
-        member = Member(seat, exchange, SigningKey(attempt.signing_seed), self._rng)
+        member = Member(self._manifest, seat, exchange, SigningKey(attempt.signing_seed), self._rng)
         reply: frames.ClusterReply | None
         match request:
             case frames.Proposal():

@@ -75,3 +75,8 @@ def compute_deal_digest(cluster_id: bytes, position: int, coefficients_digest: b
 def compute_set_digest(cluster_id: bytes, positions: tuple[int, ...]) -> bytes:
     """Return the digest that a member signs to confirm the set `positions`."""
     return hash_fields("confirm", cluster_id, bytes(positions))
+
+
+def compute_permit_digest(cluster_id: bytes, positions: tuple[int, ...]) -> bytes:
+    """Return the digest that a server signs to permit the release of the set `positions`."""
+    return hash_fields("release-permit", cluster_id, bytes(positions))

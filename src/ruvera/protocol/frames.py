@@ -12,7 +12,7 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.receipt import Receipt
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 
 # The largest frames are a Deal (40 KB) and DealerCommitments (780 KB) at 50 members and 8 options.
 MAX_DEVICE_FRAME_BYTES = 64 * 1024
@@ -145,12 +145,16 @@ class Proposal(Record, frozen=True, tag="proposal"):
 
 
 class Certificate(Record, frozen=True, tag="certificate"):
-    """A threshold of confirmations of one set, with each signer's MAC for the receiver, if any."""
+    """A threshold of confirmations of one set, with each signer's MAC for the receiver, if any.
+
+    `permits` are packed signatures of servers whose ledgers allow the release of the set's sum.
+    """
 
     cluster_id: Bytes32
     positions: Positions
     signatures: MemberSignatures
     macs: bytes = b""
+    permits: bytes = b""
 
 
 class DealerCommitments(Record, frozen=True, tag="dealer_commitments"):

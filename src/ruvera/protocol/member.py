@@ -8,6 +8,7 @@ from ruvera.crypto.elgamal import encode_ciphertexts, seal
 from ruvera.crypto.proofs import prove_sealed
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.cluster import MemberSignature, compute_dissolve_digest
+from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.confirmation_macs import authenticate_signers, compute_macs
 from ruvera.protocol.device_state import Seat
@@ -27,7 +28,7 @@ from ruvera.protocol.frames import (
     Release,
     Report,
 )
-from ruvera.protocol.roster import verify_certificate, verify_set
+from ruvera.protocol.roster import verify_certificate, verify_permits, verify_set
 from ruvera.protocol.shares import (
     InvalidShareError,
     ShareExchange,
@@ -40,6 +41,7 @@ from ruvera.protocol.shares import (
 class Member(Struct, frozen=True):
     """Updates `seat` and returns replies. The caller persists `seat` before it sends a reply."""
 
+    manifest: Manifest
     seat: Seat
     exchange: ShareExchange
     signing_key: SigningKey
@@ -99,6 +101,7 @@ class Member(Struct, frozen=True):
             return self._sign_dissolve()
         if seat.confirmed_positions is None:
             return None
+        verify_permits(self.manifest, certificate)
         seat.has_released = True
         election_key = self.exchange.election_key
         openings = decode_openings(seat.partial_sum, self.exchange.slot_count)

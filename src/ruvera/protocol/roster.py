@@ -4,13 +4,14 @@ from collections.abc import Container, Sequence
 from itertools import pairwise
 
 from ruvera.crypto.hashing import hash_fields
+from ruvera.election.checkpoint import unpack_signatures, verify_server_signatures
 from ruvera.election.cluster import RosterKeys, compute_cluster_id, verify_member_signatures
 from ruvera.election.electorate import Electorate, verify_member_keys
 from ruvera.election.exposure import compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
-from ruvera.protocol.digests import compute_join_id, compute_set_digest
+from ruvera.protocol.digests import compute_join_id, compute_permit_digest, compute_set_digest
 from ruvera.protocol.frames import Certificate, JoinHeader, Roster, RosterMember
 from ruvera.protocol.join import verify_join_signature
 from ruvera.serialization import Decoder, Record
@@ -159,3 +160,10 @@ def verify_confirmations(
     verify_member_signatures(
         cluster.keys, digest, certificate.signatures, cluster.threshold, authenticated_positions
     )
+
+
+def verify_permits(manifest: Manifest, certificate: Certificate) -> None:
+    """Verify that an honest server has permitted the release of the set in `certificate`."""
+    digest = compute_permit_digest(certificate.cluster_id, certificate.positions)
+    permits = unpack_signatures(certificate.permits)
+    verify_server_signatures(manifest, digest, permits, manifest.fault_limit + 1)

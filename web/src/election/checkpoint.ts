@@ -56,9 +56,13 @@ function describeQuorum(manifest: Manifest, checkpoint: Checkpoint): [Uint8Array
   return [hashFields("certificate", ...fields, ...nextFields), requiredCount];
 }
 
-async function verifyCheckpoint(manifest: Manifest, checkpoint: Checkpoint): Promise<void> {
-  const [digest, requiredCount] = describeQuorum(manifest, checkpoint);
-  const { signatures } = checkpoint;
+/** Requires at least `requiredCount` packed `signatures` on `digest`, all valid and distinct. */
+export async function verifyServerSignatures(
+  manifest: Manifest,
+  signatures: Uint8Array,
+  digest: Uint8Array,
+  requiredCount: number,
+): Promise<void> {
   const count = Math.floor(signatures.length / PACKED_SIGNATURE_SIZE);
   if (count < requiredCount) {
     throw new VerificationError(
@@ -84,7 +88,8 @@ export async function verifyProvenEntry(manifest: Manifest, proven: ProvenEntry)
   const { index, payload, verdict, proof, checkpoint } = proven;
   const leafHash = hashLeaf(concatBytes(numberToBytesBE(payload.length, 4), payload, verdict));
   verifyInclusion(leafHash, index, checkpoint.size, proof, checkpoint.root);
-  await verifyCheckpoint(manifest, checkpoint);
+  const [digest, requiredCount] = describeQuorum(manifest, checkpoint);
+  await verifyServerSignatures(manifest, checkpoint.signatures, digest, requiredCount);
   const { rejection } = decodeVerdict(verdict);
   if (rejection !== null) {
     throw new VerificationError(`ledger entry ${index} was rejected: ${rejection}`);

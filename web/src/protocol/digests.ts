@@ -71,3 +71,10 @@ export function computeDealDigest(
 export function computeSetDigest(clusterId: Uint8Array, positions: readonly number[]): Uint8Array {
   return hashFields("confirm", clusterId, Uint8Array.from(positions));
 }
+
+export function computePermitDigest(
+  clusterId: Uint8Array,
+  positions: readonly number[],
+): Uint8Array {
+  return hashFields("release-permit", clusterId, Uint8Array.from(positions));
+}

@@ -6,6 +6,7 @@ import { decodeOpenings, encodeOpenings } from "../crypto/elgamal.ts";
 import { importKeyPair, type KeyPair } from "../crypto/key-pair.ts";
 import { sealWithProof } from "../crypto/proofs.ts";
 import { signMessage, verifySignature } from "../crypto/signing.ts";
+import { verifyServerSignatures } from "../election/checkpoint.ts";
 import { computeDissolveDigest } from "../election/cluster.ts";
 import { verifyNamed } from "../election/verification.ts";
 import { VerificationError } from "../errors.ts";
@@ -15,6 +16,7 @@ import type { Attempt, Seat } from "./device-state.ts";
 import {
   computeDealDigest,
   computeJoinId,
+  computePermitDigest,
   computeReleaseContext,
   computeSetDigest,
   computeSharesDigest,
@@ -155,8 +157,11 @@ export class Member {
     seat.certifiedPositions = certificate.positions;
     if (seat.hasDissolved) return this.#signDissolve();
     if (!seat.confirmedPositions) return null;
+    const { manifest } = election;
+    const digest = computePermitDigest(this.#clusterId, certificate.positions);
+    await verifyServerSignatures(manifest, certificate.permits, digest, manifest.faultLimit + 1);
     seat.hasReleased = true;
-    const openings = decodeOpenings(seat.partialSum, election.manifest.slotCount);
+    const openings = decodeOpenings(seat.partialSum, manifest.slotCount);
     const proofContext = computeReleaseContext(this.#clusterId, seat.position);
     const sealedSum = sealWithProof(election.electionKey, proofContext, openings);
     return { tag: "release", clusterId: this.#clusterId, ...sealedSum };

@@ -23,7 +23,7 @@ def judge_exposure_proved(state: ElectionState, entry: ExposureProved, _version:
     positions = cluster.positions
     if entry.certificate:
         certificate = _decode_certificate(entry.certificate)
-        if certificate.macs:  # They are unverified, and could pad the entry.
+        if certificate.macs or certificate.permits:  # They are unverified, and could pad the entry.
             return Verdict(Rejection.VERIFICATION_FAILED)
         verify_certificate(cluster, certificate)
         positions = certificate.positions

@@ -1,5 +1,7 @@
 """The stages that finish or dissolve a cluster, under its first coordinator or a successor."""
 
+from msgspec.structs import replace
+
 from ruvera.node.coordinator.exposure_prover import ExposureProver
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.round import Ending, Round, RoundStage
@@ -12,7 +14,7 @@ from ruvera.serialization import encode
 
 
 class Certifying(RoundStage):
-    """Withholds the certificate until a successor could finish, and an abort would be recorded."""
+    """Withholds the certificate until a successor could finish, and holders permit a release."""
 
     def __init__(
         self,
@@ -31,10 +33,13 @@ class Certifying(RoundStage):
 
     def advance(self) -> None:
         self._prover.submit_if_needed()
-        if not self._replication.is_draft_replicated:
-            self._replication.retry_if_overdue()
-        elif self.round.context.state.is_exposure_covered(self.round.cluster_id):
-            self.round.enter_stage(Releasing(self.round, self._replication, self._confirmations))
+        replication, state = self._replication, self.round.context.state
+        if not replication.is_draft_replicated:
+            replication.retry_if_overdue()
+        elif replication.permits:
+            self.round.enter_stage(Releasing(self.round, replication, self._confirmations))
+        elif state.is_exposure_covered(self.round.cluster_id):
+            replication.retry_if_overdue()
 
 
 class Releasing(RoundStage):
@@ -66,7 +71,8 @@ class Releasing(RoundStage):
         position = self._positions.get(voter)
         if position is None or position in self._releases.partial_sums:
             return None
-        return encode(self._confirmations.attach_macs(self._certificate, position))
+        certificate = replace(self._certificate, permits=self._replication.permits)
+        return encode(self._confirmations.attach_macs(certificate, position))
 
     def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
         if isinstance(reply, Release) and voter in self._positions:

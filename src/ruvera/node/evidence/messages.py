@@ -27,12 +27,13 @@ class StoreEvidence(Record, frozen=True, tag="store_evidence"):
 
 
 class EvidenceStored(Record, frozen=True, tag="evidence_stored"):
-    """Acknowledges the fsync of the parts with these digests."""
+    """Acknowledges the fsync of the parts with these digests. `permit` is for the draft's set."""
 
     cluster_id: Bytes32
     draft_digest: Bytes32
     completion_digest: Bytes32 | None
     attestation: Signature | None
+    permit: Signature | None = None
 
     @property
     def is_complete(self) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Collection, Sequence
 from functools import cached_property
 
 from ruvera.crypto.signing import verify_signature
-from ruvera.election.checkpoint import ServerSignature
+from ruvera.election.checkpoint import ServerSignature, pack_signatures, verify_server_signature
 from ruvera.election.entries import (
     Subtotal,
     SubtotalCommitted,
@@ -17,7 +17,8 @@ from ruvera.node.evidence.messages import AttestationCopy, EvidenceStored, Store
 from ruvera.node.evidence.store import attest_subtotal, get_prefix_digest, verify_cluster_draft
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import PEER_TIMEOUT_S
-from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest
+from ruvera.protocol.digests import compute_permit_digest
+from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest, decode_draft
 
 # Twice the usual reply time. Under heavy load, an early retry would only add verification work.
 MIN_RETRY_DELAY_S = 0.4 * PEER_TIMEOUT_S
@@ -52,6 +53,7 @@ class EvidenceReplication:
         self._targets = list(dict.fromkeys([self._own_index, *live_holders]))
         self._add_targets(self._holder_count - len(self._targets))
         self._draft_holders: set[int] = set()
+        self._permits: dict[int, ServerSignature] = {}
         self._complete_holders: set[int] = set()
         self._attesters: set[int] = set()
         self._attestations: dict[int, bytes] = {}
@@ -68,6 +70,12 @@ class EvidenceReplication:
     def is_draft_replicated(self) -> bool:
         """Whether a successor could find the draft if this server's region were lost."""
         return self._has_enough_copies(self._draft_holders, min(2, self._holder_count))
+
+    @property
+    def permits(self) -> bytes:
+        """The packed release permits of f + 1 holders, or empty while there are fewer."""
+        is_enough = len(self._permits) > self._context.manifest.fault_limit
+        return pack_signatures(self._permits.values()) if is_enough else b""
 
     def send_draft(self) -> None:
         """Send the draft, which attesters verify while the members confirm and release."""
@@ -86,6 +94,10 @@ class EvidenceReplication:
         if sender not in self._targets or message.draft_digest != self._draft_digest:
             return
         self._draft_holders.add(sender)
+        if message.permit is not None and not self.permits:
+            digest = compute_permit_digest(self._cluster_id, decode_draft(self._draft).positions)
+            verify_server_signature(self._context.manifest, sender, digest, message.permit)
+            self._permits[sender] = ServerSignature(sender, message.permit)
         subtotal, completion_digest = self._subtotal, self._completion_digest
         if subtotal is None or message.completion_digest != completion_digest:
             return

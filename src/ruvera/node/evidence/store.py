@@ -10,6 +10,7 @@ from ruvera.election.entries import (
     ClusterOpened,
     ClusterReassigned,
     Entry,
+    ExposureProved,
     Subtotal,
     SubtotalCommitted,
     Verdict,
@@ -26,6 +27,7 @@ from ruvera.node.evidence.messages import (
     EvidenceStored,
     StoreEvidence,
 )
+from ruvera.node.evidence.permits import sign_release_permit
 from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest, verify_draft
 from ruvera.protocol.roster import find_join_key
 from ruvera.runtime import DeleteRange, Put, Table
@@ -142,7 +144,8 @@ class EvidenceStore:
             draft.verified = verify_cluster_draft(context, cluster_id, draft.data)
         draft_digest = compute_draft_digest(draft.data)
         if message.completion is None:
-            return EvidenceStored(cluster_id, draft_digest, None, None)
+            permit = sign_release_permit(context, cluster_id, draft.data)
+            return EvidenceStored(cluster_id, draft_digest, None, None, permit)
         digest = compute_completion_digest(message.completion)
         if draft.verified is not None and digest not in draft.attestations:
             subtotal = draft.verified.verify_completion(message.completion)
@@ -189,6 +192,11 @@ class EvidenceStore:
             for message in self._deferred.pop(entry.coordinator, ()):
                 handle_message = partial(self._handle_deferred, entry.coordinator, message)
                 self._context.runtime.call_later(0, handle_message)
+        elif isinstance(entry, ExposureProved):
+            # The draft's first acknowledgement may have lacked the permit.
+            message = StoreEvidence(entry.cluster_id, None, None, should_attest=False)
+            for sender in self._uploads.get(entry.cluster_id, ()):
+                self._context.runtime.call_later(0, partial(self._handle_deferred, sender, message))
 
     def _handle_deferred(self, sender: int, message: StoreEvidence) -> None:
         try:
