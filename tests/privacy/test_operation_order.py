@@ -9,6 +9,7 @@ import pytest
 
 from ruvera.crypto import elgamal, group
 from ruvera.protocol.join import seal_ballot
+from tests.support.clusters import LocalVoter, create_open_ledger
 
 
 def record_curve_calls(monkeypatch, slot_values):
@@ -37,16 +38,15 @@ def test_every_choice_makes_the_same_curve_calls(monkeypatch, option_count):
     assert all(calls == first_calls for calls in other_calls)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K20: an integer's size depends on its value"
-)
-def test_every_choice_computes_with_integers_of_the_same_size(monkeypatch):
-    digit_counts = []
-    for value in (0, 1):
+@pytest.mark.parametrize("option_count", [2, 3, 8])
+def test_every_choice_computes_with_integers_of_the_same_size(monkeypatch, option_count):
+    ledger, digit_counts = create_open_ledger(option_count=option_count), set()
+    for choice in range(option_count):
         commit_secret = Mock(wraps=elgamal.commit_secret)
         monkeypatch.setattr("ruvera.protocol.join.commit_secret", commit_secret)
         monkeypatch.setattr("ruvera.crypto.proofs.commit_secret", commit_secret)
-        seal_ballot(group.multiply_base(7), bytes(32), [value], Random(0))
+        ledger.rng.seed(0)
+        LocalVoter(ledger, 0).cast_ballot(choice)
         bit_counts = [call.args[1].bit_length() for call in commit_secret.call_args_list]
-        digit_counts.append([ceil(count / sys.int_info.bits_per_digit) for count in bit_counts])
-    assert digit_counts[0] == digit_counts[1]
+        digit_counts.add(tuple(ceil(count / sys.int_info.bits_per_digit) for count in bit_counts))
+    assert len(digit_counts) == 1 and min(digit_counts.pop()) > 1

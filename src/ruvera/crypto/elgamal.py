@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from ruvera.crypto.group import (
+    ORDER,
     VALUE_GENERATOR,
     Point,
     combine_generators,
@@ -15,6 +16,10 @@ from ruvera.crypto.group import (
 
 Opening = tuple[int, int]
 """The (value, blinding) pair that opens a commitment."""
+
+
+PADDED_BITS = (2 * ORDER, 2 * ORDER + 1)
+"""0 and 1 modulo ORDER. The time of integer arithmetic depends on sizes, and these are equal."""
 
 
 class Ciphertext(NamedTuple):

@@ -23,6 +23,7 @@ from ruvera.crypto.elgamal import (
 from ruvera.crypto.group import (
     BASE,
     ENDOMORPHISM_SCALAR,
+    ORDER,
     SCALAR_SIZE,
     VALUE_GENERATOR,
     Point,
@@ -79,7 +80,10 @@ def prove_ballot(
     challenge = _compute_challenge(_BALLOT_DOMAIN, key, context, statement, announcements)
     challenges, responses = [challenge], []
     for (value, blinding), (simulated_challenge, nonces) in zip(bits, secrets, strict=True):
-        zero_challenge = simulated_challenge ^ (challenge * (value == 0))
+        real_challenge = simulated_challenge ^ challenge
+        # This selects without reducing a padded `value` to 0 or 1.
+        selection = real_challenge + value * (simulated_challenge - real_challenge)
+        zero_challenge = selection % ORDER % 2**128
         challenges.append(zero_challenge)
         responses.append(nonces[0] + expand_challenge(zero_challenge) * blinding)
         responses.append(nonces[1] + expand_challenge(zero_challenge ^ challenge) * blinding)

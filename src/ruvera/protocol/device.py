@@ -12,7 +12,7 @@ from random import Random
 from msgspec import Struct, structs
 
 from ruvera.crypto.channel import EXCHANGE_KEY_SIZE, ExchangeKey
-from ruvera.crypto.elgamal import Opening
+from ruvera.crypto.elgamal import PADDED_BITS, Opening
 from ruvera.crypto.group import Point
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.credentials import Credential
@@ -347,7 +347,7 @@ class Device:
         return self._cipher.decrypt(data)[0] if data else None
 
     def _encode_choice(self, choice: int) -> list[int]:
-        return [int(choice == slot + 1) for slot in range(self._manifest.slot_count)]
+        return [PADDED_BITS[choice == slot + 1] for slot in range(self._manifest.slot_count)]
 
     def _handle_welcome(self, welcome: frames.Welcome) -> Step:
         manifest, state = self._manifest, self._state

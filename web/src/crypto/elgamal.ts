@@ -8,10 +8,14 @@ import {
   encodeScalars,
   generateScalar,
   type Point,
+  Scalar,
   VALUE_GENERATOR,
 } from "./group.ts";
 
 export type Opening = readonly [value: bigint, blinding: bigint];
+
+/** 0 and 1 modulo the order. The time of integer arithmetic depends on sizes, and these are equal. */
+export const PADDED_BITS = [2n * Scalar.ORDER, 2n * Scalar.ORDER + 1n];
 
 /** Returns a commitment to each of `openings`. One call shares its field inversions among them. */
 export function commitOpenings(key: Point, openings: readonly Opening[]): Point[] {

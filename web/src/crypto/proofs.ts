@@ -17,6 +17,7 @@ import {
   ENDOMORPHISM_SCALAR,
   generateScalar,
   type Point,
+  Scalar,
 } from "./group.ts";
 import { hashFields } from "./hashing.ts";
 
@@ -52,7 +53,10 @@ export function proveBallot(
   const challenges = [challenge];
   const responses = [];
   for (const { value, blinding, simulatedChallenge, nonces } of witnesses) {
-    const zeroChallenge = simulatedChallenge ^ (challenge * BigInt(value === 0n));
+    const realChallenge = simulatedChallenge ^ challenge;
+    // This selects without reducing a padded `value` to 0 or 1.
+    const selection = realChallenge + value * (simulatedChallenge - realChallenge);
+    const zeroChallenge = BigInt.asUintN(8 * CHALLENGE_SIZE, Scalar.create(selection));
     challenges.push(zeroChallenge);
     responses.push(nonces[0] + expandChallenge(zeroChallenge) * blinding);
     responses.push(nonces[1] + expandChallenge(zeroChallenge ^ challenge) * blinding);

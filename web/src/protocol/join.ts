@@ -1,8 +1,8 @@
 /** Creation of a join. */
 
-import { zipArrays } from "../arrays.ts";
+import { getItem, zipArrays } from "../arrays.ts";
 import { concatBytes, randomBytes } from "../bytes.ts";
-import { commitOpenings, generateOpening, type Opening } from "../crypto/elgamal.ts";
+import { commitOpenings, generateOpening, type Opening, PADDED_BITS } from "../crypto/elgamal.ts";
 import { encodePoints, encodeScalars, generateScalar } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
 import { proveBallot, sealWithProof } from "../crypto/proofs.ts";
@@ -83,7 +83,7 @@ function sealBallot(
   choice: number,
 ): { ballot: SealedBallot; remainders: Uint8Array } {
   const openings = Array.from({ length: manifest.slotCount }, (_, slot): Opening => [
-    BigInt(choice === slot + 1),
+    getItem(PADDED_BITS, Number(choice === slot + 1)),
     generateScalar(),
   ]);
   const commitments = encodePoints(commitOpenings(electionKey, openings));

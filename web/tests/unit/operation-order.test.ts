@@ -1,7 +1,8 @@
 /** What the sequence of the page's field operations reveals about its choice. */
 
 import { expect, test, vi } from "vitest";
-import { commitOpenings, type Opening } from "../../src/crypto/elgamal.ts";
+import { getItem } from "../../src/arrays.ts";
+import { commitOpenings, type Opening, PADDED_BITS } from "../../src/crypto/elgamal.ts";
 import { encodePoints, generateScalar } from "../../src/crypto/group.ts";
 import { proveBallot } from "../../src/crypto/proofs.ts";
 import { election } from "../support/vectors.ts";
@@ -27,7 +28,10 @@ vi.mock("../../src/crypto/group.ts", async (importOriginal) => {
 });
 
 function recordOperations(choice: number): string {
-  const openings = [1, 2].map((slot): Opening => [BigInt(choice === slot), generateScalar()]);
+  const openings = [1, 2].map((slot): Opening => [
+    getItem(PADDED_BITS, Number(choice === slot)),
+    generateScalar(),
+  ]);
   operations.length = 0;
   const commitments = encodePoints(commitOpenings(election.electionKey, openings));
   proveBallot(election.electionKey, new Uint8Array(32), commitments, openings);
