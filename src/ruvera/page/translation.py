@@ -26,6 +26,8 @@ _RETIRED_KEYS = {
     "failure.storage.text",
     "failure.unreachable.text",
     "failure.unreachable.title",
+    "owner.confirm",
+    "owner.text",
     "result.percentages",
     "review.warning",
     "servers.no_quorum",

@@ -53,16 +53,22 @@ export function extractCode(text: string): string {
   throw new InvalidCodeError(candidates.length > 0 ? "character" : "length");
 }
 
-/** Returns each run of consecutive alphanumeric tokens in `text` that has a code's length. */
-function listCandidates(text: string): string[] {
-  const tokens =
+/** Returns the alphanumeric tokens in `text`, in the canonical characters of a code. */
+export function listCodeTokens(text: string): string[] {
+  return (
     text
       .normalize("NFKC")
       .replace(/\p{Cf}/gu, "")
       .toUpperCase()
       .replace(/O/g, "0")
       .replace(/[IL]/g, "1")
-      .match(/[\p{L}\p{N}]+/gu) ?? [];
+      .match(/[\p{L}\p{N}]+/gu) ?? []
+  );
+}
+
+/** Returns each run of consecutive alphanumeric tokens in `text` that has a code's length. */
+function listCandidates(text: string): string[] {
+  const tokens = listCodeTokens(text);
   return tokens
     .map((_, index) =>
       tokens

@@ -1,6 +1,7 @@
-import { Message } from "../ui/message.tsx";
+import { useContext, useRef, useState } from "preact/hooks";
+import { listCodeTokens } from "../election/credentials.ts";
 import { translate } from "../ui/translation.ts";
-import { Screen } from "./screen.tsx";
+import { Screen, SessionContext } from "./screen.tsx";
 
 interface OwnerScreenProps {
   codeSuffix: string;
@@ -8,20 +9,44 @@ interface OwnerScreenProps {
   onDeny: () => void;
 }
 
-/** Asks whose code the page holds. Neither button is primary, so that neither is a default. */
+/** Asks whose code the page holds. It hides `codeSuffix`, so that nobody confirms by mistake. */
 export function OwnerScreen({ codeSuffix, onConfirm, onDeny }: OwnerScreenProps) {
+  const context = useContext(SessionContext);
+  const input = useRef<HTMLInputElement>(null);
+  const [isMismatch, setIsMismatch] = useState(false);
+  const submitSuffix = (event: Event) => {
+    event.preventDefault();
+    const characters = listCodeTokens(input.current?.value ?? "").join("");
+    if (characters.endsWith(codeSuffix)) onConfirm();
+    else setIsMismatch(true);
+  };
   return (
-    <Screen badge={{ tone: "neutral", icon: "lock" }} title={translate("owner.title")}>
-      <p>{translate("owner.text")}</p>
-      <p class="panel code-ending" dir="ltr">
-        …-{codeSuffix}
-      </p>
-      <div class="actions">
-        <button onClick={onConfirm}>
-          <Message id="owner.confirm" values={{ suffix: codeSuffix }} />
-        </button>
+    <SessionContext.Provider value={{ ...context, member: null }}>
+      <Screen badge={{ tone: "neutral", icon: "lock" }} title={translate("owner.title")}>
+        <p>{translate("owner.prompt")}</p>
+        <form onSubmit={submitSuffix}>
+          <div class="field">
+            <label for="suffix">{translate("owner.label")}</label>
+            <input
+              id="suffix"
+              ref={input}
+              type="text"
+              dir="ltr"
+              autocomplete="off"
+              autocorrect="off"
+              autocapitalize="characters"
+              spellcheck={false}
+              aria-describedby="suffix-error"
+              aria-invalid={isMismatch}
+            />
+            <p id="suffix-error" class="error" role="alert">
+              {isMismatch && translate("owner.error")}
+            </p>
+          </div>
+          <button class="primary">{translate("owner.submit")}</button>
+        </form>
         <button onClick={onDeny}>{translate("owner.deny")}</button>
-      </div>
-    </Screen>
+      </Screen>
+    </SessionContext.Provider>
   );
 }

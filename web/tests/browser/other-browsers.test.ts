@@ -36,7 +36,8 @@ test.for(OTHER_BROWSERS)(
     await waitForText("[aria-current=step]", "Waiting for other voters");
     await election.castPythonBallots();
     await waitForText("h1", "Is this your voting code?");
-    await clickElement(".actions button");
+    await tab.evaluate(`document.querySelector("#suffix").value = "${voter.code.slice(-4)}"`);
+    await clickElement(".primary");
     await waitForText("h1", "Your ballot is saved");
     expect(await election.countBallots(voter.index)).toBe(1);
 

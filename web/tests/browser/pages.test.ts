@@ -322,7 +322,7 @@ describe("voter page", () => {
     const clockSource = `Date.now = () => ${1000 * (election.closesAtS + 600)};`;
     await prependWorkerSource(page, `${clockSource} WebSocket = class { close() {} };`);
     await page.reload();
-    await confirmOwner(page);
+    await confirmOwner(page, voter.code);
     await waitForHeading(page, QUESTION);
   });
 
@@ -345,7 +345,7 @@ describe("voter page", () => {
         );
       await checkTab.getByLabel("Receipt file").setInputFiles(receiptPath);
       await page.reload();
-      await confirmOwner(page);
+      await confirmOwner(page, voter.code);
       expect(await page.locator("h1").textContent()).toBe(heading);
       await checkTab.getByText(verdict).waitFor();
       await checkScreen(page, `receipt-${error}`);

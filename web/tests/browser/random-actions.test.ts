@@ -40,7 +40,10 @@ async function operateScreen({ suffix, choice }: { suffix: string; choice: numbe
     heading: document.querySelector("h1")?.textContent,
     shownSuffix: /Code ending in (\w{4})/.exec(document.body.textContent)?.[1],
   });
-  await click(findButton(`Yes, my code ends in ${suffix}`) ?? findButton("No, enter my own"));
+  const suffixInput = document.querySelector<HTMLInputElement>("#suffix");
+  if (suffixInput) suffixInput.value = suffix;
+  await click(findButton("Yes, continue"));
+  if (suffixInput?.ariaInvalid === "true") await click(findButton("No, enter my own"));
   if (choice === null) return { ...readScreen(), hasCast: false };
   await click(findButton("Vote again"));
   await click(document.querySelectorAll<HTMLElement>("[type=radio]")[choice]);

@@ -36,10 +36,10 @@ test("a reload in the lobby resumes the cast", async () => {
   const { page, voter } = await startCast();
   await Promise.all([waitForGateway(page), page.reload()]);
   await election.castPythonBallots();
-  await confirmOwner(page);
+  await confirmOwner(page, voter.code);
   await expectCountedOnce(page, voter.index);
   await page.reload();
-  await confirmOwner(page);
+  await confirmOwner(page, voter.code);
   await waitForHeading(page, "Your ballot is saved");
 });
 
@@ -52,7 +52,7 @@ test.for([
   await Promise.all([election.castPythonBallots(), waitForPhase(page, phase)]);
   await waitForHeading(page, "Your ballot is not saved yet");
   await page.reload();
-  await confirmOwner(page);
+  await confirmOwner(page, voter.code);
   await expectCountedOnce(page, voter.index);
 });
 
@@ -132,20 +132,20 @@ async function startWaitingCast() {
   await joinLobby(page, voter.link);
   await clickButton(secondTab, "Cast my ballot");
   await secondTab.getByText("Waiting for the other tab").waitFor();
-  return secondTab;
+  return { secondTab, voter };
 }
 
 test("a tab that is reloaded while its choice waits does not call the other tab's its own", async () => {
-  const secondTab = await startWaitingCast();
+  const { secondTab, voter } = await startWaitingCast();
   await secondTab.reload();
   await secondTab.getByText("Waiting for the other tab").waitFor();
   await election.castPythonBallots();
-  await confirmOwner(secondTab);
+  await confirmOwner(secondTab, voter.code);
   expect(await secondTab.getByRole("heading").textContent()).toBe("You have already voted");
 });
 
 test("a reconnection does not show the ballot while a choice waits", async () => {
-  const secondTab = await startWaitingCast();
+  const { secondTab } = await startWaitingCast();
   await dropConnections(secondTab, 0);
   await secondTab.waitForTimeout(5000);
   expect(await secondTab.getByRole("heading").textContent()).toBe("Your ballot is not saved yet");

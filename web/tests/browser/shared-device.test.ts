@@ -50,7 +50,7 @@ test("no history entry shows anything of a member who has finished", async () =>
   await reviewChoice(page, firstVoter.link, 1);
   await followLink(page, "Status");
   await followLink(page, "Vote");
-  await confirmOwner(page);
+  await confirmOwner(page, firstVoter.code);
   await page.getByRole("radio").last().check();
   await clickButton(page, "Review my choice");
   await clickButton(page, "Cast my ballot");
@@ -103,10 +103,11 @@ const EARLIER_STATES = {
 async function expectOwnerQuestion(page: Page, code: string): Promise<void> {
   await waitForHeading(page, "Is this your voting code?");
   expect(await page.getByRole("button").allTextContents()).toEqual([
-    `Yes, my code ends in ${code.slice(-4)}`,
+    "Yes, continue",
     "No, enter my own code",
   ]);
   expect(await page.locator("main").innerText()).not.toMatch(/saved|receipt|choice/i);
+  expect(await page.getByText(`ending in ${code.slice(-4)}`).count()).toBe(0);
 }
 
 // Chrome reports a reload if the address of the current page is entered again.
@@ -142,7 +143,7 @@ test("a restored cast finishes without an answer, and its outcome waits for one"
   await election.castPythonBallots();
   await expectOwnerQuestion(page, firstVoter.code);
   expect(await election.countBallots(firstVoter.index)).toBe(1);
-  await confirmOwner(page);
+  await confirmOwner(page, firstVoter.code);
   await waitForHeading(page, "Your ballot is saved");
 });
 
@@ -158,7 +159,7 @@ test("an unattended review asks whose code this is, and forgets the choice", asy
   }
   await advanceClock(29);
   await expectOwnerQuestion(page, firstVoter.code);
-  await confirmOwner(page);
+  await confirmOwner(page, firstVoter.code);
   await waitForHeading(page, QUESTION);
   expect(await page.getByRole("radio", { checked: true }).count()).toBe(0);
 });
@@ -232,7 +233,7 @@ test("a cast that ends after the next member's link was opened asks whose code t
   await reviewChoice(secondTab, secondVoter.link, 0);
   await election.castPythonBallots();
   await expectOwnerQuestion(page, firstVoter.code);
-  await confirmOwner(page);
+  await confirmOwner(page, firstVoter.code);
   await waitForHeading(page, "Your ballot is saved");
   await waitForHeading(secondTab, "Enter your voting code");
 });
@@ -271,7 +272,7 @@ test("the next member's code leaves a running cast alone", async () => {
   await page.reload();
   await waitForPhase(page, "Waiting for other voters");
   await election.castPythonBallots();
-  await confirmOwner(page);
+  await confirmOwner(page, firstVoter.code);
   await waitForHeading(page, "Your ballot is saved");
 });
 

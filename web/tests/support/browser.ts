@@ -73,8 +73,9 @@ export async function clickButton(page: Page, name: string): Promise<void> {
 }
 
 /** Answers the question that a page asks before it shows a code of an earlier page load. */
-export async function confirmOwner(page: Page): Promise<void> {
-  await clickButton(page, "Yes, my code ends in");
+export async function confirmOwner(page: Page, code: string): Promise<void> {
+  await page.getByLabel("Last four characters").fill(code.slice(-4));
+  await clickButton(page, "Yes, continue");
 }
 
 /** Opens a personal link and stops at the review of option `choice`. */
@@ -108,7 +109,7 @@ export async function abandonCast(page: Page, link: string): Promise<void> {
   await joinLobby(page, link);
   await prependWorkerSource(page, "Date.now = () => new Date().getTime() + 600_000;");
   await page.reload();
-  await confirmOwner(page);
+  await confirmOwner(page, link);
   await waitForHeading(page, "No receipt: please vote again");
 }
 
