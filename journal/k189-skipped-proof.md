@@ -4,5 +4,5 @@
 - **Shown as** two sums that differed by one ballot. A malicious coordinator obtained the sum of 12 voters and stalled. Eleven cast again on new devices, and an honest coordinator summed them.
 - **Cause.** Our [fix for K22](k22-attacked-voters.md) made an abort mark only the voters of a proved roster. We had assumed that such a coordinator gains nothing, since it need not reserve its voters.
 - **First repair.** A gateway that relays a certificate submits the roster itself (1175b2c). The coordinator evades that with an invalid roster, or by evicting the gateway's copy.
-- **Fix.** We undid the rule (a9d690d). The gateways' proof stays, since it also records some sums beyond the budget.
-- **Test.** `tests/simulation/test_skipped_proofs.py`. Its three expected failures belong to [K19](k19-uncounted-exposures.md): both evasions beyond the budget, and an opening without voters. The last also fails at 2123dab.
+- **Fix.** We undid the rule (a9d690d). The holders' permits of [K19](k19-uncounted-exposures.md) have since replaced the gateways' proof.
+- **Test.** `tests/simulation/test_skipped_proofs.py`.

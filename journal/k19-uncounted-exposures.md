@@ -1,6 +1,6 @@
 # K19: sums that escape the exposure bound
 
-**Found by** model reviews and the simulator. In five cases a ballot entered a further sum with too few companions.
+**Found by** model reviews and the simulator. In six cases a ballot entered a further sum with too few companions.
 
 | Case | Cause | State | Test |
 | --- | --- | --- | --- |
@@ -8,6 +8,7 @@
 | The page after a replaced code | Each code has its own state. | Fixed: a state inherits the sums of the member's other states | `web/tests/browser/exposure.test.ts` |
 | The page after a recovery | A receipt deleted the state, and its count. | Fixed: the count stays, under a hash of the voter index | The same |
 | A new device, beyond the coordinator's budget | The ledger ignored the abort. One set had 22 exposed members and no companion. | Fixed: `ExposureProved` | `test_new_devices_get_companions_after_aborts_beyond_the_coordinators_budget` |
+| A new device, under a malicious coordinator | Devices checked no reservation, budget or count of the ledger. | Fixed: permits | `tests/simulation/test_skipped_proofs.py`, `tests/protocol/test_permits.py` |
 | A new device after a recovery | The record of the sum is lost. | Open | `test_second_devices_get_companions_after_a_recovery_dropped_their_sum` |
 
 ## Costs
@@ -40,10 +41,24 @@ names those who vanished after their deal too. The certificate is one, and devic
 The tester's script now ends with a receipt; see `test_member_who_never_dealt_is_not_exposed_by_a_stalled_release`.
 Without a certificate nothing shows who is outside the set, and every reserved member is still marked.
 
+## A malicious coordinator
+
+It could leave members out of its opening, skip its proof, or ignore the ledger's counts in a later set.
+
+| Option | Verdict |
+| --- | --- |
+| A gateway forwards a certificate only to a reserved member | Built and dropped. An opening with 8 of 12 members got 8 releases, which is the threshold. |
+| A gateway checks the whole set | Not built: the coordinator can fill a roster from its own gateway. |
+| A device needs a proven entry with the set | Not built: a third commit and over 6 KB of ledger for every cluster. |
+| A device needs the signatures of `f + 1` holders | Chosen. They already have the draft, and acknowledge it before the certificate. |
+
+The gateways' own proofs of [K189](k189-skipped-proof.md) are deleted, since no uncovered sum remains for them to record.
+
+**Cost.** The wire version is 5, so a new client needs new servers. Each device verifies `f + 1` more signatures, of 66 bytes each. With `f = 4` a certificate waits for five
+holders instead of two, and a silent one delays it by at least 0.4 s.
+
 ## Why the rest is open
 
 - **A recovery.** If every disk that knew the sum is gone, the servers and the new device are in the same state as if the voter had never cast. Treating everyone as exposed leaves no companions.
 - **The second sum itself.** Survivors cannot tell a crashed coordinator from one that has their releases. The brief requires that they can vote again, so some sets must overlap an unpublished sum.
-- **A malicious coordinator** can leave members out of its opening, as under 0.4.0, since devices check no reservation. `tests/simulation/test_skipped_proofs.py` is expected to fail.
-  In a prototype, a gateway forwarded a certificate only to a member whom the committed, covered cluster reserves. An empty opening then got no release. But one with 8 of 12 members got 8, which is the threshold,
-  so four ballots in the sum stayed unmarked. We did not keep it. The next attempt must check the whole set, so each gateway needs the verified roster. It must also hold the certificate until its own ledger has the commit.
+- **A client of 0.4.0** verifies no permit. An honest gateway does so for it, but a malicious one that serves a threshold of such members does not.

@@ -8,9 +8,19 @@
 - **Cost.** Three multiplications for each commitment of the ballot and its proof, instead of one or two.
 - **Open.** Python's and JavaScript's integers are not constant-time, and neither language offers a type that is. State that can resume a cast yields the ballot to whoever also has
   the code and a key majority, and a browser cannot erase a record; see [stored-device-state.md](stored-device-state.md).
-  `test_state_before_the_deal_and_the_code_do_not_yield_the_ballot` is expected to fail. A page cannot tell who answers "Is this your voting code?"
-- **Integer timing, measured.** The proof's product with 0 takes 36 ns, and with 1 takes 75 ns. Each choice has one of each: 20,000 ballots took 230.7 and 230.8 µs by choice (Welch's t is 0.7).
-  Adding the group order first made that product 289 and 294 ns. We did not keep it, since the vote is then an operand of the addition, and the reduction yields 0 again.
-  `test_every_choice_computes_with_integers_of_the_same_size` is expected to fail.
-- **A wrong "yes".** Asking for the whole code again would stop it, but would cost every member the code after each reload; see [shared-phone.md](shared-phone.md). We did not build that.
-  `web/tests/browser/wrong-owner.test.ts` is expected to fail.
+  `test_state_before_the_deal_and_the_code_do_not_yield_the_ballot` is expected to fail.
+
+## Integer sizes
+
+The proof's product with 0 took 36 ns, and with 1 took 75 ns, since the two integers differ in size. A whole ballot showed no difference: 230.7 and 230.8 µs (Welch's t is 0.7).
+Our first attempt added the group order to the vote, which made the vote an operand of that addition.
+
+Both devices now look the vote up as `2q` or `2q + 1`, for the order `q`, and the proof selects its challenge without reducing it. Valid proofs are unchanged.
+It costs one wider product for each branch. `test_every_choice_computes_with_integers_of_the_same_size` failed before.
+The lookup itself, and the page's table indexes, still depend on the vote.
+
+## A wrong "yes"
+
+The page showed the code's last four characters beside a "Yes" button. It now hides them, and the member must type them. That costs four characters, or the
+personal link, after a reload. It stops a mistake, but not someone who has seen the characters or reads the browser's storage.
+`web/tests/browser/wrong-owner.test.ts` failed before.

@@ -13,7 +13,7 @@ from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, RosterRequest
 from ruvera.node.coordinator.roster_store import RosterStore
-from ruvera.node.coordinator.surplus_reservations import report_surplus_reservations, submit_roster
+from ruvera.node.coordinator.surplus_reservations import report_surplus_reservations
 from ruvera.node.lobby.rule import SPARE_COUNT
 from ruvera.node.timing import TICKET_REFRESH_INTERVAL_S
 from ruvera.protocol.digests import compute_join_id
@@ -34,7 +34,6 @@ class RosterCache:
         self._frames: dict[bytes, bytes] = {}
         self._verified_join_ids: dict[bytes, dict[int, bytes]] = {}
         self._request_times_s: dict[bytes, float] = {}
-        self._uncovered_clusters: set[bytes] = set()
         context.runtime.subscribe(RosterRequest, self._handle_request)
         context.runtime.subscribe(RosterCopy, self._handle_copy)
         context.machine.subscribe(self._handle_opening, ClusterOpened)
@@ -45,29 +44,6 @@ class RosterCache:
         if len(frame) <= MAX_ROSTER_BYTES and cluster_id not in self._frames:
             self._insert_frame(cluster_id, frame)
             report_surplus_reservations(self._context, cluster_id, frame)
-
-    def record_certificate(self, cluster_id: bytes) -> None:
-        """Prove the roster of a cluster whose members now release, unless its coordinator does."""
-        if (
-            cluster_id in self._frames
-            and cluster_id not in self._uncovered_clusters
-            and not self._context.state.is_exposure_covered(cluster_id)
-        ):
-            self._schedule_proof(cluster_id, self._frames[cluster_id])
-
-    def _schedule_proof(self, cluster_id: bytes, frame: bytes) -> None:
-        self._uncovered_clusters.add(cluster_id)
-        self._context.runtime.call_later(
-            REQUEST_INTERVAL_S, lambda: self._submit_proof(cluster_id, frame)
-        )
-
-    def _submit_proof(self, cluster_id: bytes, frame: bytes) -> None:
-        state = self._context.state
-        self._uncovered_clusters.remove(cluster_id)
-        if cluster_id in state.open_clusters and not state.is_exposure_covered(cluster_id):
-            with suppress(VerificationError):
-                submit_roster(self._context, cluster_id, frame)
-                self._schedule_proof(cluster_id, frame)
 
     def call_when_stored(
         self, cluster_id: bytes, build_frame: Callable[[], bytes], callback: Callable[[], None]

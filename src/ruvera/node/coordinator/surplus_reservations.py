@@ -20,10 +20,10 @@ def report_surplus_reservations(context: NodeContext, cluster_id: bytes, frame: 
     with suppress(VerificationError):
         voters = {member.header.voter_index for member in _decode_roster(frame).members}
         if not voters.issuperset(cluster.reserved_voters):
-            submit_roster(context, cluster_id, frame)
+            _submit_roster(context, cluster_id, frame)
 
 
-def submit_roster(context: NodeContext, cluster_id: bytes, frame: bytes) -> None:
+def _submit_roster(context: NodeContext, cluster_id: bytes, frame: bytes) -> None:
     """Submit the roster `frame` as an ExposureProved, or raise VerificationError."""
     headers = verify_roster_frame(context.manifest, cluster_id, frame)
     voters = tuple(header.voter_index for header in headers)

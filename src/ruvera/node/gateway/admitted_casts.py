@@ -36,7 +36,8 @@ from ruvera.node.timing import (
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import extract_certificate
 from ruvera.protocol.frames import RefusalReason
-from ruvera.serialization import Decoder, encode
+from ruvera.protocol.versions import convert_request, encode_for_version
+from ruvera.serialization import Decoder
 
 
 class _TaggedFrame(Struct, array_like=True):
@@ -245,7 +246,8 @@ class AdmittedCasts:
             if session.state is not State.EXCLUDING:
                 return
             certificate = None if evidence is None else extract_certificate(cluster_id, evidence)
-            session.send_frame(encode(frames.Excluded(cluster_id, proven, certificate)))
+            frame = frames.Excluded(cluster_id, proven, certificate)
+            session.send_frame(encode_for_version(frame, attempt.cast.hello.version))
             session.set_state(State.EXCLUDED)
 
         entry = decode_entry(proven.payload)
@@ -276,8 +278,7 @@ class AdmittedCasts:
                 attempt.lock.release(sender, message.nonce)
 
     def _handle_request(self, sender: int, message: ForwardRequest) -> None:
-        if _verify_request(message) == frames.Certificate.__struct_config__.tag:
-            self._rosters.record_certificate(message.cluster_id)
+        _verify_request(message)
         if message.is_roster:
             if self._context.state.get_cluster_end_index(message.cluster_id):
                 return  # A deal in a cluster that has ended could only expose the device.
@@ -285,15 +286,16 @@ class AdmittedCasts:
         for join_id in message.join_ids:
             attempt = self._attempts.get(join_id)
             if attempt is not None and attempt.relay.accept_request(sender, message):
-                attempt.cast.session.send_frame(message.frame)
+                manifest, version = self._context.manifest, attempt.cast.hello.version
+                attempt.cast.session.send_frame(convert_request(manifest, message.frame, version))
                 if message.is_roster:
                     self._availability.record_progress()
                     attempt.tickets.reset()
                     self._advance_attempt(attempt)
 
 
-def _verify_request(message: ForwardRequest) -> str:
-    """Return the tag of a coordinator's frame. With another, a peer could refuse a voter."""
+def _verify_request(message: ForwardRequest) -> None:
+    """Verify the tag of a coordinator's frame. With another, a peer could refuse a voter."""
     if len(message.frame) > frames.MAX_SERVER_FRAME_BYTES:
         raise VerificationError(f"a forwarded frame of {len(message.frame)} bytes is too large")
     tag = _decode_tagged_frame(message.frame).tag
@@ -301,4 +303,3 @@ def _verify_request(message: ForwardRequest) -> str:
         raise VerificationError(f"a coordinator cannot send the frame {tag[:32]!r}")
     if len(message.join_ids) > MAX_CLUSTER_SIZE:
         raise VerificationError(f"a request names {len(message.join_ids)} members of one cluster")
-    return tag
