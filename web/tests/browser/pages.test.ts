@@ -327,8 +327,8 @@ describe("voter page", () => {
   });
 
   test("a reloaded receipt and a receipt file are compared with the ledger", async () => {
-    const page = await openDevice(browser);
-    await joinLobby(page, election.allocateVoter().link);
+    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+    await joinLobby(page, voter.link);
     await election.castPythonBallots();
     const receiptPath = await downloadFile(page, "Save receipt");
     const checkTab = await page.context().newPage();
