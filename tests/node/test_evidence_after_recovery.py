@@ -8,14 +8,17 @@ from ruvera.election.electorate import Electorate
 from ruvera.election.entries import ClusterOpened
 from ruvera.errors import VerificationError
 from ruvera.node.evidence.store import verify_cluster_draft
-from ruvera.protocol.evidence import decode_evidence
+from ruvera.protocol.evidence import decode_evidence, verify_evidence
+from tests.node.test_evidence_repair import REPAIR_TIME_S
 from tests.node.test_evidence_store import (
     commit_subtotal,
     fetch_evidence,
+    has_valid_copy,
     open_cluster,
     submit_entry,
 )
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.operators import Operators
 from tests.simulation.test_dropped_receipts import recover_from_backups
 from tests.support.elections import OFFICER_KEY
 from tests.support.records import create_evidence
@@ -59,3 +62,29 @@ def test_subtotal_that_is_submitted_again_counts_only_with_evidence(election):
     submit_entry(election, 0, entry)
     if election.get_state().ballot_count and fetch_evidence(election, 1, entry) is None:
         raise LookupError("no server has the evidence of a counted subtotal")
+
+
+LOST_EVIDENCE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K12: not every server has the evidence"
+)
+
+
+@pytest.mark.parametrize("has_copy", [True, pytest.param(False, marks=LOST_EVIDENCE)])
+def test_counted_subtotal_verifies_after_a_recovery_from_one_disk(has_copy):
+    with MaliciousElection(0, 9, [], []) as election:
+        operators = Operators(election)
+        election.wait_until_open()
+        entry, hosts = commit_subtotal(election), election.world.hosts
+        intact_host = next(host for host in hosts if has_valid_copy(host, entry) == has_copy)
+        for host in hosts:
+            election.crash_server(host.index)
+            if host is not intact_host:
+                host.wipe_disk()
+        operators.recover_ledger()
+        election.wait_until(lambda: not election.ledger.is_recovering, 300, "recovery")
+        election.world.run_for(REPAIR_TIME_S)
+        assert election.get_state().ballot_count == 24
+        if (evidence := fetch_evidence(election, intact_host.index, entry)) is None:
+            pytest.fail("no server has the evidence of a counted subtotal")
+        key, electorate = election.fetch_election_key(), election.configuration.electorate
+        verify_evidence(election.manifest, key, entry.subtotal, evidence, electorate)

@@ -1,4 +1,4 @@
-"""A malicious server cannot keep the grace open with downtime reports."""
+"""Attacks on the deadline: false or denied pauses of the grace, and late clients."""
 
 import pytest
 
@@ -7,8 +7,10 @@ from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.node.lifecycle.leader_monitor import INTERVAL_S
 from ruvera.node.lifecycle.majority_time import TimeReply
 from ruvera.node.submission import sign_entry
+from ruvera.protocol.device import Device
 from ruvera.runtime import call_periodically
 from tests.simulation.test_malicious_servers import FIRST_LEADER, GRACE_S
+from tests.simulation.test_open_attacks import parametrize_attack
 from tests.simulation.test_outage_monitor import falsify_rounds
 from tests.simulation.test_scripted_attacks import ScriptedElection
 
@@ -135,3 +137,36 @@ def test_leader_cannot_pause_the_grace_while_servers_admit_voters():
         wait_until_grace_ends(election, GRACE_S + EXTENSION_WINDOW_S)
         state = election.get_state()
         assert state.grace_ended_at_s == state.closes_at_s + GRACE_S
+
+
+@parametrize_attack("K29: the same reports arise when only a minority was cut off")
+def test_outage_under_the_leader_of_a_bare_quorum_pauses_the_grace(is_attacked):
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        stopped_server, live_server, *_ = election.peers
+        election.crash_server(stopped_server)
+        election.schedule_close(1)
+        world = election.world
+        world.run_for(5)
+        end_s = world.now_s + 10
+
+        def list_live_servers(receiver):
+            is_live = world.now_s >= end_s or (is_attacked and receiver == live_server)
+            return sorted(set(range(5)) - {stopped_server if is_live else receiver})
+
+        falsify_rounds(election, list_live_servers)
+        wait_until_grace_ends(election, 300)
+        state = election.get_state()
+        assert state.grace_ended_at_s >= state.closes_at_s + GRACE_S + 9
+
+
+@parametrize_attack("K29: no server can tell when a voter began")
+def test_voters_who_begin_after_the_closing_time_are_not_counted(
+    election, monkeypatch, is_attacked
+):
+    if is_attacked:
+        monkeypatch.setattr(Device, "_has_begun_late", lambda *_: False)
+    election.schedule_close(1)
+    election.world.run_for(11)
+    election.wait_for_devices(election.add_devices(12, rtt_ms=70))
+    assert election.get_state().ballot_count == 0
