@@ -295,6 +295,29 @@ def test_choice_that_is_not_stored_is_not_to_be_resumed(
     assert is_interrupted or "unknown whether a ballot with this code counts" in result.stderr
 
 
+def test_resume_sends_no_choice_that_the_member_replaced_at_the_prompt(
+    ledger, tmp_path, monkeypatch
+):
+    def fail_write(_store, state):
+        raise OSError("No space left on device")
+
+    def prompt_choice(_manifest):
+        patch.setattr("ruvera.client.state_store.FileStateStore.save", fail_write)
+        return 1
+
+    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 30)
+    voter, code = LocalVoter(ledger, 0), format_code(ledger.election.credentials[0])
+    voter.cast_ballot(0)
+    with open_file_store(tmp_path / "config/ruvera", ledger.manifest, 0) as store:
+        store.save(voter.state)
+    monkeypatch.setattr("ruvera.cli.vote._prompt_choice", prompt_choice)
+    with monkeypatch.context() as patch:
+        assert "No space" in run_command(tmp_path, "vote", "--code", code).stderr
+    assert (
+        "no unfinished ballot" in run_command(tmp_path, "vote", "--code", code, "--resume").stderr
+    )
+
+
 async def test_library_cast_ends_while_a_write_of_its_state_stalls(ledger, monkeypatch):
     class StalledStore(MemoryStateStore):
         def save(self, state):

@@ -3,9 +3,10 @@
 import msgspec
 import pytest
 
+from ruvera.election.amendments import AmendmentKind
 from ruvera.protocol import frames
 from ruvera.serialization import encode
-from tests.support.clusters import LocalVoter, create_open_ledger, create_welcome
+from tests.support.clusters import LocalVoter, append_amendment, create_open_ledger, create_welcome
 
 
 @pytest.fixture
@@ -64,3 +65,42 @@ def test_join_in_a_state_of_an_earlier_release_shows_a_timely_beginning(voter):
     del fields["began_in_time"]
     voter.state = encode(fields | {"began_at_s": voter.ledger.manifest.opens_at_s - 10})
     assert open_in_grace(voter) is None
+
+
+def start_cast(voter):
+    """Return a device whose cast has run for 120 s by its timer."""
+    device = voter.load_device()
+    device.timer_clock = lambda: 0.0
+    voter.apply_step(device.cast(0))
+    device.timer_clock = lambda: 120.0
+    return device
+
+
+@pytest.mark.parametrize("step_s", [-3600, -60, 600])
+def test_restart_after_a_clock_step_keeps_the_casts_age(voter, step_s):
+    device = start_cast(voter)
+    voter.wall_time_s += 120 + step_s
+    voter.apply_step(device.handle_frame(encode(frames.Waiting(1000, False))))
+    assert voter.load_device().get_cast_duration_s() == 120
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K211: a stopped device has only the wall clock"
+)
+def test_clock_step_while_the_device_is_stopped_keeps_the_casts_age(voter):
+    start_cast(voter)
+    voter.wall_time_s += 120 - 60
+    assert voter.load_device().get_cast_duration_s() == 120
+
+
+def test_open_ballot_follows_a_dropped_extension_once_enough_servers_agree(voter):
+    ledger, device = voter.ledger, voter.load_device()
+    closes_at_s, welcome = ledger.manifest.closes_at_s, encode(create_welcome(ledger))
+    append_amendment(ledger, AmendmentKind.EXTEND, closes_at_s=closes_at_s + 7200)
+    device.handle_frame(encode(create_welcome(ledger)))
+    for _ in range(2):
+        assert device.handle_frame(welcome).retry_after_s == 0
+    assert device.status.closes_at_s == closes_at_s + 7200
+    device.gateway_name = "second"
+    device.handle_frame(welcome)
+    assert device.status.closes_at_s == closes_at_s

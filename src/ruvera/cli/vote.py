@@ -101,6 +101,8 @@ def cast_vote(
             raise InputError(f"{store.path}: {error}") from error
         with _start_event_loop(client) as loop:
             if option_index is None and not resume:
+                # If the new choice cannot be stored, --resume must not send the earlier one.
+                asyncio.run_coroutine_threadsafe(client.discard_choice(), loop).result()
                 asyncio.run_coroutine_threadsafe(client.open(), loop)
                 option_index = _prompt_choice(manifest)
             try:

@@ -55,6 +55,7 @@ MIN_EXPIRED_CAST_S = 269.9
 RECENT_RECEIPT_S = 15.0
 # A voter who began in time by the device's clock may be this late by a gateway's.
 CLOCK_TOLERANCE_S = 5.0
+MIN_CLOCK_STEP_S = 1.0
 # A cast has time for this many connections.
 MAX_MISMATCH_COUNT = 16
 # An overloaded gateway's heartbeats are late, and a failover would only add to the load.
@@ -130,7 +131,7 @@ class Device:
         self.is_casting = self._state.cast_at_s is not None
         self._closes_at_s: float = manifest.closes_at_s
         self._prepared_join: PreparedJoin | None = None
-        self._agreeing_servers: defaultdict[RefusalReason | ReceiptDetails | None, set[str]]
+        self._agreeing_servers: defaultdict[RefusalReason | ReceiptDetails | float | None, set[str]]
         self._agreeing_servers = defaultdict(set)
         self._is_refusal_late = False
         self._response_time_ms = 0
@@ -197,6 +198,13 @@ class Device:
         self._agreeing_servers.clear()
         if self._get_begin_time_s() < self._manifest.opens_at_s:
             self._state.began_at_s = self.wall_clock()
+        return Step(encode(self._state))
+
+    def discard_choice(self) -> Step:
+        """Erase the stored choice, if any, so that no later resumption can cast it."""
+        if not self._state.encrypted_choice:
+            return Step()
+        self._state.erase_cast()
         return Step(encode(self._state))
 
     def cast(self, choice: int | None) -> Step:
@@ -280,6 +288,7 @@ class Device:
                 self._default_next_frame_s = frame.default_next_frame_ms / 1000
                 slack_s = QUEUED_SLACK_S if frame.reason is WaitReason.QUEUED else 0.0
                 return Step(
+                    self._update_cast_time(),
                     frames=(encode(frames.Present()),) if frame.is_reply_required else (),
                     next_frame_s=frame.next_frame_ms / 1000 + slack_s,
                     wait_reason=frame.reason,
@@ -346,12 +355,28 @@ class Device:
         data = self._state.encrypted_choice
         return self._cipher.decrypt(data)[0] if data else None
 
+    def _update_cast_time(self) -> bytes | None:
+        """Return the state to persist if the wall clock has stepped during the cast."""
+        cast_at_s, duration_s = self._state.cast_at_s, self.get_cast_duration_s()
+        if cast_at_s is None or not self.is_casting or duration_s >= CAST_TIMEOUT_S:
+            return None
+        if abs(self.wall_clock() - duration_s - cast_at_s) < MIN_CLOCK_STEP_S:
+            return None
+        self._state.cast_at_s = self.wall_clock() - duration_s
+        return encode(self._state)
+
     def _encode_choice(self, choice: int) -> list[int]:
         return [PADDED_BITS[choice == slot + 1] for slot in range(self._manifest.slot_count)]
 
     def _handle_welcome(self, welcome: frames.Welcome) -> Step:
         manifest, state = self._manifest, self._state
         closes_at_s = verify_welcome(manifest, state.voter_index, welcome)
+        if closes_at_s < self._closes_at_s and not self.is_casting:
+            # A recovery can drop an extension, but a server can also omit it.
+            if self._count_agreement(closes_at_s) < self._get_required_refusal_count():
+                return Step(retry_after_s=0.0)
+            del self._agreeing_servers[closes_at_s]
+            self._closes_at_s = closes_at_s
         self._closes_at_s = max(self._closes_at_s, closes_at_s)
         self._busy_next_frame_s = welcome.busy_next_frame_ms / 1000
         is_own_key = welcome.voter_key == self._voter_key.public_key
@@ -580,7 +605,7 @@ class Device:
             return True
         return self._count_agreement(details) > self._manifest.fault_limit
 
-    def _count_agreement(self, claim: RefusalReason | ReceiptDetails | None) -> int:
+    def _count_agreement(self, claim: RefusalReason | ReceiptDetails | float | None) -> int:
         """Record the gateway's `claim`, None for no receipt. Return how many servers made it."""
         self._agreeing_servers[claim].add(self.gateway_name)
         return len(self._agreeing_servers[claim])

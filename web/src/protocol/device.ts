@@ -56,6 +56,7 @@ const MIN_EXPIRED_CAST_MS = 269_900;
 export const RECENT_RECEIPT_MS = 15_000;
 // A voter who began in time by the device's clock may be this late by a gateway's.
 const CLOCK_TOLERANCE_MS = 5000;
+const MIN_CLOCK_STEP_MS = 1000;
 // A cast has time for this many connections.
 const MAX_MISMATCH_COUNT = 16;
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
@@ -324,6 +325,7 @@ export class Device {
         if (this.#isOpeningOverdue()) return { retryAfterMs: 0 };
         this.#defaultNextFrameMs = frame.defaultNextFrameMs;
         return {
+          ...this.#updateCastTime(),
           frame: frame.isReplyRequired ? { tag: "present" } : null,
           nextFrameMs: frame.nextFrameMs + (frame.reason === "queued" ? QUEUED_SLACK_MS : 0),
           waitReason: frame.reason,
@@ -407,10 +409,27 @@ export class Device {
     this.status = { period, closesAtS: this.#closesAtS, receipt: null, refusal: null, ...fields };
   }
 
+  /** Returns the state to persist if the wall clock has stepped during the cast. */
+  #updateCastTime(): Step {
+    const state = this.#state;
+    if (state.cast_at_s === null || !this.isActive || this.hasCastExpired) return {};
+    const castAtMs = Date.now() - this.getCastDurationMs();
+    if (Math.abs(castAtMs - 1000 * state.cast_at_s) < MIN_CLOCK_STEP_MS) return {};
+    state.cast_at_s = castAtMs / 1000;
+    return { state: encodeDeviceState(state) };
+  }
+
   async #handleWelcome(welcome: Welcome): Promise<Step> {
     const { manifest, credential } = this;
     const { period, voterKey, receipt, openingEntry, nextFrameMs } = welcome;
     const closesAtS = await verifyWelcome(manifest, credential.voterIndex, welcome);
+    if (closesAtS < this.#closesAtS && !this.isActive) {
+      // A recovery can drop an extension, but a server can also omit it.
+      const requiredCount = Math.min(Math.max(2, manifest.faultLimit + 1), manifest.servers.length);
+      if (this.#countAgreement(String(closesAtS)) < requiredCount) return { retryAfterMs: 0 };
+      this.#agreeingServers.delete(String(closesAtS));
+      this.#closesAtS = closesAtS;
+    }
     this.#closesAtS = Math.max(this.#closesAtS, closesAtS);
     this.#busyNextFrameMs = welcome.busyNextFrameMs;
     const isOwnKey = voterKey !== null && equalBytes(voterKey, credential.signingKey.publicKey);

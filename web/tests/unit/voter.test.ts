@@ -378,6 +378,23 @@ test.for([-3_600_000, 600_000])(
   },
 );
 
+test.for([-60_000, 600_000])(
+  "a reload after a clock step of %i ms keeps the cast's age",
+  async (stepMs) => {
+    const [device, reloadedDevice] = [
+      new Device(manifest, credential, election),
+      new Device(manifest, credential, election),
+    ];
+    await device.load(null);
+    const { state } = await device.cast(1);
+    vi.advanceTimersByTime(120_000);
+    vi.setSystemTime(Date.now() + stepMs);
+    const step = await device.handleFrame(encode(["waiting", 1000, false, "lobby", 1000]));
+    await reloadedDevice.load(step.state ?? state ?? null);
+    expect(reloadedDevice.getCastDurationMs()).toBe(120_000);
+  },
+);
+
 test("the wait for another tab counts toward the deadline", async () => {
   isReachable = () => false;
   await loadClient();
