@@ -7,5 +7,7 @@
   honest servers suspended. Dropped tickets and rosters leave no entry to score.
 - **Fixed: surplus reservations.** The roster tells them from dropouts. A gateway whose roster lacks a reserved voter submits it as `ExposureProved`, which suspends the coordinator that signed the opening.
   No stored ledger has that entry, so no verdict changes. `tests/simulation/test_surplus_reservations.py` failed before. Each gateway decodes each of its rosters once more.
-- **Open.** The proof must commit before the cluster ends, and before a proof of its set. So `test_coordinator_that_keeps_reserving_surplus_voters_is_suspended` in `tests/ledger/test_suspension_rules.py` is expected to fail.
+- **Fixed: a cluster that ended before that proof.** Holders now give no [permit](k19-uncounted-exposures.md) for a release until it is committed, and the ledger refuses an earlier proof of the set.
+  An honest successor submits it itself. That costs such a cluster one commit. `test_cluster_cannot_end_before_the_proof_of_its_surplus` failed before.
+- **Open.** Accomplices, and clients of 0.4.0 on the coordinator's own gateway, release without permits. So `test_coordinator_that_keeps_reserving_surplus_voters_is_suspended` in `tests/ledger/test_suspension_rules.py` is expected to fail.
   A dropped ticket or roster, and a successor's stall, look like lost messages and dropouts, so no proof of them exists.

@@ -118,6 +118,13 @@ def test_each_kind_of_proof_is_accepted_once_while_the_cluster_is_open(ledger, p
     assert verdicts == [True, False, True, False, False]
 
 
+def test_proof_of_a_set_cannot_preempt_that_of_a_surplus_reservation(ledger, proofs):
+    roster_payload, set_payload = map(encode_entry, proofs)
+    ledger.open_cluster((*VOTERS, 100), proofs[0].cluster_id)
+    payloads = [set_payload, roster_payload, set_payload]
+    assert [ledger.append_payload(item).is_accepted for item in payloads] == [False, True, True]
+
+
 @pytest.mark.parametrize("is_version_known", [True, False])
 def test_record_verifies_with_the_verdict_of_the_release_that_stored_a_proof(
     ledger, proofs, tmp_path, monkeypatch, is_version_known

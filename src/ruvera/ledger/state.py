@@ -110,6 +110,10 @@ class OpenCluster(Record, frozen=True):
     is_set_proved: bool = False
     predates_proofs: bool = False
 
+    def has_unproved_surplus(self, roster_voters: Iterable[int]) -> bool:
+        """Return whether a proof of the roster of `roster_voters` would suspend the opener."""
+        return self.proved_voters is None and not set(roster_voters) >= set(self.reserved_voters)
+
 
 class Recovery(NamedTuple):
     """An accepted Recovered entry, and the servers whose operators authorized it."""

@@ -25,6 +25,8 @@ def judge_exposure_proved(state: ElectionState, entry: ExposureProved, _version:
         certificate = _decode_certificate(entry.certificate)
         if certificate.macs or certificate.permits:  # They are unverified, and could pad the entry.
             return Verdict(Rejection.VERIFICATION_FAILED)
+        if open_cluster.has_unproved_surplus(item.header.voter_index for item in roster.members):
+            return Verdict(Rejection.VERIFICATION_FAILED)
         verify_certificate(cluster, certificate)
         positions = certificate.positions
     voters = tuple(roster.members[position - 1].header.voter_index for position in positions)

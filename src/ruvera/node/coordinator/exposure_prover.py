@@ -34,7 +34,8 @@ class ExposureProver:
         if cluster is None or cluster.is_set_proved:
             return
         if self._certificate is None:
-            is_needed = not state.is_exposure_covered(self._cluster_id)
+            is_covered = state.is_exposure_covered(self._cluster_id)
+            is_needed = not is_covered or cluster.has_unproved_surplus(self._voters)
         else:
             is_needed = not set(cluster.reserved_voters).issubset(self._voters)
         if is_needed:

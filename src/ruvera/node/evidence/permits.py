@@ -27,6 +27,8 @@ def sign_release_permit(context: NodeContext, cluster_id: bytes, data: bytes) ->
         return None
     headers = [draft.headers[position - 1] for position in draft.positions]
     reservation = state.open_clusters[cluster_id]
+    if reservation.has_unproved_surplus(header.voter_index for header in draft.headers):
+        return None
     covered_voters = reservation.proved_voters
     if covered_voters is None:
         covered_voters = reservation.reserved_voters
