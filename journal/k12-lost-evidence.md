@@ -11,4 +11,4 @@
 - **No fix.** Evidence is lost if all holders lose their disks before those copies exist, or in a recovery from under a quorum of disks. Devices erase their keys with the receipt,
   so nobody can produce it again. Only a receipt that waits until every server has the evidence would close both, and then one failure would stop voting. The count stands,
   and `verify` exits with 3.
-- **Tests.** `test_evidence_survives_every_loss_of_disks_that_the_ledger_survives` in `tests/node/test_evidence_repair.py`. The next one is expected to fail.
+- **Tests.** `test_evidence_survives_every_loss_of_disks_that_the_ledger_survives` in `tests/node/test_evidence_repair.py`. `test_counted_subtotal_verifies_after_a_recovery_from_one_disk` is expected to fail for a disk without a copy.

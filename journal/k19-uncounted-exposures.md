@@ -13,6 +13,7 @@
 
 ## Costs
 
+- After a recovery, a member of a dropped ballot needs companions in the browser too; see [K221](k221-dropped-voters.md).
 - Two invented clusters again make a voter need 20 companions, within the budget. A malicious coordinator could already cause that by stalling two real ones.
 - A browser keeps one row for each member who got a receipt in it, which shows their roll indexes. We first keyed the row by the code to hide those. A model tester
   showed that a code that is reissued after a recovery then states no exposure. Who voted is public, so the ballot's secrecy comes first.

@@ -15,4 +15,6 @@ The ledger's verdicts are unchanged, so the certificate omits such an outage, an
 - Each malicious leader still gets its first pause, and the one for which it is deposed. Rejecting pauses in which some servers were live gains nothing: the leader can list nobody as live, and that outage is real.
   It must pause the grace, or timely voters are lost. `test_leader_cannot_pause_the_grace_while_servers_admit_voters` is the expected failure.
 - A malicious leader of a bare quorum can keep one honest server live, and so prevent a pause until it is deposed. The same reports arise when a minority was cut off and the other live servers have since failed.
+  `test_outage_under_the_leader_of_a_bare_quorum_pauses_the_grace` is the expected failure.
 - A modified client can begin in the grace. A timely voter may have reached no server before the closing time, so no server can tell the two apart.
+  `test_voters_who_begin_after_the_closing_time_are_not_counted` is the expected failure.

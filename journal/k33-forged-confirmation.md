@@ -18,7 +18,9 @@ Only an accuser gets an answer, and for at most `f` dealers. The data directory 
 ## Open
 
 - **Bias.** The key is a function of the committed dealings, so the last dealer can try several. It chose a bit in 16 of 16 elections. No check of one dealing can detect that, since each is valid.
-  It takes a second round with hiding commitments, which we did not build. The dealer learns nothing of the private key, and no promise needs a uniform public one.
+  In 1,000 key generations of a prototype without servers, the dealer got its bit 1,000 times if a hash of the key was added to it, and 751 times
+  if it could only withhold a committed dealing. With a threshold coin that is revealed after the dealer set is final, it got 538. Only that last design helps, and it needs a new round and
+  entry before every opening, so we left it out. The dealer learns nothing of the private key, and no promise needs a uniform public one.
   `test_last_dealer_cannot_choose_a_bit_of_the_election_key` is expected to fail.
 - **Delay.** A leader that ignores dealings looks like a slow one until the 15 s against censorship have passed, and each of `f` can do so. A shorter timeout only moves that bound.
   It costs no voting time if the servers start early. `test_leader_cannot_delay_the_election_key` is expected to fail.

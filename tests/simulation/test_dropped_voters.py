@@ -1,0 +1,26 @@
+"""Members whose ballots a recovery has dropped vote again on their own devices."""
+
+import pytest
+
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.test_dropped_receipts import recover_from_backups
+from tests.simulation.test_unavoidable_losses import expect_loss
+
+TOO_FEW_COMPANIONS = expect_loss("K221: a dropped ballot's second sum needs four companions")
+
+
+@pytest.mark.parametrize("companion_count", [80, pytest.param(0, marks=TOO_FEW_COMPANIONS)])
+def test_members_of_dropped_ballots_are_counted(companion_count):
+    with MaliciousElection(0, 5, [], ()) as election:
+        election.wait_until_open()
+        election.world.run_for(1)
+        backups = [host.disk.create_snapshot() for host in election.world.hosts]
+        devices = election.add_devices(12, rtt_ms=70)
+        wait_for_receipts(election, devices)
+        recover_from_backups(election, backups)
+        election.world.run_for(30)
+        election.cast_again(devices)
+        election.add_devices(companion_count, spread_s=10, rtt_ms=70)
+        election.wait_for_devices(devices)
+        assert all(election.get_state().get_receipt_index(voter) for voter in range(12))
