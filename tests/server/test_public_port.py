@@ -179,6 +179,17 @@ async def test_invalid_frames_end_the_connection(deployment, sessions, monkeypat
     assert sessions[0].frames == []
 
 
+async def test_connections_with_large_buffers_evict_each_other(small_pools, deployment, sessions):
+    fragment = encode_frame(WSMsgType.BINARY, bytes(60_000), is_final=False)
+    streams = [await open_raw_websocket(deployment) for _ in range(6)]
+    for _, writer in streams[1:]:
+        writer.write(fragment[:-1])
+    await wait_until(lambda: sum(session.is_disconnected for session in sessions) == 3)
+    assert not sessions[0].is_disconnected
+    for _, writer in streams:
+        writer.transport.abort()
+
+
 async def test_frames_in_the_same_write_as_the_upgrade_are_delivered(deployment, sessions):
     _, writer = await deployment.open_stream()
     messages = [bytes([index]) * 1500 for index in range(10)]
@@ -427,6 +438,7 @@ async def test_handshake_of_the_python_device_is_not_deferred(deployment, sessio
 
 @pytest.fixture
 def small_pools(monkeypatch):
+    monkeypatch.setattr(public_port, "MAX_LARGE_DEVICE_COUNT", 2)
     for name in ("MAX_HANDSHAKE_COUNT", "MAX_UNROUTED_COUNT", "MAX_READER_COUNT"):
         monkeypatch.setattr(public_port, name, 3)
 

@@ -27,6 +27,7 @@ from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTE
 from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
 from ruvera.protocol.versions import VERSION_REFUSAL_FRAME, is_other_version
 from ruvera.server.api_types import ErrorResponse
+from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.fatal import call_or_abort
 from ruvera.websocket import WebSocketProtocol
 
@@ -38,6 +39,7 @@ MAX_FRAMES_PER_MESSAGE = 128
 CLOSE_TIMEOUT_S = 10.0
 # A device disconnects by itself after the last frame, which saves the close frame's two packets.
 CLOSE_DELAY_S = 1.0
+LARGE_CONNECTION_BYTES = 16 * 2**10
 _READ_BUFFER_BYTES = 8 * 2**10
 
 
@@ -50,12 +52,35 @@ def is_parsable_request(header: bytes) -> bool:
     return True
 
 
-def create_device_protocol(
-    gateway: Gateway, error_headers: dict[str, str]
-) -> asyncio.BufferedProtocol:
-    """Return the protocol for one connection that requests the WebSocket upgrade."""
-    create_listener = partial(_accept_request, gateway, error_headers)
-    return WebSocketProtocol(create_listener, MAX_DEVICE_FRAME_BYTES, _READ_BUFFER_BYTES)
+class DeviceProtocol(WebSocketProtocol):
+    """One connection that requests the WebSocket upgrade.
+
+    Its read buffers never shrink, so it joins `large_connections` after LARGE_CONNECTION_BYTES.
+    """
+
+    def __init__(
+        self, gateway: Gateway, error_headers: dict[str, str], large_connections: ConnectionPool
+    ) -> None:
+        create_listener = partial(_accept_request, gateway, error_headers)
+        super().__init__(create_listener, MAX_DEVICE_FRAME_BYTES, _READ_BUFFER_BYTES)
+        self._large_connections = large_connections
+        self._received_byte_count = 0
+
+    def connection_made(self, transport: asyncio.Transport) -> None:
+        self._tls_transport = transport
+        super().connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._large_connections.remove_transport(self._tls_transport)
+        del self._tls_transport  # It refers back to this protocol.
+        super().connection_lost(exc)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        previous_count = self._received_byte_count
+        self._received_byte_count += nbytes
+        if previous_count <= LARGE_CONNECTION_BYTES < self._received_byte_count:
+            self._large_connections.add_transport(self._tls_transport)
+        super().buffer_updated(nbytes)
 
 
 def _accept_request(

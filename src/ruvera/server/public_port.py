@@ -16,7 +16,7 @@ from ruvera.errors import InvariantError
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.connection_pool import ConnectionPool
-from ruvera.server.device_socket import create_device_protocol, is_parsable_request
+from ruvera.server.device_socket import DeviceProtocol, is_parsable_request
 from ruvera.server.reader_connection import (
     HEADER_TERMINATOR,
     MAX_REQUEST_BYTES,
@@ -36,6 +36,7 @@ REQUEST_TIMEOUT_S = 20.0
 MAX_HANDSHAKE_COUNT = 512
 MAX_UNROUTED_COUNT = 512
 MAX_READER_COUNT = 512
+MAX_LARGE_DEVICE_COUNT = 1024
 
 _VOTE_REQUEST_PREFIXES = (b"GET /v1/vote ", b"GET /v1/vote?")
 
@@ -152,7 +153,9 @@ async def serve_public_port(
     )
     set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
     defer_accept(listening_socket)
-    create_protocol = partial(create_device_protocol, gateway, error_headers)
+    create_protocol = partial(
+        DeviceProtocol, gateway, error_headers, ConnectionPool(MAX_LARGE_DEVICE_COUNT)
+    )
     create_router = partial(RequestRouter, create_protocol, create_http_protocol, unrouted, readers)
     listener = TlsListener(
         listening_socket, context, create_router, admission.admit_connection, MAX_HANDSHAKE_COUNT
