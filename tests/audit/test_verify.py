@@ -177,3 +177,19 @@ def test_receipt_counts_if_its_subtotal_was_committed_again_after_a_recovery(tmp
     RecordWriter(ledger, {subtotal.cluster_id: evidence}).write_directory(tmp_path)
     receipt = Receipt(RECEIPT_VERSION, ledger.manifest.digest, 3, proven_entry)
     assert verify_record(tmp_path, receipts=[receipt]).result.ballot_count == 10
+
+
+def test_missing_receipt_names_the_recorded_recovery(tmp_path):
+    election = create_test_election(3, 10)
+    dropped, ledger = LedgerBuilder(election), LedgerBuilder(election)
+    for item in (dropped, ledger):
+        item.open_election()
+    dropped.count_ballots(range(10))
+    proven_entry = dropped.prove_entry(len(dropped.log) - 1)
+    assert ledger.append_recovery(range(3)).is_accepted and ledger.resume_voting().is_accepted
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {}).write_directory(tmp_path)
+    receipt = Receipt(RECEIPT_VERSION, ledger.manifest.digest, 3, proven_entry)
+    with pytest.raises(VerificationError, match="recovery may have dropped"):
+        verify_record(tmp_path, receipts=[receipt])

@@ -184,3 +184,27 @@ async def test_local_site_serves_only_its_files_and_the_public_api(path, expecte
             aiohttp.request("GET", site_url + path) as response,
         ):
             assert response.status == expected_status
+
+
+def test_printed_translation_escapes_control_characters(tmp_path):
+    path = tmp_path / "translation.json"
+    translation = json.loads(CliRunner().invoke(main, ["page", "translation"]).stdout)
+    translation["messages"] = {
+        key: f"ñ\x7f\x9b{message}" for key, message in translation["messages"].items()
+    }
+    path.write_text(json.dumps(translation))
+    output = CliRunner().invoke(main, ["page", "translation", str(path)]).stdout
+    assert json.loads(output) == translation
+    assert "ñ" in output and "\x7f" not in output and "\x9b" not in output
+
+
+async def test_abandoned_websocket_handshake_logs_no_error(monkeypatch, caplog):
+    async def reset_connection(*_arguments):
+        raise aiohttp.ClientConnectionResetError
+
+    monkeypatch.setattr("aiohttp.web.WebSocketResponse.prepare", reset_connection)
+    async with (
+        serve_local_site(create_test_election(1, 10).manifest) as site_url,
+        aiohttp.request("GET", f"{site_url}servers/0/v1/vote") as response,
+    ):
+        assert response.status == 400 and not caplog.records

@@ -65,7 +65,8 @@ class CodeRow:
             return parse_code(self.code).derive_signing_key().public_key
         except InputError as error:
             raise InputError(
-                f"the code of {self.member.member_id!r} is damaged in the codes files: {error}"
+                f"the code of {self.member.member_id!r} is damaged in the codes files; restore "
+                f"its row from a backup ({error})"
             ) from error
 
     def is_granted(self, log: AmendmentLog) -> bool:

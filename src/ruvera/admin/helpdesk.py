@@ -12,6 +12,7 @@ from ruvera.admin.csv_output import format_rows, write_csv_parts
 from ruvera.admin.member import fold_search_text, split_name
 from ruvera.admin.new_member import list_unknown_additions
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
+from ruvera.election.credentials import has_valid_checksum
 from ruvera.errors import InputError
 
 MAX_MATCH_COUNT = 20
@@ -25,6 +26,8 @@ class CodeStatus(Enum):
     REVOKED = "revoked"
     REMOVED = "member removed"
     POSSIBLY_ADDED = "withdrawn, but another copy of the files may have added the member again"
+    UNKNOWN_ADDITION = "added with another copy of the codes files, or by an interrupted command"
+    DAMAGED = "damaged in the codes files; restore its row from a backup"
     OUTDATED = "reissued with another copy of the codes files, or by an interrupted command"
     NOT_GRANTED = "issued for another election, or dropped by a recovery"
 
@@ -116,12 +119,21 @@ def write_non_voters(
     status_counts: Counter[CodeStatus] = Counter()
     list_unknown_indexes = cache(partial(list_unknown_additions, codes, log))
 
+    def has_voted(voter_index: int) -> bool:
+        # A member who was added after `voted_flags` was fetched has no flag.
+        return any(voted_flags[voter_index : voter_index + 1])
+
+    status_counts.update(
+        CodeStatus.UNKNOWN_ADDITION for index in list_unknown_indexes() if not has_voted(index)
+    )
+
     def generate_rows() -> Iterator[list[str]]:
         for row in codes.iterate_rows():
             voter_index = row.find_voter_index(log)
-            # A member who was added after `voted_flags` was fetched has no flag.
-            if voter_index is None or not any(voted_flags[voter_index : voter_index + 1]):
+            if voter_index is None or not has_voted(voter_index):
                 status = get_code_status(log, row, list_unknown_indexes)
+                if includes_codes and not has_valid_checksum(row.code):
+                    status = CodeStatus.DAMAGED
                 status_counts[status] += 1
                 if status is CodeStatus.VALID:
                     yield row.cells if includes_codes else remove_secrets(row.cells)

@@ -201,7 +201,10 @@ def _verify_receipt_is_counted(state: ElectionState, tree: MerkleTree, receipt: 
         proof = tree.prove_inclusion(index, size)
         verify_inclusion(leaf_hash, index, size, proof, tree.get_root(size))
     except (IndexError, VerificationError) as error:
+        cause = "servers signed two different ledgers"
+        if state.recoveries:
+            cause = f"a recorded recovery may have dropped it; otherwise {cause}"
         raise VerificationError(
             f"receipt of voter {receipt.voter_index} is valid, but its ledger entry {index} "
-            f"(cluster {details.cluster_id.hex()}) is missing: servers signed two different ledgers"
+            f"(cluster {details.cluster_id.hex()}) is missing: {cause}"
         ) from error

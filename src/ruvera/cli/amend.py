@@ -1,7 +1,8 @@
 """The officer's `amend` commands."""
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from datetime import datetime, timedelta
 from pathlib import Path
 
@@ -217,7 +218,7 @@ def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Pa
     losses |= dict.fromkeys(document.dropped, DROPPED_CAUSE)
     member_ids = find_amended_members(codes, log, losses) if codes else {}
     for amendment in log.entries:
-        _print_commit(amendment, _describe_change(manifest, amendment, member_ids.get(amendment)))
+        _print_entry(amendment, _describe_change(manifest, amendment, member_ids.get(amendment)))
     for amendment, cause in losses.items():
         _print_loss(_describe_change(manifest, amendment, member_ids.get(amendment)), cause)
     click.echo(f"Closes: {format_time(log.closes_at_s, load_time_zone(manifest.time_zone))}")
@@ -302,11 +303,28 @@ def _parse_closing_time(text: str) -> int:
     return int(closes_at.timestamp())
 
 
-def _print_commit(amendment: Amended, description: str) -> None:
+def _print_entry(amendment: Amended, description: str) -> None:
     print_line(f"Amendment {amendment.sequence}: {description}.")
+
+
+@contextmanager
+def _name_commit_on_output_error(amendment: Amended) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise RuveraError(
+            f"amendment {amendment.sequence} has taken effect, but the output failed: {error}. The "
+            "command stopped there; see `ruvera amend list --codes` and `ruvera roll lookup`"
+        ) from error
+
+
+def _print_commit(amendment: Amended, description: str) -> None:
+    with _name_commit_on_output_error(amendment):
+        _print_entry(amendment, description)
 
 
 def _print_grant(codes: CodesFile, amendment: Amended, row: CodeRow, description: str) -> None:
     _print_commit(amendment, description)
-    officer_support.print_fields(codes.columns, row.cells)
-    click.echo(f"The code is saved in {codes.amendments_path}.")
+    with _name_commit_on_output_error(amendment):
+        officer_support.print_fields(codes.columns, row.cells)
+        click.echo(f"The code is saved in {codes.amendments_path}.")

@@ -36,7 +36,8 @@ def export_election(manifest: Manifest, output_directory: Path, without_result: 
         click.echo(
             "Warning: no reachable server has the evidence of "
             f"{format_count(len(entries), 'subtotal')}, so their ballots cannot be verified. "
-            "If one of these servers is stopped and has its disk, start it and export again: "
+            "If one of these servers is stopped and has its disk, start it and export again, "
+            "into a new directory: "
             f"{', '.join(manifest.servers[holder].name for holder in holders)}",
             err=True,
         )

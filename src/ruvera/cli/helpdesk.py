@@ -15,6 +15,7 @@ from ruvera.cli.officer_support import FILE, codes_option, print_fields
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.client.api import UnreachableError
 from ruvera.count_format import format_count
+from ruvera.election.credentials import has_valid_checksum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
@@ -44,7 +45,11 @@ def look_up_member(
         list_unknown_indexes = cache(partial(list_unknown_additions, codes, log))
         descriptions = [
             _describe_vote(
-                source, row.find_voter_index(log), get_code_status(log, row, list_unknown_indexes)
+                source,
+                row.find_voter_index(log),
+                get_code_status(log, row, list_unknown_indexes)
+                if has_valid_checksum(row.code)
+                else CodeStatus.DAMAGED,
             )
             for row in rows
         ]
@@ -60,7 +65,7 @@ def look_up_member(
 
 
 def _describe_vote(source: LedgerSource, voter_index: int | None, status: CodeStatus) -> str:
-    if voter_index is None or status is CodeStatus.POSSIBLY_ADDED:
+    if voter_index is None or status in (CodeStatus.POSSIBLY_ADDED, CodeStatus.DAMAGED):
         # Another computer may have added the member again, at any index.
         return f"voted: unknown (code: {status.value})"
     [receipt] = source.get_receipts([voter_index])

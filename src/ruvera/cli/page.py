@@ -131,4 +131,6 @@ def print_translation(path: Path | None) -> None:
     With FILE, print that translation with the messages that this release adds, in English.
     """
     translation = complete_translation(load_translation(path)) if path else load_english()
-    click.echo(encode_json_document(translation), nl=False)
+    # JSON escapes only the control characters below 0x20.
+    escapes = {code: f"\\u{code:04x}" for code in range(0x7F, 0xA0)}
+    click.echo(encode_json_document(translation).decode().translate(escapes).encode(), nl=False)

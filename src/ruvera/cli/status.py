@@ -134,7 +134,9 @@ def _describe_phase(status: StatusResponse) -> str:
         return "closing; no new ballot is admitted"
     description = "open"
     if status.period == "grace":
-        description = f"grace, with {status.remaining_grace_s or 0:.0f} s left for an extension"
+        description = "end of the grace; an extension is possible until the close begins"
+        if remaining_s := status.remaining_grace_s:
+            description = f"grace, with {remaining_s:.0f} s left for an extension"
     if not status.has_quorum:
         description += ", but no ballot can be saved without a quorum of servers"
     return description

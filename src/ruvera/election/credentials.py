@@ -87,6 +87,15 @@ def parse_code(text: str) -> Credential:
     return _decode_code(_SEPARATOR_PATTERN.sub("", code))
 
 
+def has_valid_checksum(code: str) -> bool:
+    """Return whether an output of `format_code` is undamaged."""
+    try:
+        _decode_code(_SEPARATOR_PATTERN.sub("", code))
+    except InputError:
+        return False
+    return True
+
+
 def read_voter_index(code: str) -> int:
     """Return the voter index in an output of `format_code`, without the cost of its checksum."""
     try:

@@ -117,12 +117,15 @@ class _Handlers:
                     request.transport.abort()
             return response
 
-    async def relay_websocket(self, request: web.Request) -> web.WebSocketResponse:
+    async def relay_websocket(self, request: web.Request) -> web.StreamResponse:
         server = self._get_server(request)
         browser = web.WebSocketResponse(compress=False, max_msg_size=MAX_DEVICE_FRAME_BYTES + 1)
         # Browsers run one handshake at a time for each address, so waiting for an unresponsive
         # server first would block the failover to the others.
-        await browser.prepare(request)
+        try:
+            await browser.prepare(request)
+        except ConnectionError:  # The browser has abandoned the handshake.
+            return web.Response(status=400)
         with suppress(OSError, VerificationError):
             async with asyncio.timeout(_UPSTREAM_TIMEOUT_S):
                 gateway = await open_websocket(server)

@@ -58,7 +58,7 @@ class Closing:
                 return None
             return (
                 f"the grace {'ends' if is_started else 'starts'} once {majority} servers state "
-                "that its time has come; check the servers' clocks"
+                "that its time has come; if this lasts, check the servers' clocks"
             )
         if state.open_clusters:
             return f"closing waits for {format_count(len(state.open_clusters), 'open cluster')}"
