@@ -47,7 +47,7 @@ def test_lobby_that_drops_tickets_loses_the_root_after_its_turn(is_attacked):
     [
         (5, 90),
         (9, 90),
-        pytest.param(5, 25, marks=expect_loss("K26: no server can check a single omission")),
+        (5, 25),
     ],
 )
 def test_voter_whose_gateways_the_leader_omits_is_counted(server_count, duration_s):
@@ -66,6 +66,30 @@ def test_voter_whose_gateways_the_leader_omits_is_counted(server_count, duration
         election.add_devices(2 * duration_s, spread_s=duration_s - 10, rtt_ms=70)
         election.world.run_for(duration_s)
         assert device.has_receipt
+
+
+def test_leader_that_omits_the_servers_in_turn_is_deposed():
+    with create_election(FIRST_LEADER) as election:
+        election.wait_until_open()
+        term, followers = election.get_state().term, sorted(set(range(5)) - {FIRST_LEADER})
+        leader = election.world.hosts[FIRST_LEADER].program.context.replica._leader
+        leader._detector.list_live_servers = lambda now_s: tuple(
+            server for server in range(5) if server != followers[int(now_s / 2) % 4]
+        )
+        election.wait_until(lambda: election.get_state().term > term, 60, "new term")
+
+
+@expect_loss("K26: no server can check a single omission")
+def test_voter_whose_only_gateway_the_leader_omits_is_counted():
+    with create_election(FIRST_LEADER) as election:
+        election.wait_until_open()
+        election.unreachable_servers.update(range(4))
+        leader = election.world.hosts[FIRST_LEADER].program.context.replica._leader
+        leader._detector.list_live_servers = lambda _: tuple(range(4))
+        election.world.run_for(5)
+        devices = election.add_devices(12, rtt_ms=70)
+        election.world.run_for(60)
+        assert all(device.has_receipt for device in devices)
 
 
 @pytest.mark.parametrize("servers", [[0] * 24, [0, 2, 3, 4] * 2], ids=["one", "all"])
@@ -92,13 +116,7 @@ def test_last_voters_are_counted_although_the_first_root_of_the_grace_drops_tick
     assert list_uncounted_voters(election, devices) == []
 
 
-@pytest.mark.parametrize(
-    "is_attacked",
-    [
-        False,
-        pytest.param(True, marks=expect_loss("K195: no handover, and no time for the refreshes")),
-    ],
-)
+@pytest.mark.parametrize("is_attacked", [False, True])
 @pytest.mark.parametrize("grace_s", [32])
 def test_last_root_of_the_grace_waits_for_every_ticket(election, monkeypatch, is_attacked):
     def select_root(placement, _turn, _servers):

@@ -139,9 +139,10 @@ class AdmittedCasts:
             self.advance_casts(casts)
 
     def check_servers(self) -> None:
-        """Advance every cast if a server has failed or returned. Call it on every tick."""
+        """Advance every cast if the servers or the root have changed. Call it on every tick."""
         self._live_clock.get_time_s()
-        view = (self._context.replica.live_servers, self._context.liveness.unreachable_servers)
+        context, root = self._context, self._placement.get_root_lobby()
+        view = (context.replica.live_servers, context.liveness.unreachable_servers, root)
         if view != self._server_view:
             self._server_view = view
             self.advance_casts(self)
@@ -150,7 +151,7 @@ class AdmittedCasts:
         cast, state = attempt.cast, self._context.state
         if cast.session.state is State.EXCLUDING:
             return
-        if not self._context.replica.is_live:
+        if not self._availability.may_advance_casts():
             self._schedule_attempt(attempt, TICK_INTERVAL_S)
             return
         cluster_id = attempt.relay.cluster_id or state.get_reserving_cluster(cast.voter_index)

@@ -56,6 +56,20 @@ class Availability:
         is_watching = outage_s > 0 or context.runtime.get_monotonic_s() < self._watch_until_s
         return self.is_busy or not is_watching or not context.connectivity.is_isolated()
 
+    def may_advance_casts(self) -> bool:
+        """Return whether this server is live, or a list with a quorum has only just omitted it.
+
+        A leader could otherwise stop a chosen voter's round on each of its gateways. The delay is
+        the same as if that list had been lost.
+        """
+        context, live_servers = self._context, self._context.replica.live_servers
+        return context.replica.is_live or (
+            context.replica.is_ready
+            and context.runtime.server_index not in live_servers
+            and len(live_servers) >= context.manifest.quorum
+            and self.get_outage_s() < FAILURE_DETECTION_S
+        )
+
     def record_progress(self) -> None:
         """Record a Hello or a roster, after which an isolation must be noticed early."""
         self._watch_until_s = self._context.runtime.get_monotonic_s() + WATCH_DURATION_S

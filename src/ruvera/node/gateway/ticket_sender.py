@@ -25,7 +25,7 @@ class TicketSender:
         self._challenge: bytes | None = None
         self._sent_s = -inf
         self._probe_due_s = inf
-        self._was_routed = self._is_silent = False
+        self._was_routed = self._was_sent_to_root = self._is_silent = False
 
     def send_if_due(self) -> float:
         """Send the ticket if it is due, has changed, or its lobby or the link to it has failed.
@@ -46,6 +46,7 @@ class TicketSender:
         is_changed |= self._may_be_lost(now_s)
         is_due = now_s - self._sent_s >= TICKET_REFRESH_INTERVAL_S
         is_lost = self._lobby not in context.replica.live_servers
+        is_lost |= self._has_root_moved()
         if is_changed or is_due or is_lost or (self._is_routed() and not self._was_routed):
             self._send_ticket(now_s, is_changed)
         refresh_s = self._sent_s + TICKET_REFRESH_INTERVAL_S
@@ -95,6 +96,14 @@ class TicketSender:
             and len(self._context.replica.live_servers) < self._live_count
         )
 
+    def _has_root_moved(self) -> bool:
+        """Return whether the ticket depends on a handover, which a malicious root omits."""
+        return (
+            self._was_sent_to_root
+            and self._lobby != self._placement.get_root_lobby()
+            and not self._placement.traffic.is_heavy()
+        )
+
     def _is_routed(self) -> bool:
         return self._lobby in self._context.liveness.unreachable_servers
 
@@ -114,6 +123,7 @@ class TicketSender:
             is_only_copy = self._lobby == previous_lobby
         self._sent_s, self._probe_due_s = now_s, now_s + PEER_TIMEOUT_S
         self._was_routed = self._is_routed()
+        self._was_sent_to_root = self._lobby == self._placement.get_root_lobby()
         self._live_count = len(self._context.replica.live_servers)
         ticket = Ticket(
             cast.hello.join,
