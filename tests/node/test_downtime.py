@@ -534,3 +534,38 @@ def test_recovery_from_backups_keeps_every_outage(late_server_count, monkeypatch
     monkeypatch.undo()
     ceremony.world.run_for(20)
     assert list_outages(ceremony)[:-1] == [pytest.approx(item, abs=1) for item in expected_outages]
+
+
+@pytest.mark.parametrize("second_offset_s", [0, 7200])
+def test_fast_clocks_of_successive_minorities_record_no_future_outage(second_offset_s):
+    ceremony = Ceremony(5, close_s=400)
+    ceremony.run_until_time(20)
+    ceremony.hosts[4].crash()
+    for hosts, offset_s in ((ceremony.hosts[:2], 7200), (ceremony.hosts[2:4], second_offset_s)):
+        for host in hosts:
+            host.crash()
+            host.clock_offset_s = offset_s
+        restart_hosts(ceremony, hosts, 5)
+        ceremony.world.run_for(130)
+        for host in hosts if second_offset_s else ():
+            host.clock_offset_s = 0
+        ceremony.world.run_for(20)
+    for host in ceremony.hosts:
+        host.clock_offset_s = 0
+    ceremony.world.run_for(20)
+    assert [end_s - start_s for start_s, end_s in list_outages(ceremony)] == pytest.approx(
+        [17, 17], abs=4
+    )
+    ceremony.wait_for_phase(Phase.DECRYPTED)
+
+
+def test_recorded_outage_in_the_future_does_not_delay_the_close():
+    ceremony = Ceremony(3, close_s=40)
+    ceremony.run_until_time(20)
+    start_ms = 1000 * int(START_WALL_TIME_S + 7200)
+    for index, server in enumerate(ceremony.world.list_programs()):
+        sequence = server.state.outage_log.get_report_count(index)
+        report = DowntimeReported(index, sequence, start_ms, start_ms + 10_000)
+        ceremony.commit_entries(sign_entry(server.context, report))
+    assert list_outages(ceremony) == [[7200, 7210]]
+    ceremony.wait_for_phase(Phase.DECRYPTED)

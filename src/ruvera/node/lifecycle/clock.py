@@ -101,6 +101,8 @@ class ElectionClock:
             if convert_to_ms(item.started_at_s) > convert_to_ms(state.manifest.opens_at_s)
             or item.ended_at_s > state.closes_at_s
         ]
+        # Wrong clocks of a majority, or of an earlier release, may have dated one in the future.
+        outages = [item for item in outages if item.started_at_s <= self.get_time_s()]
         pending_outages = self._downtime.list_pending_outages()
         end_s = state.compute_grace_end_s(pending_outages)
         outages += [item for item in pending_outages if item.started_at_s < end_s]

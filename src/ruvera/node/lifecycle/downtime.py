@@ -151,7 +151,11 @@ class DowntimeReporter:
             recent_downtime = Outage(self._store.time_s, MAX_UNIX_TIME_S)
         if recent_downtime:
             downtimes.append(recent_downtime)
-        downtimes = merge_periods(downtimes)[-MAX_DOWNTIME_COUNT:]
+        # A restarted server takes every other end as a time that has passed.
+        downtimes = merge_periods(
+            Outage(start_s, end_s if self._time.has_passed(end_s) else MAX_UNIX_TIME_S)
+            for start_s, end_s in downtimes
+        )[-MAX_DOWNTIME_COUNT:]
         return Witness(downtimes, self._store.is_in_data_directory)
 
     def _resolve_absence(self) -> None:
@@ -160,7 +164,9 @@ class DowntimeReporter:
         self._agreement_deadline_s = min(
             self._agreement_deadline_s, now_s + CLOCK_AGREEMENT_TIMEOUT_S
         )
-        is_time_known = now_s >= self._agreement_deadline_s or self._time.is_confirmed()
+        is_time_known = self._time.is_confirmed() or (
+            now_s >= self._agreement_deadline_s and self._may_report_time(self._return_monotonic_s)
+        )
         if self._down_at_s is not None and not is_time_known:
             self._store.store_live_periods(self._down_at_s, self._list_certain_live_periods())
             return
@@ -213,6 +219,10 @@ class DowntimeReporter:
     def _convert_to_unix_time_s(self, monotonic_s: float) -> float:
         return self._time.get_time_s() - (self._context.runtime.get_monotonic_s() - monotonic_s)
 
+    def _may_report_time(self, monotonic_s: float) -> bool:
+        """Reports that end in the future could overlap with those of a later minority."""
+        return self._time.has_passed(self._convert_to_unix_time_s(monotonic_s))
+
     def _handle_tick(self) -> None:
         if self._context.replica.is_live:
             self._record_live_ledger()
@@ -256,7 +266,8 @@ class DowntimeReporter:
         downtime, now_s = self.get_recent_downtime(), self._time.get_time_s()
         monotonic_s, last_live_s = context.runtime.get_monotonic_s(), self._live_monotonic_s
         may_report = self._is_absence_resolved and not self._would_evict_pending_report()
-        if last_live_s is None or (downtime != self._downtime and may_report):
+        is_reportable = may_report and downtime != self._downtime
+        if last_live_s is None or (is_reportable and self._may_report_time(monotonic_s)):
             self._downtime, self._is_reported = downtime, False
             self._return_monotonic_s = monotonic_s
             self._query.cancel_query()
@@ -274,7 +285,8 @@ class DowntimeReporter:
         if (downtime is None or self._is_reported) and (period := self._find_frozen_period()):
             self._downtime = downtime = period
             self._is_reported = False
-        if downtime is None and self._queued_periods_s and may_report:
+        queue = self._queued_periods_s
+        if downtime is None and queue and may_report and self._may_report_time(queue[0][1]):
             self._downtime = downtime = self._list_ended_downtimes()[0]
             self._is_reported = False
             del self._queued_periods_s[0]

@@ -116,6 +116,12 @@ class MajorityTime:
         error_s = self._max_offsets_s.get(server, self._median_offset_s) - self._median_offset_s
         return error_s if abs(error_s) > MAX_ROUND_TRIP_S else 0.0
 
+    def has_passed(self, time_s: float) -> bool:
+        """Return whether half of all clocks, and so more than any minority, reached `time_s`."""
+        offset_s = time_s - self._runtime.get_monotonic_s() - MAX_ROUND_TRIP_S
+        clock_count = sum(item >= offset_s for item in self._max_offsets_s.values())
+        return 2 * clock_count >= self._context.manifest.server_count
+
     def has_reading(self, server: int) -> bool:
         """Return whether this process has read the clock of `server`."""
         return server in self._max_offsets_s
