@@ -292,8 +292,8 @@ def test_cold_start_finishes_on_links_that_carry_a_running_ledger():
 
 
 def test_cold_start_uses_relays_after_a_first_round_that_saturated_the_uplink():
-    cluster = ReplicaCluster(64)
+    cluster = start_cluster(64)
     for host in cluster.hosts:
         host.uplink_bytes_per_s = 200_000
-    cluster.start_servers(cluster.indexes)
+    cluster.restart_servers(cluster.indexes)
     cluster.wait_until_live(timeout_s=40)
