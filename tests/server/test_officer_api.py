@@ -4,7 +4,10 @@ from msgspec.structs import replace
 from ruvera.client.amendments import AmendmentSubmission
 from ruvera.client.api import ApiClient
 from ruvera.client.electorate_queries import fetch_voted_flags
+from ruvera.consensus.replica import Replica
 from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment, sign_resumption
+from ruvera.server.responses import ApiError
+from ruvera.server.state_reader import StateReader
 from tests.server.support import TIMEOUT_S, VOTER_COUNT
 from tests.support.elections import OFFICER_KEY
 
@@ -34,3 +37,21 @@ async def test_only_an_acceptable_amendment_reaches_the_ledger(deployment, monke
         monkeypatch.setattr(f"ruvera.{module}.VOTERS_PER_PAGE", 8)
     async with ApiClient(manifest) as api:
         assert await fetch_voted_flags(api, VOTER_COUNT + 1) == bytes(VOTER_COUNT + 1)
+
+
+async def test_acceptable_amendment_is_submitted_without_a_read_barrier(deployment, monkeypatch):
+    await deployment.open_election()
+    await deployment.wait_for_status("/v1/checkpoint")
+
+    async def fail_barrier(*_arguments, **_options):
+        raise ApiError(503, "no_quorum", "the read barrier timed out")
+
+    monkeypatch.setattr(StateReader, "fetch_state", fail_barrier)
+    monkeypatch.setattr(Replica, "is_live", True)
+    manifest = deployment.manifest
+    extension = sign_amendment(
+        manifest, OFFICER_KEY, 1, AmendmentKind.EXTEND, closes_at_s=manifest.closes_at_s + 60
+    )
+    url, body = deployment.build_url("/v1/amendments"), msgspec.json.encode(extension)
+    async with deployment.session.post(url, data=body) as response:
+        assert response.status == 200

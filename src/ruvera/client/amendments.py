@@ -81,6 +81,8 @@ class AmendmentSubmission:
     async def _submit_to_server(self, server_index: int) -> Amended:
         """Submit to one server for ATTEMPT_TIMEOUT_S, and read the outcome from any servers."""
         log, manifest, deadline_s = self._log, self._log.manifest, None
+        loop = asyncio.get_running_loop()
+        started_s = loop.time()
         async with (
             ApiClient(manifest, None, READ_TIMEOUT_S) as api,
             ApiClient(manifest, server_index) as server_api,
@@ -92,7 +94,9 @@ class AmendmentSubmission:
                     self._rejecting_servers.clear()
                 if self._is_committed(self._amendment):
                     return self._amendment
-                deadline_s = deadline_s or asyncio.get_running_loop().time() + ATTEMPT_TIMEOUT_S
+                # A rejection waits for a read barrier too, which takes long on slow disks.
+                read_duration_s = min(loop.time() - started_s, READ_TIMEOUT_S)
+                deadline_s = deadline_s or loop.time() + max(ATTEMPT_TIMEOUT_S, read_duration_s)
                 async with asyncio.timeout_at(deadline_s):
                     await server_api.fetch_json("/v1/amendments", object, self._amendment)
                 self.is_accepted = True

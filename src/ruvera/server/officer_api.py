@@ -63,7 +63,10 @@ class OfficerHandlers:
         amendment = await _read_entry(request, Amended)
         # Only what the ledger would accept is submitted, so a replay cannot fill the ledger.
         try:
-            rejection = judge_amendment(await self._reader.fetch_voter_state(), amendment)
+            rejection = judge_amendment(self._reader.get_ready_state(), amendment)
+            # An acceptance promises nothing, so it does not wait for a read barrier.
+            if rejection == AmendmentRejection.WRONG_SEQUENCE or not self._context.replica.is_live:
+                rejection = judge_amendment(await self._reader.fetch_voter_state(), amendment)
             # The officer's client takes these as final, even just after its previous amendment.
             if rejection not in (None, AmendmentRejection.WRONG_SEQUENCE):
                 state = await self._reader.fetch_voter_state(max_age_s=0.0)
