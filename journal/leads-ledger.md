@@ -17,9 +17,13 @@ Model testers listed these. "Simulated" and "real" say where we tried each, once
 | A restarted server alone suspects the leader | [K168](k168-pause-before-restart.md) |
 | A second outage while clocks disagree | [K149](k149-withheld-reports.md) |
 | Three servers, one down, and a wrong clock after a restart | Not reproduced in the simulation. That server is not ready until the third runs, and then has read its clock. |
-| A stopped server's wrong clock adds up with later ones | By reading only. It takes wrong last readings of a majority. Expiring them would let [one slow clock](election-clock.md) prolong the grace. |
+| A stopped server's wrong clock adds up with later ones | [K213](k213-stopped-servers-clock.md) |
 | A false outage after a full start with 7 of 16 empty and 6 long absent | Not reproduced in the simulation after [K98's fix](k98-false-outages.md). |
 | An outage after a recovery to the key generation | Not reproduced in the simulation: it is recorded, and pauses the grace. |
 | `recover` with a mistyped `--data` | Real: it warns before it asks, and shows how many entries are missing. An empty directory is valid after a lost disk. Such directories alone start no recovery of an open election. |
 | A return to 0.3.0 says "corrupt" | Not reproduced with real servers. 0.3.0 and 0.4.0 both refuse the key directory's version. |
 | Snapshots with an upgrade and `recover` | Not reproduced with 70,000 entries of 0.3.0 on real servers: the count was exact. `verify` exited with 3 (evidence is lacking), as on 0.4.0; the script wipes four of five disks. |
+| Restarts with skewed clocks lengthen the grace | [K199](k199-live-time-as-outage.md) |
+| Voters who began just after the close were counted | [K200](k200-delayed-welcome.md) |
+| A version 4 payload in a log of 0.4.0 | [K201](k201-old-verdicts.md) |
+| A quorum lacks evidence after a region's return | [K202](k202-archives-of-a-lost-region.md) |

@@ -104,3 +104,35 @@ def test_open_ballot_follows_a_dropped_extension_once_enough_servers_agree(voter
     device.gateway_name = "second"
     device.handle_frame(welcome)
     assert device.status.closes_at_s == closes_at_s
+
+
+@pytest.mark.parametrize(
+    ("lateness_s", "clock_offset_s", "open_delay_s", "welcome_delay_s"),
+    [
+        (-1, 4, 4, 0),
+        pytest.param(
+            3,
+            0,
+            0,
+            4,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K200: both devices observe the same"
+            ),
+        ),
+    ],
+)
+def test_only_a_timely_voter_is_admitted_after_a_slow_exchange(
+    voter, lateness_s, clock_offset_s, open_delay_s, welcome_delay_s
+):
+    ledger = voter.ledger
+    began_at_s = ledger.manifest.closes_at_s + lateness_s + clock_offset_s
+    open_ballot(voter, began_at_s)
+    ledger.start_grace()
+    welcome = create_welcome(
+        ledger,
+        grace_entry=ledger.prove_entry(len(ledger.log) - 1),
+        period=frames.Period.GRACE,
+        time_until_close_ms=-1000 * (lateness_s + open_delay_s),
+    )
+    refusal = open_ballot(voter, began_at_s + open_delay_s + welcome_delay_s, welcome)
+    assert refusal == ("too_late" if lateness_s > 0 else None)
