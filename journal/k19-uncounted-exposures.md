@@ -56,7 +56,8 @@ It could leave members out of its opening, skip its proof, or ignore the ledger'
 The gateways' own proofs of [K189](k189-skipped-proof.md) are deleted, since no uncovered sum remains for them to record.
 
 **Cost.** The wire version is 5, so a new client needs new servers. Each device verifies `f + 1` more signatures, of 66 bytes each. With `f = 4` a certificate waits for five
-holders instead of two, and a silent one delays it by at least 0.4 s.
+holders instead of two, and a silent one delays it by at least 0.4 s. In one run in virtual time, with 20 servers and 3,000 ballots a minute, the median receipt took 1.71 s instead of 1.67 s.
+Of seeds 930000 to 930089, one failed before and one after: 930074, and then 930079 by [K22](k22-attacked-voters.md)'s invented marks.
 
 ## Why the rest is open
 
