@@ -12,7 +12,7 @@ from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-from ruvera.client.api import ApiClient
+from ruvera.client.api import ApiClient, ApiError, UnreachableError
 from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.election.credentials import parse_code
@@ -78,8 +78,12 @@ async def cast_ballots(
     """
     with (directory / "codes.csv").open(encoding="utf-8-sig") as stream:
         codes = [row["code"] for row in csv.DictReader(stream)]
-    async with ApiClient(manifest) as api:
-        election_key = await api.get_election_key()
+    async with ApiClient(manifest) as api, asyncio.timeout(120):
+        while True:
+            with suppress(ApiError, UnreachableError):
+                election_key = await api.get_election_key()
+                break
+            await asyncio.sleep(0.2)
     stages_by_cluster = defaultdict(iter(cluster_stages).__next__)
 
     async def cast_ballot(row_index: int) -> dict:
