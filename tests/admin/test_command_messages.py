@@ -8,7 +8,7 @@ import click
 import pytest
 
 from ruvera.cli.status import _describe_phase
-from tests.admin.scripted_election import FIRST, SECOND
+from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
 
 
 @pytest.mark.parametrize(
@@ -55,3 +55,12 @@ def test_expired_grace_does_not_deny_the_time_for_an_extension():
         _describe_phase(status)
         == "end of the grace; an extension is possible until the close begins"
     )
+
+
+def test_later_part_is_refused_as_the_codes_file(run_command, monkeypatch):
+    monkeypatch.setattr("ruvera.admin.csv_output.MAX_ROWS_PER_FILE", 10)
+    election = ScriptedElection(run_command, monkeypatch)
+    for command in ("roll lookup", f"amend reissue --election {FIRST}/election"):
+        result = run_command(f"{command} A12 --codes {FIRST}/codes-part2.csv", 1)
+        assert f"pass --codes {FIRST}/codes.csv" in result.stderr
+    assert not election.log.entries

@@ -1,6 +1,7 @@
 """The private codes files: the parts that an import writes, and the codes of amendments."""
 
 import csv
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -145,10 +146,19 @@ def get_amendments_path(codes_path: Path) -> Path:
     return codes_path.with_stem(f"{codes_path.stem}-amendments")
 
 
+def _check_is_first_part(path: Path) -> None:
+    """A later part would get a file of amendments that the first part's readers do not see."""
+    if match := re.fullmatch(r"(.+)-part[0-9]+", path.stem):
+        first_path = path.with_stem(match[1])
+        if path in takewhile(Path.exists, csv_output.iterate_part_paths(first_path)):
+            raise InputError(f"{path} is a later part of the codes; pass --codes {first_path}")
+
+
 class CodesFile:
     """The file at `path`, its further parts, and its file of amendments."""
 
     def __init__(self, path: Path, on_slow_indexing: Callable[[], None] = lambda: None) -> None:
+        _check_is_first_part(path)
         self.path = path
         self._on_slow_indexing = on_slow_indexing
         self.amendments_path = get_amendments_path(path)
