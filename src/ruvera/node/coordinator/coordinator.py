@@ -102,6 +102,7 @@ class Coordinator:
         # Members who deal in a region that is cut off must dissolve before they can join again.
         on_granted = partial(context.connectivity.call_when_connected, start_round)
         self._rosters.call_when_stored(
+            sender,
             deals.cluster.cluster_id,
             lambda: encode(build_roster(context.electorate, message.nonce, deals.headers)),
             partial(self._claims.claim_tickets, sender, message, on_granted),

@@ -46,10 +46,14 @@ class RosterCache:
             report_surplus_reservations(self._context, cluster_id, frame)
 
     def call_when_stored(
-        self, cluster_id: bytes, build_frame: Callable[[], bytes], callback: Callable[[], None]
+        self,
+        sender: int,
+        cluster_id: bytes,
+        build_frame: Callable[[], bytes],
+        callback: Callable[[], None],
     ) -> None:
-        """Store a roster that this server is about to send, if possible, and run `callback`."""
-        if self._store.is_writable():
+        """Store a roster from `sender`, within its rate limit, and run `callback`."""
+        if self._store.reserve_write(sender):
             frame = build_frame()
             self._insert_frame(cluster_id, frame)
             self._store.write_roster(cluster_id, frame, callback)

@@ -1,28 +1,36 @@
 """Recent rosters on disk, for the members who miss theirs when every server that has it crashes."""
 
+from collections import defaultdict
 from collections.abc import Callable
+from functools import cached_property
 
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.traffic import RateMeter
 from ruvera.node.timing import PROBE_DELAY_S
 from ruvera.runtime import Put, Table
 
-# About the clusters a second of all servers at the planned peak. Any peer can send rosters.
+# For each sender. All servers together form about this many clusters a second at the planned peak.
 MAX_WRITE_RATE = 32.0
+ROW_COUNT = 256
+SEQUENCE_SIZE = 8
+HEADER_SIZE = SEQUENCE_SIZE + 32
 # A slow disk must not make the roster stale.
 WRITE_TIMEOUT_S = PROBE_DELAY_S / 2
 
 
 class RosterStore:
-    """Has one row for each first byte of a cluster ID, so a later roster replaces an old one."""
+    """Keeps the last ROW_COUNT rosters. A row is a sequence number, a cluster ID and a frame."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._writes = RateMeter(context.runtime)
+        self._writes: dict[int, RateMeter] = defaultdict(lambda: RateMeter(context.runtime))
 
-    def is_writable(self) -> bool:
-        """Return whether the caller may call `write_roster` now."""
-        return self._writes.get_rate() < MAX_WRITE_RATE
+    def reserve_write(self, sender: int) -> bool:
+        """Return whether the caller may now call `write_roster` for a roster from `sender`."""
+        if self._writes[sender].get_rate() >= MAX_WRITE_RATE:
+            return False
+        self._writes[sender].record_event()
+        return True
 
     def write_roster(self, cluster_id: bytes, frame: bytes, on_done: Callable[[], None]) -> None:
         """Store `frame`, and call `on_done` when it is durable or after WRITE_TIMEOUT_S.
@@ -35,16 +43,34 @@ class RosterStore:
             if callbacks:
                 callbacks.pop()()
 
-        self._writes.record_event()
-        operation = Put(Table.CACHE, _build_key(cluster_id), cluster_id + frame)
+        sequence = max(self._cluster_ids, default=-1) + 1
+        self._cluster_ids.pop(sequence - ROW_COUNT, None)
+        self._cluster_ids[sequence] = cluster_id
+        value = sequence.to_bytes(SEQUENCE_SIZE) + cluster_id + frame
+        operation = Put(Table.CACHE, _build_key(sequence), value)
         self._context.storage.write([operation], finish_write)
         self._context.runtime.call_later(WRITE_TIMEOUT_S, finish_write)
 
     def read_roster(self, cluster_id: bytes) -> bytes | None:
         """Return the unverified frame of `cluster_id`, or None."""
-        value = self._context.storage.get(Table.CACHE, _build_key(cluster_id)) or b""
-        return value.removeprefix(cluster_id) if value.startswith(cluster_id) else None
+        for sequence, stored_id in self._cluster_ids.items():
+            value = self._read_row(sequence) if stored_id == cluster_id else b""
+            if value[SEQUENCE_SIZE:HEADER_SIZE] == cluster_id:
+                return value[HEADER_SIZE:]
+        return None
+
+    @cached_property
+    def _cluster_ids(self) -> dict[int, bytes]:
+        """The cluster ID of each row, by sequence number."""
+        return {
+            int.from_bytes(value[:SEQUENCE_SIZE]): value[SEQUENCE_SIZE:HEADER_SIZE]
+            for value in map(self._read_row, range(ROW_COUNT))
+            if value
+        }
+
+    def _read_row(self, sequence: int) -> bytes:
+        return self._context.storage.get(Table.CACHE, _build_key(sequence)) or b""
 
 
-def _build_key(cluster_id: bytes) -> bytes:
-    return b"roster/" + cluster_id[:1]
+def _build_key(sequence: int) -> bytes:
+    return b"recent_roster/" + bytes([sequence % ROW_COUNT])

@@ -66,7 +66,7 @@ class Standby:
             raise VerificationError(f"the roster is not that of cluster {cluster_id.hex()}")
         return RecoveredRoster(start, deals)
 
-    def _store_roster(self, message: StandbyRoster) -> None:
+    def _store_roster(self, sender: int, message: StandbyRoster) -> None:
         """Keep a copy on disk, since the coordinator may stay down after a crash of all servers."""
 
         def build_frame() -> bytes:
@@ -74,7 +74,7 @@ class Standby:
             return encode(build_roster(self._context.electorate, start.nonce, deals.headers))
 
         with suppress(VerificationError):
-            self._rosters.call_when_stored(message.cluster_id, build_frame, lambda: None)
+            self._rosters.call_when_stored(sender, message.cluster_id, build_frame, lambda: None)
 
     def _handle_roster(self, sender: int, message: StandbyRoster) -> None:
         if len(message.start) > MAX_ROSTER_BYTES:
@@ -85,7 +85,7 @@ class Standby:
         if message.opening is not None and (sender, message.cluster_id) not in self._starts:
             self._submit_opening(sender, message.cluster_id, message.opening)
         self._starts[sender, message.cluster_id] = message.start
-        self._store_roster(message)
+        self._store_roster(sender, message)
         keys = [key for key in self._starts if key[0] == sender]
         for key in keys[:-MAX_ROSTER_COUNT]:
             del self._starts[key]
