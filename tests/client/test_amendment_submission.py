@@ -36,3 +36,25 @@ async def test_returned_servers_are_asked_again_while_another_stays_silent(monke
     submission = AmendmentSubmission(AmendmentLog(ledger.manifest), lambda _: amendment)
     # An ApiClient's default timeout would outlast this one.
     assert await submission.wait_for_commit(25, print) == amendment
+
+
+async def test_slow_read_asks_each_server_once(monkeypatch):
+    manifest, queried_names = create_test_election(5, 10).manifest, []
+    first_answer, other_answers = asyncio.Event(), asyncio.Event()
+
+    async def request_value(_api, _request, _parse, server):
+        queried_names.append(server.name)
+        if len(queried_names) == manifest.server_count:
+            first_answer.set()
+        await (first_answer if server == manifest.servers[0] else other_answers).wait()
+        return server.name
+
+    def find_agreed_value(bodies):
+        other_answers.set()
+        return bodies if len(bodies) == 2 else None
+
+    monkeypatch.setattr(ApiClient, "_request_value", request_value)
+    monkeypatch.setattr("ruvera.client.failover.HEDGE_DELAY_S", 0.01)
+    async with ApiClient(manifest) as api:
+        await api.fetch_agreed_value("/v1/recovery", str, print, find_agreed_value)
+    assert len(queried_names) == manifest.server_count

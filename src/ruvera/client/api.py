@@ -14,7 +14,7 @@ from typing import BinaryIO, Self, TypeVar
 import aiohttp
 import msgspec
 
-from ruvera.client.failover import UnreachableError, run_hedged
+from ruvera.client.failover import UnreachableError, cancel_tasks, run_hedged
 from ruvera.client.text import remove_control_characters
 from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.crypto.group import Point
@@ -341,15 +341,28 @@ class ApiClient:
             check_body(body)
             return body
 
-        request = partial(self._request_value, _Request(path), parse_body)
+        async def fetch_body(server: ServerInfo) -> T:
+            """A hedged request continues, so that slow read barriers do not run in sequence."""
+            if server.name not in tasks:
+                request = self._request_value(_Request(path), parse_body, server)
+                tasks[server.name] = asyncio.ensure_future(request)
+            await asyncio.wait([tasks[server.name]])
+            return tasks.pop(server.name).result()
+
+        tasks: dict[str, asyncio.Future[T]] = {}
         bodies: list[T] = []
         responders = _Responders()
-        while True:
-            bodies.append(
-                await self._run_request(request, responders, batch_factor=_QUERY_BATCH_FACTOR)
-            )
-            if (value := find_agreed_value(bodies)) is not None:
-                return value
+        try:
+            while True:
+                bodies.append(
+                    await self._run_request(
+                        fetch_body, responders, batch_factor=_QUERY_BATCH_FACTOR
+                    )
+                )
+                if (value := find_agreed_value(bodies)) is not None:
+                    return value
+        finally:
+            await cancel_tasks(list(tasks.values()), None)
 
     async def _iterate_pages(
         self, path: str, page_type: type[PageT], start: int
