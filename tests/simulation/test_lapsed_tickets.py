@@ -200,7 +200,7 @@ def test_old_casts_that_return_to_another_root_are_seated_in_time(election, monk
 def test_wait_before_an_earlier_cluster_does_not_explain_an_overstated_wait(election):
     election.schedule_close(290)
     socket = send_hello(election, 100)
-    election.world.run_for(8)
+    election.world.run_for(10)
     socket._session.handle_disconnect()
     wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
     election.world.run_for(election.close_s - 50 - election.world.now_s)

@@ -68,6 +68,8 @@ class ClusterWatch:
         # clusters with one of these are recorded, with the time from which they count as stalled.
         self._open: dict[bytes, _Cluster] = {}
         self._adoption_times_s: dict[bytes, float] = {}
+        # Adopted before their opening. A leader that does this is deposed only if rosters continue.
+        self._preempted_clusters: set[bytes] = set()
         # Clusters that have ended, with the time until which they still count as stalled.
         self._ended: list[_Cluster] = []
         self._last_open_s = self._last_deferral_s = -inf
@@ -144,6 +146,7 @@ class ClusterWatch:
         for cluster_id, adopted_s in list(self._adoption_times_s.items()):
             if cluster_id not in self._context.state.open_clusters:
                 del self._adoption_times_s[cluster_id]
+                self._preempted_clusters.discard(cluster_id)
             elif adopted_s < self._faults.last_fault_s + QUIET_PERIOD_S:
                 # A roster that reached only some members before a fault may not even dissolve.
                 self._open[cluster_id] = _Cluster(adopted_s, ROSTER_SIZE)
@@ -153,6 +156,7 @@ class ClusterWatch:
             now_s - item.time_s >= MIN_ABORT_AGE_S - ARRIVAL_SPREAD_S
             and (self.needs_companions(now_s) or key not in self._context.state.abort_requests)
             for key, item in self._open.items()
+            if key not in self._preempted_clusters
         ):
             self._last_deferral_s = now_s
         for cluster_id in self._open.keys() - self._context.state.open_clusters.keys():
@@ -185,6 +189,8 @@ class ClusterWatch:
                 seat = self._seats.pop(voter_index, None)
                 if seat and seat.coordinator == entry.coordinator and not verdict.is_accepted:
                     self._loss_times_s[seat.coordinator] = self._context.runtime.get_monotonic_s()
+            if entry.cluster_id in self._adoption_times_s:
+                self._preempted_clusters.add(entry.cluster_id)
             voter_count = len(entry.voter_indexes) - len(verdict.unreserved_voters)
             if verdict.is_accepted and voter_count:
                 now_s = self._context.runtime.get_monotonic_s()

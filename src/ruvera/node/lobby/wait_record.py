@@ -16,6 +16,8 @@ from ruvera.node.timing import (
     TICKET_REFRESH_INTERVAL_S,
 )
 
+# The voters of a burst are seated sooner, and so cost no message.
+MIN_WAIT_S = 2 * TICKET_REFRESH_INTERVAL_S
 MAX_WAIT_COUNT = 20 * MAX_CLUSTER_SIZE
 
 
@@ -49,7 +51,7 @@ class WaitRecord:
         waits_ms = {
             voter_index: int(1000 * (now_s - arrived_s))
             for arrived_s, voter_index in nsmallest(MAX_CLUSTER_SIZE, arrivals)
-            if now_s - arrived_s >= TICKET_REFRESH_INTERVAL_S
+            if now_s - arrived_s >= MIN_WAIT_S
         }
         if waits_ms:
             message = WaitsMeasured(tuple(waits_ms), tuple(waits_ms.values()))
