@@ -89,3 +89,12 @@ def test_date_format_with_minutes_for_the_month_is_refused(run_command):
     assert "%m" in run_command(f"{command} %d.%M.%Y", 1).stderr
     write_rows(f"{HEADER},ended", *build_rows(IDS, ",15.06.2030 10:30"))
     assert run_command(f"{command} '%d.%m.%Y %H:%M'").stdout.startswith("12 members")
+
+
+@pytest.mark.parametrize("total", [len(IDS) + 1, sum(IDS) + 1000])
+def test_member_with_the_word_total_hides_no_total_row(run_command, total):
+    rows = ["1000,Total Care AB,,left", *build_rows(IDS, ",active"), f"{total},Members,,"]
+    write_rows(f"{HEADER},status", *rows)
+    assert (
+        "line 15: [non-member]" in run_command(f"{CHECK_COMMAND} --eligible status!=left", 1).stderr
+    )
