@@ -63,6 +63,14 @@ def test_opening_waits_for_every_server_until_a_minute_before_the_opening_time(d
     ceremony.wait_for_phase(Phase.OPEN, timeout_s=5)
 
 
+def test_blocker_names_no_absent_server_once_all_have_confirmed():
+    ceremony = Ceremony(3, close_s=1000)
+    ceremony.wait_until_ready()
+    leader = ceremony.wait_for_leader()
+    ceremony.world.run_until(lambda: len(leader.state.confirmed_servers) == 3, timeout_s=30)
+    assert "all servers have confirmed" in leader.key_generation.describe_blocker()
+
+
 def test_bare_quorum_does_not_open_and_names_the_blocker():
     ceremony = Ceremony(9, close_s=1000)
     ceremony.wait_until_ready()

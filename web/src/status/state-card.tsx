@@ -86,6 +86,7 @@ function getAdvice(state: PageState, status: Status | undefined): string | null 
     case "counting":
       return isBlocked ? translate("advice.counting") : null;
     case "grace":
+      if (status.remaining_grace_s === 0) return null;
       return translate("advice.grace", { time: formatTime(getGraceEndS(status)) });
     default:
       if (isBlocked) return translate("advice.fault");

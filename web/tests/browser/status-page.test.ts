@@ -289,6 +289,12 @@ test.for([
     /can still cast/,
   ],
   [
+    { period: "grace", remaining_grace_s: 0 },
+    "Voting has closed; last ballots are being saved",
+    /last ballots/,
+    /can still cast/,
+  ],
+  [
     { ...withoutQuorum, phase: null },
     "Servers are starting",
     /closing time cannot be confirmed/,

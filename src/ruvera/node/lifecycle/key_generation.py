@@ -109,6 +109,8 @@ class KeyGeneration:
                 f"{len(state.confirmed_servers)} of the {quorum} required servers have confirmed "
                 "their key share; start the servers that are down"
             )
+        if len(state.confirmed_servers) == manifest.server_count:
+            return "all servers have confirmed their key share; the ledger has yet to store the key"
         return (
             f"{len(state.confirmed_servers)} of {manifest.server_count} servers have confirmed "
             f"their key share; the opening waits for the others until {OPENING_LEAD_S:g} s before "
