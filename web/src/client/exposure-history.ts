@@ -44,7 +44,6 @@ export class ExposureHistory {
     for (const other of otherStates.filter((item) => item !== null)) {
       state.exposure_count = Math.max(state.exposure_count, countSums(other));
       state.began_in_time ||= other.began_in_time;
-      state.began_at_s ??= other.began_at_s;
     }
     return encodeDeviceState(state);
   }

@@ -48,7 +48,7 @@ test.for([0, 1])("a timely beginning applies to no other member (offset %i)", as
   await saveOtherState(encodeDeviceState({ ...state, began_in_time: true, began_at_s: 7 }));
   expect(await restoreState()).toMatchObject({
     began_in_time: offset === 0,
-    began_at_s: offset === 0 ? 7 : null,
+    began_at_s: null,
   });
 });
 
