@@ -9,3 +9,5 @@
   subtotal is applied would leave the race with a root whose ledger lags. The 200 seeds now take at most 81 s. The browser test is unchanged.
 - **Test.** `tests/simulation/test_slow_traffic_scenarios.py::test_voter_who_returns_during_the_cluster_that_it_missed_shows_no_slow_traffic`.
 - **Cost.** If that roster dissolves, a voter who was away when it formed starts a new measured wait, as after any subtotal.
+- **Elsewhere.** "An extension in the grace" in `schedule.test.ts` passed in 150 to 174 s of its 180 s. There the page really waits, so the hold of up to 150 s is
+  the documented one. Its total timeout is now 300 s, and each step keeps its own.

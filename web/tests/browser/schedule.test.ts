@@ -48,7 +48,8 @@ test("an extension in the grace reaches the code, review, casting and closed scr
   await shortElection.castPythonBallots();
   await waitForHeading(castingPage, "Your ballot is saved");
   expect(await castingPage.getByText("Closing time").count()).toBe(0);
-});
+  // The lobby holds the last voters for up to 150 s, since the page has waited long.
+}, 300_000);
 
 test("the code screen follows the opening, the grace and its end", async () => {
   const page = await openDevice(browser);
