@@ -55,6 +55,7 @@ class PrivacyMonitor:
         self.joins: dict[frames.JoinHeader, frames.Join] = {}
         self._manifest = manifest
         self._rosters: set[frames.Roster] = set()
+        self._early_declines: set[tuple[bytes, int]] = set()
         self._dealt_clusters: dict[frames.JoinHeader, bytes] = {}
         self._seats: defaultdict[int, list[ObservedCluster]] = defaultdict(list)
         self._certified_clusters: list[ObservedCluster] = []
@@ -98,6 +99,12 @@ class PrivacyMonitor:
     def _check_reply(self, socket: DeviceSocket, reply: frames.ClusterReply) -> None:
         assert socket.hello is not None
         header = socket.hello.join.header
+        key = (reply.cluster_id, header.voter_index)
+        if isinstance(reply, frames.Dissolve) and reply.cluster_id not in self.clusters:
+            self._early_declines.add(key)  # No device has received this roster yet.
+            return
+        if key in self._early_declines and not isinstance(reply, frames.Dissolve):
+            raise ViolationError("P2", f"voter {header.voter_index} joined a declined roster")
         cluster, voter = self.clusters[reply.cluster_id], header.voter_index
         match reply:
             case frames.Deal():

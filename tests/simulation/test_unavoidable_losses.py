@@ -127,10 +127,7 @@ def test_voter_with_two_false_reports_is_counted_in_the_last_cluster(election, m
     assert list_uncounted_voters(election, add_voters(election, 15)) == []
 
 
-@pytest.mark.parametrize(
-    "delay_s",
-    [0.3, pytest.param(0.05, marks=expect_loss("K4: the ledger lacks the first roster's opening"))],
-)
+@pytest.mark.parametrize("delay_s", [0.3, 0.05])
 def test_members_of_a_roster_that_another_has_overtaken_are_counted(election, delay_s):
     election.schedule_close(5)
     tickets = add_waiting_voters(election, 30)

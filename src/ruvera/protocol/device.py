@@ -27,6 +27,7 @@ from ruvera.election.receipt import (
 )
 from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.protocol import frames
+from ruvera.protocol.decline import decline_roster
 from ruvera.protocol.device_state import Attempt, Seat, StateCipher, load_device_state
 from ruvera.protocol.digests import (
     compute_ballot_digest,
@@ -232,7 +233,8 @@ class Device:
         if choice is not None and choice != self._decrypt_choice():
             state.erase_cast()
             state.encrypted_choice = self._cipher.encrypt(bytes([choice]))
-        if state.cast_at_s is None or self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S:
+        is_expired = state.cast_at_s is None or self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
+        if choice is not None or is_expired:
             state.cast_at_s, self._cast_started_s = self.wall_clock(), None
         if self.timer_clock is not None:
             self._cast_started_s = self.timer_clock() - self.get_cast_duration_s()
@@ -307,6 +309,9 @@ class Device:
             step = self._handle_roster(frame)
         elif isinstance(frame, frames.PresenceRequest):
             step = self._prove_presence(frame.challenge)
+        elif isinstance(frame, frames.DeclineRequest):
+            reply = decline_roster(self._manifest.digest, self._get_attempt(), frame.keys)
+            step = Step(encode(self._state), (encode(reply),))
         else:
             step = self._handle_request(frame)
         return structs.replace(step, next_frame_s=self._default_next_frame_s)

@@ -254,6 +254,12 @@ class PresenceRequest(Record, frozen=True, tag="presence_request"):
     challenge: Bytes32
 
 
+class DeclineRequest(Record, frozen=True, tag="decline_request"):
+    """A request for a Dissolve of the roster with `keys`, to a device that has dealt in another."""
+
+    keys: RosterKeys
+
+
 # Frames from the device.
 
 
@@ -359,7 +365,15 @@ class PresenceProof(Record, frozen=True, tag="presence_proof"):
 
 ClusterRequest = Proposal | Certificate | DealerCommitments | Poll | DissolveRequest | Excluded
 ServerFrame = (
-    Welcome | Roster | ClusterRequest | Counted | Refused | RetryAfter | Waiting | PresenceRequest
+    Welcome
+    | Roster
+    | ClusterRequest
+    | Counted
+    | Refused
+    | RetryAfter
+    | Waiting
+    | PresenceRequest
+    | DeclineRequest
 )
 ClusterReply = Deal | Confirm | Release | Complaint | Report | Progress | Dissolve
 DeviceFrame = Open | Hello | ClusterReply | Present | PresenceProof

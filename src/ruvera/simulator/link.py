@@ -15,7 +15,16 @@ from ruvera.serialization import Decoder
 # Hello, roster, deal, proposal, confirm, certificate, release and receipt.
 _PROTOCOL_FRAME_COUNT = 8
 _CONTROL_TAGS = frozenset(
-    {"waiting", "present", "retry_after", "open", "welcome", "presence_request", "presence_proof"}
+    {
+        "waiting",
+        "present",
+        "retry_after",
+        "open",
+        "welcome",
+        "presence_request",
+        "presence_proof",
+        "decline_request",
+    }
 )
 # Longer than any server timeout, so no server learns of a dropout from a closed socket.
 _SILENT_SOCKET_LIFETIME_S = 330

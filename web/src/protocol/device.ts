@@ -17,6 +17,7 @@ import {
 } from "../election/receipt.ts";
 import { VerificationError } from "../errors.ts";
 import { ElectionContext } from "./context.ts";
+import { declineRoster } from "./decline.ts";
 import {
   type Attempt,
   copyBeginTime,
@@ -344,6 +345,13 @@ export class Device {
     const { attempt } = this.#state;
     if (!this.isActive || !attempt || !this.election) {
       throw new VerificationError("the server sent a cluster's frame before the device's join");
+    }
+    if (frame.tag === "decline_request") {
+      return {
+        state: encodeDeviceState(this.#state),
+        frame: await declineRoster(this.manifest.digest, attempt, frame.keys),
+        nextFrameMs: this.#defaultNextFrameMs,
+      };
     }
     const step = await (frame.tag === "roster"
       ? this.#handleRoster(this.election, attempt, frame)

@@ -160,6 +160,7 @@ const ServerFrame = z.union([
   Refused,
   defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs, serverIndex: z.nullable(Index) }),
   defineRecord({ tag: z.literal("presence_request"), challenge: Bytes32 }),
+  defineRecord({ tag: z.literal("decline_request"), keys: RosterKeys }),
 ]);
 type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;

@@ -119,6 +119,8 @@ class AdmittedCasts:
         attempt = self._attempts.get(cast.join_id)
         if attempt is not None and attempt.relay.cluster_id == cluster_id:
             attempt.relay.forward_reply(frame)
+        elif attempt is not None:
+            attempt.relay.forward_decline(cluster_id, frame)
 
     def has_lagging_coordinators(self) -> bool:
         """Return whether most of the seated casts depend on a server that lags."""
@@ -293,6 +295,12 @@ class AdmittedCasts:
                     self._availability.record_progress()
                     attempt.tickets.reset()
                     self._advance_attempt(attempt)
+            elif (
+                attempt
+                and attempt.cast.session.state is State.CLUSTER
+                and (request := attempt.relay.build_decline_request(sender, message))
+            ):
+                attempt.cast.session.send_frame(request)
 
 
 def _verify_request(message: ForwardRequest) -> None:

@@ -7,7 +7,14 @@ from ruvera.node.coordinator.supervisor import request_adoption
 from ruvera.node.gateway.cast import Cast
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
-from ruvera.protocol.frames import Poll
+from ruvera.protocol.frames import (
+    PROTOCOL_VERSION,
+    DeclineRequest,
+    Poll,
+    Roster,
+    decode_server_frame,
+)
+from ruvera.protocol.roster import derive_cluster
 from ruvera.serialization import encode
 
 # A takeover attaches at once. This only repairs lost messages, and exceeds most steps of a round.
@@ -26,12 +33,15 @@ class MemberRelay:
         self.voter_index = cast.voter_index
         self.join_id = cast.join_id
         self.cluster_id = cast.hello.cluster_id
+        self._version = cast.hello.version
         self._header = cast.hello.join.header
         # A gateway verifies the signature only if the voter has another cast.
         self._gateway_signature = cast.hello.gateway_signature[:SIGNATURE_SIZE]
         self._context = context
         self._clock = clock
         self.coordinator: int | None = None
+        # One for each server, which could otherwise occupy the device.
+        self._declined_clusters: dict[int, bytes] = {}
         self._last_request = b""
         self._poll: bytes | None = None
         self._last_reply: bytes | None = None
@@ -65,6 +75,29 @@ class MemberRelay:
         if self._last_reply is not None:
             self.forward_reply(self._last_reply)
         return False
+
+    def build_decline_request(self, sender: int, message: ForwardRequest) -> bytes | None:
+        """Return a DeclineRequest if `message` is a second roster of this join."""
+        if (
+            not message.is_roster
+            or self.cluster_id in (None, message.cluster_id)
+            or self._version != PROTOCOL_VERSION
+            or sender in self._declined_clusters
+        ):
+            return None
+        self._declined_clusters[sender] = message.cluster_id
+        if not isinstance(roster := decode_server_frame(message.frame), Roster):
+            return None
+        headers = [member.header for member in roster.members]
+        cluster = derive_cluster(self._context.manifest, roster.nonce, headers)
+        is_valid = cluster.cluster_id == message.cluster_id and self._header in headers
+        return encode(DeclineRequest(cluster.keys)) if is_valid else None
+
+    def forward_decline(self, cluster_id: bytes, frame: bytes) -> None:
+        """Pass the device's `frame` to the server that has sent the second roster `cluster_id`."""
+        for server, declined_id in self._declined_clusters.items():
+            if declined_id == cluster_id:
+                self._context.runtime.send(server, ForwardReply(self.voter_index, frame))
 
     def forward_reply(self, frame: bytes) -> None:
         """Pass the device's `frame` to the coordinator."""

@@ -1,0 +1,34 @@
+"""A server's further rosters for seated joins do not disturb their cluster."""
+
+import pytest
+
+from ruvera.node.coordinator.messages import ForwardRequest
+from ruvera.protocol import frames
+from ruvera.protocol.roster import build_roster, derive_cluster
+from ruvera.serialization import encode
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.observers import list_roster_sizes, record_frames
+from tests.simulation.test_unavoidable_losses import add_waiting_voters
+
+
+@pytest.mark.parametrize(("version", "expected_count"), [(frames.PROTOCOL_VERSION, 12), (4, 0)])
+def test_one_server_gets_at_most_one_decline_from_a_device(
+    election, monkeypatch, version, expected_count
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(frames, "PROTOCOL_VERSION", version)
+        tickets = add_waiting_voters(election, 12)
+    requests = record_frames(election, frames.DeclineRequest)
+    deals = record_frames(election, frames.Deal)
+    election.world.run_until(lambda: len(deals) == 12, 30, poll_interval_s=0.001)
+    headers, host = [ticket.join.header for ticket in tickets], election.world.hosts[0]
+    join_ids = tuple(ticket.join_id for ticket in tickets)
+    for _ in range(5):
+        roster = build_roster(host.program.context.electorate, election.rng.randbytes(32), headers)
+        cluster_id = derive_cluster(election.manifest, roster.nonce, headers).cluster_id
+        host.runtime.broadcast(range(5), ForwardRequest(cluster_id, join_ids, encode(roster), True))
+    election.world.run_for(1)
+    assert len(requests) == expected_count
+    if expected_count:
+        wait_for_receipts(election, election.devices, timeout_s=5)
+        assert list_roster_sizes(election) == [12]
