@@ -492,21 +492,28 @@ def test_restart_during_the_wait_for_clocks_does_not_return_the_used_grace(clock
         assert 48 < server.clock.get_remaining_grace_s() < 65
 
 
-@pytest.mark.parametrize(
-    "clock_offset_s", [-20, mark_open_case(-3600, "K218: by their clocks, no time has passed")]
-)
-def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_pause(clock_offset_s):
+def run_outages_with_two_slow_clocks(clock_offset_s):
     ceremony = Ceremony(5, open_s=20, close_s=60, grace_s=300)
     ceremony.run_until_time(50)
     for host in ceremony.hosts[2:]:
         host.crash()
         host.clock_offset_s = clock_offset_s
-    restart_hosts(ceremony, ceremony.hosts[2:4], 60)
+    restart_hosts(ceremony, ceremony.hosts[1:4], 60)
     ceremony.world.run_for(140)
     restart_hosts(ceremony, ceremony.hosts[:1], 30)
     ceremony.world.run_for(10)
-    for host in ceremony.hosts[:2]:
+    return ceremony
+
+
+@pytest.mark.parametrize("clock_offset_s", [-20, -3600])
+def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_pause(clock_offset_s):
+    for host in run_outages_with_two_slow_clocks(clock_offset_s).hosts[:2]:
         assert host.program.clock.get_remaining_grace_s() == pytest.approx(150, abs=6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K218: the reports overlap in part")
+def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_recorded_outage():
+    assert list_outages(run_outages_with_two_slow_clocks(-20))[0] == pytest.approx([50, 122], abs=4)
 
 
 @pytest.mark.parametrize("late_server_count", [0, 3])
@@ -569,3 +576,18 @@ def test_recorded_outage_in_the_future_does_not_delay_the_close():
         ceremony.commit_entries(sign_entry(server.context, report))
     assert list_outages(ceremony) == [[7200, 7210]]
     ceremony.wait_for_phase(Phase.DECRYPTED)
+
+
+@pytest.mark.parametrize(
+    "restarted_count", [2, mark_open_case(4, "K226: two clocks face two, and none knows the fifth")]
+)
+def test_servers_that_boot_with_fast_clocks_adopt_the_time_that_peers_confirm(restarted_count):
+    ceremony = Ceremony(5, close_s=400)
+    ceremony.run_until_time(20)
+    ceremony.hosts[4].crash()
+    for host in ceremony.hosts[:2]:
+        host.clock_offset_s = 7200
+    restart_hosts(ceremony, ceremony.hosts[:restarted_count], 5)
+    ceremony.run_until_time(50)
+    for server in ceremony.world.list_programs():
+        assert server.clock.get_time_until_close_s() == pytest.approx(350, abs=1)

@@ -415,7 +415,6 @@ def test_step_of_all_clocks_closes_within_four_fast_turns(ceremony, fast_turn_s)
     assert ceremony.list_entries(GraceEnded)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K38: a minority may be wrong too")
 def test_restarted_server_corrects_its_clock_with_a_minority_of_readings(ceremony):
     _, _, host, *unread_hosts = ceremony.list_hosts_from_leader()
     for unread_host in unread_hosts:

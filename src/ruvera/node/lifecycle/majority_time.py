@@ -39,6 +39,8 @@ class TimeReply(Record, frozen=True, tag="time_reply"):
 
     sent_at_s: float
     wall_time_s: UnixSeconds
+    # Whether the sender's readings of a majority of all clocks agree with `wall_time_s`.
+    is_confirmed: bool = False
 
 
 class _Reading(NamedTuple):
@@ -83,6 +85,9 @@ class MajorityTime:
         self._min_offsets_s: dict[int, float] = {}
         self._median_offset_s = 0.0
         self._last_medians: dict[int, _Median] = {}
+        self._confirming_servers: set[int] = set()
+        # It outlasts a restart of the peers that confirmed it.
+        self._confirmed_offset_s: float | None = None
         self._poll_index = context.runtime.server_index
         self._stepped_servers: set[int] = set()
         self._fast_poll_until_s = -inf
@@ -98,7 +103,7 @@ class MajorityTime:
         call_periodically(self._runtime, POLL_INTERVAL_S, self._poll_peers)
 
     def get_time_s(self) -> float:
-        """Return the median of all clocks. An unread one counts as equal to this server's."""
+        """Return the median of all clocks. An unread one counts as a confirmed or the own one."""
         return self._runtime.get_monotonic_s() + self._median_offset_s
 
     def get_min_time_s(self) -> float:
@@ -120,7 +125,8 @@ class MajorityTime:
         """Return whether half of all clocks, and so more than any minority, reached `time_s`."""
         offset_s = time_s - self._runtime.get_monotonic_s() - MAX_ROUND_TRIP_S
         clock_count = sum(item >= offset_s for item in self._max_offsets_s.values())
-        return 2 * clock_count >= self._context.manifest.server_count
+        is_half_past = 2 * clock_count >= self._context.manifest.server_count
+        return is_half_past or (self._confirmed_offset_s or -inf) >= offset_s
 
     def has_reading(self, server: int) -> bool:
         """Return whether this process has read the clock of `server`."""
@@ -187,7 +193,10 @@ class MajorityTime:
         self._update_median(self._runtime.server_index, offset_s)
 
     def _handle_request(self, sender: int, request: TimeRequest) -> None:
-        self._runtime.send(sender, TimeReply(request.sent_at_s, self._runtime.get_wall_time_s()))
+        wall_time_s = self._runtime.get_wall_time_s()
+        is_median = abs(wall_time_s - self.get_time_s()) <= MAX_ROUND_TRIP_S
+        reply = TimeReply(request.sent_at_s, wall_time_s, is_median and self.is_confirmed())
+        self._runtime.send(sender, reply)
 
     def _handle_reply(self, sender: int, reply: TimeReply) -> None:
         now_s, readings = self._runtime.get_monotonic_s(), self._readings[sender]
@@ -195,6 +204,9 @@ class MajorityTime:
         is_new = not readings or reply.sent_at_s > readings[-1].sent_at_s
         if not (is_new and 0 <= now_s - reply.sent_at_s <= MAX_ROUND_TRIP_S):
             return
+        self._confirming_servers.discard(sender)
+        if reply.is_confirmed:
+            self._confirming_servers.add(sender)
         reading = _Reading(reply.sent_at_s, now_s, reply.wall_time_s)
         if reply.sent_at_s == self._fast_poll_times_s.get(sender):
             self._update_median(sender, reading.max_offset_s)
@@ -216,6 +228,14 @@ class MajorityTime:
             duration_s = LASTING_READING_COUNT * FAST_TURN_S
             self._fast_poll_until_s = self._runtime.get_monotonic_s() + duration_s
 
+    def _find_confirmed_offset_s(self) -> float | None:
+        """Return the time of f + 1 peers that confirm it. They may know stopped servers' clocks."""
+        peers = self._confirming_servers - {self._runtime.server_index}
+        offsets_s = sorted(self._max_offsets_s[server] for server in peers)
+        pairs = zip(offsets_s, offsets_s[self._context.manifest.fault_limit :], strict=False)
+        agreed_offsets_s = (low for low, high in pairs if high - low <= MAX_ROUND_TRIP_S)
+        return next(agreed_offsets_s, self._confirmed_offset_s)
+
     def _update_median(self, server: int, max_offset_s: float) -> None:
         if abs(max_offset_s - self._max_offsets_s.get(server, max_offset_s)) > MAX_ROUND_TRIP_S:
             self._record_step(server)
@@ -223,7 +243,9 @@ class MajorityTime:
         own_offset_s = self._max_offsets_s[self._runtime.server_index]
         # Otherwise the first peer to reply after a start would set the time alone.
         unread_count = self._context.manifest.server_count - len(self._max_offsets_s)
-        offsets_s = sorted([*self._max_offsets_s.values(), *[own_offset_s] * unread_count])
+        self._confirmed_offset_s = self._find_confirmed_offset_s() if unread_count else None
+        unread_offset_s = self._confirmed_offset_s or own_offset_s
+        offsets_s = sorted([*self._max_offsets_s.values(), *[unread_offset_s] * unread_count])
         # An even count has no median, so the peers decide.
         if len(offsets_s) % 2 == 0:
             offsets_s.remove(own_offset_s)
