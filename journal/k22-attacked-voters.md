@@ -9,8 +9,8 @@ and more of them after each change.
 | A gateway corrupted a deal, and the last set omitted that member | 80073 | Fixed if 60 s of the grace are left: the roster dissolves. Open if the gateway drops the deal | The same file |
 | One root, which dropped tickets, spanned the grace | 80006, 80016 | Fixed: a short grace has three turns. One server can still draw them all | `test_omission_watch.py` |
 | An invented cluster held its voters, or the root | 80014, 80041 | Shortened to 20 s; see [K27](k27-chosen-voter.md) | `test_invented_clusters.py` |
-| An invented cluster marked its voters as exposed | 80023, 80074, 510006, 510016, 510017 | Open; the fix was undone | `test_voters_of_an_invented_cluster_are_counted` |
-| Invented dissolves reported them | 80055 | Open, with the same fix | `test_invented_clusters.py` |
+| An invented cluster marked its voters as exposed | 80023, 80074, 510006, 510016, 510017 | Fixed for the first 1,000 ballots of the election and of the grace. Open in between, and for replayed joins | `test_voters_of_an_invented_cluster_are_counted` |
+| Invented dissolves reported them, or named them as absent | 80055, 800274, 800309, 800357, 800431, 800509, 930074 | Fixed outside heavy traffic | `test_invented_clusters.py` |
 | An invented adoption after a fault held the root for 20 s | 80019, 80028 | Open. After a real fault, that wait saves the adopted members | `test_last_voters_are_counted_although_one_root_forms_no_roster` shows a root that does not seat |
 
 We did not establish why three rosters of 80011 never opened. Seeds name the code at which they were traced: any change shifts their events.
@@ -20,8 +20,20 @@ Every server now also keeps a proved roster, so a successor can dissolve one tha
 **Cost.** A peer's invalid roster costs a device two failovers instead of one. A voter with an invalid deal can dissolve two last rosters. With a grace of 30 s, 80 honest seeds lost
 1 of 2,108 voters with the short turns, and 2 without.
 
+## Invented clusters
+
+**Reports and absences** explained nine of the ten failing seeds that we traced at 3c110ef. A dissolve proof needs no voter's key, so one server named any voters in an abort. Such voters get only spare seats, and the
+last roster left them over. The root now asks all servers for the roster behind a waiting voter's penalty, and ignores that abort if none arrives in 1 s (`node/lobby/incident_check.py`).
+It accepts the next abort of a voter whom it has seated, so evicting the rosters helps an invalid dealer only once on each root. This costs a request to all servers for each such abort, and delays a last roster by up to 1 s.
+
+**Marks.** With [K19's permits](k19-uncounted-exposures.md), a cluster releases nothing unless its abort would mark its voters. That made the first failed attempt below safe, and we restored it for marks.
+A recovery may drop a proof, so the clusters that it finds open return to the budget. Submitted with the proposal, the proof made two latency tests exceed their limits by 0.02 s and 0.08 s, so it now follows the opening at once.
+It costs the ledger about 100 rosters of 25 KB, and one for each cluster that fails meanwhile. The simulation's elections never reach 1,000 ballots, so only `--large-election` runs the later rules.
+
 ## Failed attempts
 
+- **A device changes its gateway 13 s after its deal**, if no proposal has arrived. The voters of a gateway that drops deals were then counted. But a coordinator accepts a report only through the member's first gateway.
+  `test_falsely_reported_voter_joins_the_last_cluster` recorded none, so one late invalid dealer could have dissolved every last roster.
 - **No mark or report without a proved roster**, for the first 1,000 ballots of the election and of the grace (dc1d773). In 215 attack seeds, falsely marked losses fell from 101 to 0.
   But a coordinator that skipped the proof obtained a sum that marked nobody, [K189](k189-skipped-proof.md), so we undid it in a9d690d.
 - **A hold until 50 s after the close**, so that a device leaves a gateway that withholds its ticket. That test then passed. We did not keep it: a gateway that claims a queue keeps

@@ -9,6 +9,8 @@
   But a server with a slow disk then counts itself as live too, and two tests of `test_slow_disk.py` failed. We did not trade an ordinary fault for this attack.
 - **Fix.** `node/lobby/omission_watch.py` judges patterns instead of single omissions. It deposes a leader whose omissions of different servers make one server the root twice in `f + 1` turns,
   or under which omitted servers return 12 times in a minute, without the `f` most frequent. Servers that return together count once.
-- **Cost.** Two faults in consecutive turns, or more than `f` servers that keep leaving, can cost an honest leader its term. Heavy traffic disables both rules, so that an overload causes no election.
+- **Second fix.** An omitted gateway continues its voters' rounds for 1.5 s, as it would if that list had been lost. With five servers, the voter's receipt took 19 s instead of 50 s, and 12 s with eight and nine.
+  Counting every server without a slow disk as live gave 12 s with five, but would also keep voters on a server that cannot reach the leader.
+- **Cost.** An omitted gateway acts on its ledger for 1.5 s longer. Two faults in consecutive turns, or more than `f` servers that keep leaving, can cost an honest leader its term. Heavy traffic disables both rules, so that an overload causes no election.
 - **Tests.** `tests/simulation/test_omission_watch.py` has both attacks, which failed before, and honest servers that pause in turn.
-- **Open.** A leader keeps a voter out until the count is reached, which is an expected failure there. By reading, it can also stay below the limits, or send each server another list.
+- **Open.** A leader keeps out a voter who reaches only the servers that it omits, which is an expected failure there. By reading, it can also stay below the limits, or send each server another list.

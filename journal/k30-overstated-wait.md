@@ -12,10 +12,16 @@ just after a restart or outage, a second voter's statement now replaces them.
 
 **Cost.** After a restart, a single cast that is over 20 s older than all others may have to vote again.
 
+## False reports
+
+Two false reports kept a voter out of the last cluster. A last roster of the grace now ignores all reports while 60 s are left and no cluster of the grace has one.
+The [reports of invented clusters](k22-attacked-voters.md#invented-clusters) are ignored too. A known invalid dealer can therefore dissolve one more roster, within the grace's limit of two.
+The test is `test_voter_with_two_false_reports_is_counted_in_the_last_cluster`.
+
 ## Remainder
 
 Each case has an expected failure in `tests/simulation/test_unavoidable_losses.py`.
 
 - A wait within a long outage has no witness. The liar's frames equal those of a voter who cast when it began. Two liars also suffice just after a restart.
 - Accomplices who form the reserve and leave equal any voters who leave. A larger reserve only needs more of them.
-- A report reveals no share, so no server can check it. A checkable one would reveal a pairwise key, and we did not attempt that.
+- A report reveals no share, so no server can check it, and a short grace has no time to try. A checkable one would reveal a pairwise key, and we did not attempt that.

@@ -15,5 +15,5 @@ They prove that a malicious server had the opportunity, not what it did. At baf6
 
 **Open.** `test_voters_of_a_gateway_that_withholds_their_tickets_are_counted` is expected to fail, after [one attempt](k22-attacked-voters.md#failed-attempts).
 
-Later fresh seeds failed at a rate of about 1%, as `passed_over`. In 800357, 800431, 800509 and 930074, the voter whom we traced had never dealt in an undissolved cluster, but had reports or absences
-in the ledger, which fits K22. In 800309, a voter who ended exposed missed an earlier roster, for a cause that we did not establish. Seed 930197 is [K195](k195-last-root.md).
+At 3c110ef, 3 of the seeds 1100000 to about 1100230 failed. These and six of seven earlier ones came from [invented reports and absences](k22-attacked-voters.md#invented-clusters), and 930197 was [K195](k195-last-root.md).
+With those fixes, 4 of about 900 fresh seeds failed: by [K219](k219-replay-in-a-handover.md), by K195 before the close, and twice with a backlog of marked voters. No excuse was added.

@@ -68,7 +68,8 @@ def test_abort_beyond_the_budget_exposes_only_proved_voters(
 
 
 @pytest.mark.parametrize("abort_order", list(permutations(range(3))))
-def test_later_cluster_cannot_use_the_budget_of_a_covered_one(ledger, abort_order):
+def test_later_cluster_cannot_use_the_budget_of_a_covered_one(ledger, monkeypatch, abort_order):
+    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
     cluster = ScriptedCluster(start_voters(ledger, range(100, 110)))
     cluster_id = ledger.open_cluster([], cluster.cluster_id)
     proof = ExposureProved(cluster_id, tuple(range(100, 110)), encode(cluster.roster), b"")
@@ -139,3 +140,18 @@ def test_record_verifies_with_the_verdict_of_the_release_that_stored_a_proof(
         ledger.decrypt_total()
         RecordWriter(ledger, {}).write_directory(tmp_path)
     assert verify_record(tmp_path).result.counts == (0, 0)
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_only_clusters_that_open_after_the_first_proof_need_one(ledger, proofs, is_recovered):
+    cluster_ids = [ledger.open_cluster([20])]
+    ledger.open_cluster(VOTERS, proofs[0].cluster_id)
+    assert ledger.append_entry(proofs[0]).is_accepted
+    cluster_ids.append(ledger.open_cluster([21]))
+    if is_recovered:
+        assert ledger.append_recovery(range(ledger.manifest.server_count)).is_accepted
+        ledger.resume_voting()
+    assert ledger.state.is_exposure_covered(cluster_ids[1]) == is_recovered
+    for cluster_id in cluster_ids:
+        abort_cluster(ledger, cluster_id)
+    assert list_exposed_voters(ledger, [20, 21]) == ([20, 21] if is_recovered else [20])

@@ -20,6 +20,7 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from ruvera.consensus import log
+from ruvera.ledger import state
 from tests.simulation import random_attacks, random_election, sparse_election
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import list_voters_at_risk
@@ -52,6 +53,7 @@ def run_seed(
     planted_bug: str | None = None,
     is_traced: bool = False,
     scenario_name: str | None = None,
+    is_large_election: bool = False,
 ) -> SeedReport:
     """Run the election of `seed`. Any exception, of the product or of a check, is a failure."""
     failure, start_s = None, time.process_time()
@@ -61,6 +63,7 @@ def run_seed(
         patch.object(log, "SNAPSHOT_INTERVAL_ENTRIES", SHORT_SNAPSHOT_INTERVAL_ENTRIES)
         if has_snapshots
         else nullcontext(),
+        patch.object(state, "PROVED_BALLOT_COUNT", 0) if is_large_election else nullcontext(),
         ALL_BUGS[planted_bug]() if planted_bug else nullcontext(),
         scenario.create_election(seed) as election,
     ):
@@ -111,6 +114,9 @@ def main() -> int:
     parser.add_argument("--planted-bug", choices=ALL_BUGS, help="run with this bug patched in")
     parser.add_argument("--trace", action="store_true", help="log faults, entries and frames")
     parser.add_argument("--scenario", choices=SCENARIOS, help="run only this kind of election")
+    parser.add_argument(
+        "--large-election", action="store_true", help="use the rules after the first 1,000 ballots"
+    )
     options = parser.parse_args()
     if min(options.seed_count, options.processes) < 1:
         parser.error("--seed-count and --processes must be at least 1")
@@ -121,6 +127,7 @@ def main() -> int:
         planted_bug=options.planted_bug,
         is_traced=options.trace,
         scenario_name=options.scenario,
+        is_large_election=options.large_election,
     )
     totals: Counter[str] = Counter()
     failure_count = checksum = 0

@@ -119,3 +119,16 @@ def test_voters_of_a_proved_roster_that_was_never_sent_are_counted(election, req
     headers = [ticket.join.header for ticket in add_waiting_voters(election, 12)]
     reserve_joins(election, headers, requests_abort)
     assert list_uncounted_voters(election, election.devices) == []
+
+
+@pytest.mark.parametrize(
+    "grace_s", [300, pytest.param(30, marks=expect_loss("K27: the abort takes over 20 s"))]
+)
+def test_voters_of_a_cluster_that_is_invented_in_the_grace_are_counted(election):
+    election.schedule_close(5)
+    devices = add_voters(election, 12)
+    election.world.run_for(12)
+    reserve_voters(election, range(12))
+    election.world.run_for(6)
+    election.crash_server(election.find_leader())
+    assert list_uncounted_voters(election, devices) == []

@@ -6,7 +6,6 @@ from unittest.mock import patch
 
 import pytest
 
-from ruvera.consensus.messages import IgnoredEntry, Submit
 from ruvera.election.entries import (
     ClusterOpened,
     Entry,
@@ -14,7 +13,6 @@ from ruvera.election.entries import (
     SubtotalCommitted,
     Version3Entry,
     encode_entry,
-    try_decode_entry,
 )
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.placement import Placement
@@ -136,28 +134,11 @@ def test_attack_succeeds_only_without_its_rule(name):
         run_scenario()
 
 
-def is_not_invented(election, devices, sender, _receiver, message):
-    """Filter invented reservations of `devices`, whose cost test_unavoidable_losses.py shows."""
-    entry = (
-        try_decode_entry(message.payload) if isinstance(message, Submit | IgnoredEntry) else None
-    )
-    return not (
-        sender == FOLLOWER
-        and isinstance(entry, ClusterOpened)
-        and entry.cluster_id not in election.attackers[FOLLOWER].node.coordinator.rounds
-        and any(
-            not item.has_receipt and item.row.voter_index in entry.voter_indexes for item in devices
-        )
-    )
-
-
 @patch.multiple(malicious_server, MESSAGE_INTERVAL_S=0.02, ENTRY_INTERVAL_S=0.1)
 @pytest.mark.parametrize("requires_receipts", [False, True])
 def test_every_message_and_entry_type_is_forged(requires_receipts):
     with create_election(FOLLOWER, Attack.FORGE, Attack.REPLAY) as election:
         devices = election.add_devices(24)
-        if requires_receipts:
-            election.world.message_filters.append(partial(is_not_invented, election, devices))
         election.world.run_for(20)
         if requires_receipts:
             wait_for_receipts(election, devices)

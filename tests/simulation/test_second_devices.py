@@ -103,6 +103,7 @@ def test_new_device_after_two_sums_gets_twenty_companions():
         assert len(voters) > 20
 
 
+@patch("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
 def test_new_devices_get_companions_after_aborts_beyond_the_coordinators_budget(election):
     record_messages(election, EvidenceStored, lambda item: item.is_complete)
     with patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER):
@@ -118,6 +119,7 @@ def test_new_devices_get_companions_after_aborts_beyond_the_coordinators_budget(
     assert list_summed_sets(election) == summed_sets
 
 
+@patch("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
 def test_no_sum_is_released_beyond_the_budget_until_its_roster_is_committed(election):
     record_messages(election, EvidenceStored, lambda item: item.is_complete)
     with (

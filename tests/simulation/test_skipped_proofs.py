@@ -85,6 +85,7 @@ def attack_cluster(election, sign_opening, certify_set):
         patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER),
         patch("ruvera.node.coordinator.dealing.sign_entry", sign_opening),
         patch.object(CollectingDeals, "_select_set", lambda *_: tuple(range(1, 13))),
+        patch.object(CollectingDeals, "_submit_proof"),
         patch.object(ExposureProver, "submit_if_needed"),
         patch.object(Certifying, "advance", certify_set),
     ):
@@ -103,6 +104,7 @@ EVASIONS = [
 
 
 @pytest.mark.parametrize(("sign_opening", "certify_set"), EVASIONS)
+@patch("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
 def test_second_devices_enter_no_overlapping_sum(sign_opening, certify_set):
     with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
         with attack_cluster(election, sign_opening, certify_set) as devices:
@@ -117,16 +119,18 @@ def test_second_devices_enter_no_overlapping_sum(sign_opening, certify_set):
 
 @pytest.mark.usefixtures("wire_version")
 @pytest.mark.parametrize(
-    ("has_budget", "sign_opening", "certify_set"),
+    ("proved_ballot_count", "has_budget", "sign_opening", "certify_set"),
     [
-        *((False, *evasion) for evasion in EVASIONS),
-        (True, sign_without_voters, send_certificate),
-        (True, sign_without_first_voter, send_certificate),
+        *((0, False, *evasion) for evasion in EVASIONS),
+        *((1000, True, *evasion) for evasion in EVASIONS),
+        (0, True, sign_without_voters, send_certificate),
+        (0, True, sign_without_first_voter, send_certificate),
     ],
 )
 def test_no_sum_is_released_that_an_abort_would_not_record(
-    monkeypatch, has_budget, sign_opening, certify_set
+    monkeypatch, proved_ballot_count, has_budget, sign_opening, certify_set
 ):
+    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", proved_ballot_count)
     monkeypatch.setattr(IncidentCounts, "has_budget", lambda *_: has_budget)
     with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
         with attack_cluster(election, sign_opening, certify_set):

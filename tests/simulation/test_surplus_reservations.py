@@ -15,6 +15,7 @@ def reserve_surplus_voters(monkeypatch, surplus_voters):
         return ClusterOpened(cluster_id, coordinator, voters + surplus_voters, *fields)
 
     monkeypatch.setattr("ruvera.node.coordinator.dealing.ClusterOpened", create_opening)
+    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
 
 
 @pytest.mark.parametrize("surplus_voters", [(), (900,)])

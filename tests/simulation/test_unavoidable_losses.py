@@ -139,8 +139,13 @@ def test_members_of_a_roster_that_another_has_overtaken_are_counted(election, de
     assert list_uncounted_voters(election, election.devices) == []
 
 
-@expect_loss("K22: the ledger cannot tell an invented cluster from one whose sum was released")
-def test_voters_of_an_invented_cluster_are_counted(election):
+@pytest.mark.parametrize(
+    "needs_proof",
+    [True, pytest.param(False, marks=expect_loss("K22: later clusters need no proof"))],
+)
+def test_voters_of_an_invented_cluster_are_counted(election, monkeypatch, needs_proof):
+    if not needs_proof:
+        monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
     opening = ClusterOpened(bytes(32), 0, tuple(range(12)), ())
     payload = encode_entry(add_signature(election.configuration, opening, 0))
     election.world.hosts[0].program.context.replica.submit(payload)

@@ -61,6 +61,9 @@ from ruvera.serialization import Record
 
 # An abort names the most reported dealers first. Any others are reported in their next cluster.
 MAX_REPORTS_PER_ABORT = 4
+# The first ballots of the election and of its grace, whose clusters all need an ExposureProved. A
+# falsely exposed voter may find no companions then. Later, the proofs would fill the ledger.
+PROVED_BALLOT_COUNT = 1000
 
 _MUTABLE_TYPES = (
     dict,
@@ -94,7 +97,7 @@ class OpenCluster(Record, frozen=True):
     which on the keys of `reserved_voters` cannot change. `number` is its key in the VoterTable.
     `proved_voters` are the reserved ones of the latest ExposureProved, and `is_set_proved` is
     whether that entry has a certificate. With `predates_proofs`, an earlier release may have run
-    the cluster, so its rule counts the abort.
+    the cluster, so its rule counts the abort. With `needs_proof`, no budget replaces that entry.
     """
 
     coordinator: int
@@ -109,6 +112,7 @@ class OpenCluster(Record, frozen=True):
     proved_voters: tuple[int, ...] | None = None
     is_set_proved: bool = False
     predates_proofs: bool = False
+    needs_proof: bool = False
 
     def has_unproved_surplus(self, roster_voters: Iterable[int]) -> bool:
         """Return whether a proof of the roster of `roster_voters` would suspend the opener."""
@@ -221,6 +225,13 @@ class ElectionState:
         """Whether the grace and every cluster have ended, so that no subtotal can follow."""
         return self.grace_ended_index is not None and not self.open_clusters
 
+    @property
+    def needs_roster_proofs(self) -> bool:
+        """Whether a cluster that opens now can release a sum only after its ExposureProved."""
+        is_grace = self.grace_started_index is not None
+        ballot_count = self.grace_ballot_count if is_grace else self.ballot_count
+        return self.has_exposure_proofs and ballot_count < PROVED_BALLOT_COUNT
+
     def compute_grace_end_s(self, unreported_outages: Iterable[Outage] = ()) -> float:
         """Return the Unix time at which the grace ends, unless it is paused or extended again."""
         outages = [*self.outages, *unreported_outages]
@@ -280,7 +291,7 @@ class ElectionState:
             return False
         if cluster.opening is None or cluster.proved_voters is not None:
             return True
-        if cluster.predates_proofs:
+        if cluster.predates_proofs or cluster.needs_proof:
             return False
         coordinator = cluster.opening.coordinator
         reserved_count = sum(
@@ -388,6 +399,9 @@ class ElectionState:
         self.recoveries.append(Recovery(self.size, tuple(signers)))
         fields = (self.recovery_digest, entry.term, entry.index, entry.nonce)
         self.recovery_digest = hash_fields("recoveries", *fields)
+        for cluster_id, cluster in self.open_clusters.items():
+            # The recovery may have dropped its proof.
+            self.open_clusters[cluster_id] = replace(cluster, needs_proof=False)
         is_amendable = self.manifest.officer_key is not None and self.grace_ended_index is None
         if is_amendable and self.min_entry_version == ENTRY_VERSION:
             self.unconfirmed_recovery, self.is_officer_waived = entry, False
@@ -429,6 +443,7 @@ class ElectionState:
             self.size,
             len(self.amendments.entries),
             predates_proofs=not self.has_exposure_proofs,
+            needs_proof=self.needs_roster_proofs,
         )
         if self.grace_started_index is not None:
             self._grace_clusters.add(entry.cluster_id)

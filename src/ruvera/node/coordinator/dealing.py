@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from math import inf
 
-from ruvera.election.entries import ClusterOpened, encode_entry
+from ruvera.election.entries import ClusterOpened, ExposureProved, encode_entry
 from ruvera.election.exposure import is_balanced
 from ruvera.election.limits import compute_confirmation_quorum, compute_holder_count
 from ruvera.node.coordinator.confirming import Confirming
@@ -81,6 +81,10 @@ class CollectingDeals(RoundStage):
         entry = ClusterOpened(cluster_round.cluster_id, own_index, voters, self._holders, lobby)
         self.opening = encode_entry(sign_entry(context, entry))
         self._submitter = RetryingSubmitter(context)
+        self._proof: ExposureProved | None = None
+        if context.state.needs_roster_proofs:
+            members = tuple(header.voter_index for header in deals.headers)
+            self._proof = ExposureProved(entry.cluster_id, members, cluster_round.roster, b"")
 
     @property
     def standbys(self) -> tuple[int, ...]:
@@ -106,6 +110,7 @@ class CollectingDeals(RoundStage):
         reservation = self.round.context.state.open_clusters.get(self.round.cluster_id)
         if reservation is None:
             self._submitter.submit_if_due(self.opening)
+            self._submit_proof()
             return
         age_s = self.get_age_s()
         max_age_s = max(DEVICE_TIMEOUT_S, self._late_deal_timeout_s)
@@ -128,6 +133,12 @@ class CollectingDeals(RoundStage):
             self.round.enter_stage(Dissolving(self.round))
         elif is_overdue and self.has_companions() and not self._dissolve_request:
             self._request_dissolve()
+
+    def _submit_proof(self) -> None:
+        """Let the proof commit with the opening. `Confirming` repeats a lost submission."""
+        if self._proof is not None:
+            self.round.context.replica.submit(encode_entry(self._proof))
+            self._proof = None
 
     def _should_retry(self) -> bool:
         """Return whether to dissolve a last cluster that would strand a voter who is present.
