@@ -139,8 +139,8 @@ def test_no_sum_is_released_that_an_abort_would_not_record(
         assert not any(cluster.released_voters for cluster in election.privacy.clusters.values())
 
 
-@pytest.mark.usefixtures("wire_version")
-def test_coordinator_cannot_ignore_the_ledgers_exposure_counts(election, monkeypatch):
+def confirm_unbalanced_set(election, monkeypatch):
+    """Expose 12 voters, let 11 of them confirm a set on new devices, and return the 12."""
     expose_next_cluster(election, lambda: election.add_devices(12, rtt_ms=70))
     [voters] = list_summed_sets(election)
     monkeypatch.setattr(
@@ -148,9 +148,24 @@ def test_coordinator_cannot_ignore_the_ledgers_exposure_counts(election, monkeyp
         lambda *arguments, **fields: WaitingVoter(*arguments, **fields | {"exposure_count": 0}),
     )
     monkeypatch.setattr(CollectingDeals, "_select_set", lambda *_: tuple(range(1, 12)))
-    monkeypatch.setattr(Certifying, "advance", send_certificate)
     add_second_devices(election, sorted(voters)[1:], rtt_ms=70)
     election.wait_until(lambda: count_confirmations(election) == 12 + 11, 200, "confirmations")
+    return voters
+
+
+def test_successor_dissolves_a_set_that_no_holder_permits(election, monkeypatch):
+    voters = confirm_unbalanced_set(election, monkeypatch)
+    election.world.run_for(0.5)
+    [cluster] = election.get_state().open_clusters.values()
+    election.crash_server(cluster.coordinator)
+    election.wait_until(lambda: election.get_state().abort_count > 1, 300, "second abort")
+    assert {election.get_state().get_exposure_count(voter, 0) for voter in voters} == {1}
+
+
+@pytest.mark.usefixtures("wire_version")
+def test_coordinator_cannot_ignore_the_ledgers_exposure_counts(election, monkeypatch):
+    voters = confirm_unbalanced_set(election, monkeypatch)
+    monkeypatch.setattr(Certifying, "advance", send_certificate)
     election.world.run_for(10)
     assert list_summed_sets(election) == [voters]
 

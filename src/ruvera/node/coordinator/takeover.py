@@ -20,6 +20,7 @@ from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.standby import RecoveredRoster
 from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S, EvidenceFetcher, Search
 from ruvera.node.evidence.messages import EvidenceResponse
+from ruvera.node.evidence.permits import is_set_releasable
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector
@@ -157,6 +158,9 @@ class Polling(RoundStage):
     def _can_certify(
         self, replication: EvidenceReplication, confirmations: ConfirmationCollector, idle_s: float
     ) -> bool:
+        state, draft = self.round.context.state, replication.verified_draft.draft
+        if not is_set_releasable(state, self.round.cluster_id, draft):
+            return False  # No holder would sign a permit, and a dissolve exposes nobody.
         cluster, count = replication.verified_draft.cluster, len(confirmations.signatures)
         quorum = compute_confirmation_quorum(self.round.context.manifest, cluster.size)
         if count >= quorum:
