@@ -18,6 +18,7 @@ from aiohttp import WSCloseCode, WSMsgType, WSServerHandshakeError
 from ruvera.client.api import ApiClient
 from ruvera.client.transport import open_websocket
 from ruvera.node.gateway.gateway import Gateway
+from ruvera.node.gateway.session_state import State
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
 from ruvera.protocol.upgrade import (
     FRAME_PARAMETER,
@@ -48,6 +49,8 @@ UPGRADE_REQUEST = (
 
 
 class RecordingSession:
+    state = State.CONNECTED
+
     def __init__(self, connection):
         self.connection, self.frames, self.is_disconnected = connection, [], False
 
@@ -185,6 +188,18 @@ async def test_connections_with_large_buffers_evict_each_other(small_pools, depl
     for _, writer in streams[1:]:
         writer.write(fragment[:-1])
     await wait_until(lambda: sum(session.is_disconnected for session in sessions) == 3)
+    assert not sessions[0].is_disconnected
+    for _, writer in streams:
+        writer.transport.abort()
+
+
+async def test_large_buffers_evict_no_seated_device(small_pools, deployment, sessions):
+    streams = [await open_raw_websocket(deployment) for _ in range(4)]
+    sessions[0].state = State.CLUSTER
+    for session, (_, writer) in zip(sessions, streams, strict=True):
+        writer.write(encode_frame(WSMsgType.BINARY, bytes(40_000)))
+        await wait_until(lambda session=session: session.frames)
+    await wait_until(lambda: sessions[1].is_disconnected)
     assert not sessions[0].is_disconnected
     for _, writer in streams:
         writer.transport.abort()

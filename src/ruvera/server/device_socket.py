@@ -1,7 +1,6 @@
 """The WebSocket endpoint that connects a device to its gateway session."""
 
 import asyncio
-from functools import partial
 from http import HTTPStatus
 from urllib.parse import parse_qsl
 
@@ -23,6 +22,7 @@ from picows.picows import (  # type: ignore[attr-defined]
 
 from ruvera.errors import VerificationError
 from ruvera.node.gateway.gateway import Gateway
+from ruvera.node.gateway.session_state import State
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
 from ruvera.protocol.versions import VERSION_REFUSAL_FRAME, is_other_version
@@ -56,13 +56,24 @@ class DeviceProtocol(WebSocketProtocol):
     """One connection that requests the WebSocket upgrade.
 
     Its read buffers never shrink, so it joins `large_connections` after LARGE_CONNECTION_BYTES.
+    The bytes of a seated device do not count, since the gateway bounds those devices.
     """
 
     def __init__(
         self, gateway: Gateway, error_headers: dict[str, str], large_connections: ConnectionPool
     ) -> None:
-        create_listener = partial(_accept_request, gateway, error_headers)
+        connections: list[DeviceConnection] = []
+
+        def create_listener(
+            request: WSUpgradeRequest,
+        ) -> WSListener | WSUpgradeResponseWithListener:
+            listener = _accept_request(gateway, error_headers, request)
+            if isinstance(listener, DeviceConnection):
+                connections.append(listener)
+            return listener
+
         super().__init__(create_listener, MAX_DEVICE_FRAME_BYTES, _READ_BUFFER_BYTES)
+        self._connections = connections
         self._large_connections = large_connections
         self._received_byte_count = 0
 
@@ -73,11 +84,13 @@ class DeviceProtocol(WebSocketProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._large_connections.remove_transport(self._tls_transport)
         del self._tls_transport  # It refers back to this protocol.
+        self._connections.clear()
         super().connection_lost(exc)
 
     def buffer_updated(self, nbytes: int) -> None:
         previous_count = self._received_byte_count
-        self._received_byte_count += nbytes
+        if not (self._connections and self._connections[0].is_seated):
+            self._received_byte_count += nbytes
         if previous_count <= LARGE_CONNECTION_BYTES < self._received_byte_count:
             self._large_connections.add_transport(self._tls_transport)
         super().buffer_updated(nbytes)
@@ -115,6 +128,11 @@ class DeviceConnection(WSListener):
         self._frame_count = 0
         self._is_version_checked = False
         self._close_timer: asyncio.TimerHandle | None = None
+
+    @property
+    def is_seated(self) -> bool:
+        """Whether the device is in a cluster."""
+        return self._session.state is State.CLUSTER
 
     def send(self, frame: bytes) -> None:
         """Send `frame`, or drop a device that has stopped reading."""
