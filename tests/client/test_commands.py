@@ -312,7 +312,8 @@ def test_resume_sends_no_choice_that_the_member_replaced_at_the_prompt(
         store.save(voter.state)
     monkeypatch.setattr("ruvera.cli.vote._prompt_choice", prompt_choice)
     with monkeypatch.context() as patch:
-        assert "No space" in run_command(tmp_path, "vote", "--code", code).stderr
+        output = run_command(tmp_path, "vote", "--code", code).stderr
+    assert "interrupted vote is erased" in output and "No space" in output
     assert (
         "no unfinished ballot" in run_command(tmp_path, "vote", "--code", code, "--resume").stderr
     )

@@ -43,6 +43,10 @@ EXIT_CODES = {
     Outcome.CLOSED: 1,
     Outcome.VOTE_AGAIN: 3,
 }
+_ERASED_CHOICE_NOTICE = (
+    "The choice of your interrupted vote is erased, so choose again. If that ballot was already "
+    "counted, it stands, and you will get its receipt."
+)
 _STAGE_DESCRIPTIONS = {
     Stage.JOINED: f"waiting for other voters; a cluster needs {MIN_SET_SIZE}",
     Stage.DEALT: "exchanging shares",
@@ -102,7 +106,8 @@ def cast_vote(
         with _start_event_loop(client) as loop:
             if option_index is None and not resume:
                 # If the new choice cannot be stored, --resume must not send the earlier one.
-                asyncio.run_coroutine_threadsafe(client.discard_choice(), loop).result()
+                if asyncio.run_coroutine_threadsafe(client.discard_choice(), loop).result():
+                    print_line(_ERASED_CHOICE_NOTICE, err=True)
                 asyncio.run_coroutine_threadsafe(client.open(), loop)
                 option_index = _prompt_choice(manifest)
             try:
