@@ -28,14 +28,16 @@ export function usePublicSchedule(
   const { snapshot } = useSnapshot(SOURCE, getInitialDelayMs(state));
   const status = snapshot?.live?.status;
   const isCloseReported = status?.period === "grace" || status?.period === "closed";
-  const isCloseUnconfirmed = isCloseReported && !isStatusCurrent(status);
+  const isOutdated = isCloseReported && !isStatusCurrent(status);
+  const isCloseUnconfirmed =
+    isOutdated && Math.max(status.closes_at_s, status.election_time_s) >= state.schedule.closesAtS;
   useEffect(() => {
     const schedule = snapshot && getSchedule(snapshot);
     // A server that has not caught up knows no extension.
-    if (schedule?.period && !isCloseUnconfirmed) onSchedule(schedule);
+    if (schedule?.period && !isOutdated) onSchedule(schedule);
   }, [snapshot]);
   const isGrace = status?.period === "grace" && state.schedule.period === "grace";
-  const graceEndS = isGrace && !isCloseUnconfirmed ? getGraceEndS(status) : null;
+  const graceEndS = isGrace && !isOutdated ? getGraceEndS(status) : null;
   return { graceEndS, isCloseUnconfirmed };
 }
 

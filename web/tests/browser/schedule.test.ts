@@ -101,6 +101,27 @@ test.for(["grace", "closed"])(
   },
 );
 
+test("a verified extension replaces the unconfirmed close of servers without a quorum", async () => {
+  const extendedElection = await startElection();
+  onTestFinished(extendedElection.stop);
+  const closesAtS = extendedElection.closesAtS + EXTENSION_S;
+  const page = await openDevice(browser, { timezoneId: "UTC" });
+  const status = (await (
+    await fetch(`${extendedElection.siteUrl}servers/0/v1/status`)
+  ).json()) as object;
+  await page.route("**/v1/status", (route) =>
+    route.fulfill({ json: { ...status, period: "grace", has_quorum: false } }),
+  );
+  await extendedElection.callController("commit_amendment", "extend", { closes_at_s: closesAtS });
+  await page.goto(extendedElection.siteUrl);
+  await page.getByText("cannot be confirmed now").waitFor();
+  await page.getByRole("textbox").fill(extendedElection.allocateVoter().code);
+  await page.getByRole("button", { name: "Continue" }).click();
+  await waitForHeading(page, QUESTION);
+  expect(await page.locator("main").innerText()).not.toContain("cannot be confirmed");
+  await waitForClosingTime(page, closesAtS);
+});
+
 test("one server's false status changes nothing for a member with a verified one", async () => {
   await election.callController("replace_frames", { waiting: ["refused", "too_few_voters", null] });
   onTestFinished(() => election.callController("replace_frames", {}));
