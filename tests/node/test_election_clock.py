@@ -86,6 +86,20 @@ def test_stopped_servers_clock_error_does_not_add_up_with_later_ones(clock_offse
     assert all(host.program.clock.has_grace_expired() for host in running_hosts)
 
 
+@pytest.mark.parametrize("clock_offset_s", [7200, -7200])
+@pytest.mark.parametrize("stop_s", [10, 39])
+def test_stopped_server_does_not_keep_a_brief_error_of_the_median(clock_offset_s, stop_s):
+    ceremony = Ceremony(5, close_s=150, grace_s=20)
+    *running_hosts, stopped_host = ceremony.list_hosts_from_leader()
+    ceremony.world.schedule_at(stop_s, stopped_host.crash)
+    for time_s, wrong_count in ((30, 3), (39, 0), (65, 2)):
+        ceremony.run_until_time(time_s)
+        for index, host in enumerate(running_hosts):
+            host.clock_offset_s = clock_offset_s * (index < wrong_count)
+    check_transition(ceremony, 150, Period.OPEN, Period.GRACE)
+    check_transition(ceremony, 170, Period.GRACE, Period.CLOSED)
+
+
 def test_fast_clocks_of_a_minority_do_not_convince_a_restarted_server(ceremony):
     *fast_hosts, restarted_host, first, second = ceremony.list_hosts_from_leader()
     for host in fast_hosts:

@@ -60,17 +60,18 @@ class _Reading(NamedTuple):
 
 
 class _Median(NamedTuple):
-    """The median's offset, and the result of `is_confirmed`, at a monotonic time."""
+    """The median's offset, and the result of `is_confirmed`, at one server's last reading."""
 
     computed_at_s: float
     offset_s: float
     is_confirmed: bool
+    reading_offset_s: float
 
 
 class MajorityTime:
     """Reads the peers' clocks in turn, so a server can misstate only its own.
 
-    The clock of a silent server still counts, but only as the median at its last reading.
+    The clock of a silent server still counts, but without an error that the others showed.
     """
 
     def __init__(self, context: NodeContext) -> None:
@@ -85,6 +86,7 @@ class MajorityTime:
         self._min_offsets_s: dict[int, float] = {}
         self._median_offset_s = 0.0
         self._last_medians: dict[int, _Median] = {}
+        self._silent_offsets_s: dict[int, float] = {}
         self._confirming_servers: set[int] = set()
         # It outlasts a restart of the peers that confirmed it.
         self._confirmed_offset_s: float | None = None
@@ -180,13 +182,26 @@ class MajorityTime:
         """Keep a silent server's clock error from adding up with later errors of other servers."""
         turn_s = self._context.manifest.server_count * POLL_INTERVAL_S
         oldest_s = self._runtime.get_monotonic_s() - turn_s - MAX_ROUND_TRIP_S
-        for server, median in self._last_medians.items():
-            if median.computed_at_s >= oldest_s:
-                continue
-            if median.is_confirmed:
-                self._max_offsets_s[server] = median.offset_s
-            if (offset_s := self._min_offsets_s.get(server)) is not None:
-                self._min_offsets_s[server] = min(offset_s, median.offset_s, self._median_offset_s)
+        medians = {
+            i: item for i, item in self._last_medians.items() if item.computed_at_s < oldest_s
+        }
+        agreed_s = _find_agreed_offset_s(
+            [item for server, item in self._max_offsets_s.items() if server not in medians],
+            self._context.manifest.majority,
+        )
+        for server, median in medians.items():
+            # That median may have been the wrong one, so a majority of the others decides again.
+            if agreed_s is not None:
+                self._silent_offsets_s[server] = sorted(
+                    [median.offset_s, median.reading_offset_s, agreed_s]
+                )[1]
+            offset_s = self._silent_offsets_s.get(server, median.offset_s)
+            if median.is_confirmed or agreed_s is not None:
+                self._max_offsets_s[server] = offset_s
+            if readings := self._readings[server]:
+                self._min_offsets_s[server] = min(
+                    offset_s, *(item.min_offset_s for item in readings)
+                )
 
     def _read_own_clock(self) -> None:
         offset_s = self._runtime.get_wall_time_s() - self._runtime.get_monotonic_s()
@@ -212,7 +227,10 @@ class MajorityTime:
             self._update_median(sender, reading.max_offset_s)
         else:
             self._record_reading(sender, reading)
-        self._last_medians[sender] = _Median(now_s, self._median_offset_s, self.is_confirmed())
+        self._last_medians[sender] = _Median(
+            now_s, self._median_offset_s, self.is_confirmed(), reading.max_offset_s
+        )
+        self._silent_offsets_s.pop(sender, None)
 
     def _record_reading(self, server: int, reading: _Reading) -> None:
         readings = self._readings[server]
@@ -231,10 +249,9 @@ class MajorityTime:
     def _find_confirmed_offset_s(self) -> float | None:
         """Return the time of f + 1 peers that confirm it. They may know stopped servers' clocks."""
         peers = self._confirming_servers - {self._runtime.server_index}
-        offsets_s = sorted(self._max_offsets_s[server] for server in peers)
-        pairs = zip(offsets_s, offsets_s[self._context.manifest.fault_limit :], strict=False)
-        agreed_offsets_s = (low for low, high in pairs if high - low <= MAX_ROUND_TRIP_S)
-        return next(agreed_offsets_s, self._confirmed_offset_s)
+        offsets_s = [self._max_offsets_s[server] for server in peers]
+        agreed_s = _find_agreed_offset_s(offsets_s, self._context.manifest.fault_limit + 1)
+        return agreed_s or self._confirmed_offset_s
 
     def _update_median(self, server: int, max_offset_s: float) -> None:
         if abs(max_offset_s - self._max_offsets_s.get(server, max_offset_s)) > MAX_ROUND_TRIP_S:
@@ -250,3 +267,10 @@ class MajorityTime:
         if len(offsets_s) % 2 == 0:
             offsets_s.remove(own_offset_s)
         self._median_offset_s = offsets_s[len(offsets_s) // 2]
+
+
+def _find_agreed_offset_s(offsets_s: list[float], min_count: int) -> float | None:
+    """Return the lowest offset with which `min_count` of `offsets_s` agree, if any."""
+    offsets_s = sorted(offsets_s)
+    pairs = zip(offsets_s, offsets_s[min_count - 1 :], strict=False)
+    return next((low for low, high in pairs if high - low <= MAX_ROUND_TRIP_S), None)
