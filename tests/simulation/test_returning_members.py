@@ -293,3 +293,14 @@ def test_members_who_return_after_an_abort_with_enough_companions_are_counted(el
     election.world.run_for(30)
     election.add_devices(80, rtt_ms=70)
     wait_for_receipts(election, election.devices)
+
+
+def test_restarted_root_keeps_the_companions_of_a_stalled_cluster(election, network):
+    network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
+    survivors = election.add_devices(11, rtt_ms=70)
+    election.world.run_for(40)
+    companions = election.add_devices(60, rtt_ms=70)
+    election.world.run_for(10)
+    start_outage(election, "power_loss")
+    end_outage(election)
+    wait_for_receipts(election, survivors + companions)

@@ -76,6 +76,7 @@ class ClusterWatch:
         # The clusters that were aborted in the grace with a report.
         self.reported_abort_count = 0
         self.last_lost_roster_s = -inf
+        self._was_ready = False
         self._loss_times_s: dict[int, float] = {}  # by coordinator
         context.machine.subscribe(self._handle_entry)
 
@@ -143,6 +144,9 @@ class ClusterWatch:
 
     def check_timers(self, now_s: float) -> None:
         """Probe the coordinator of a late roster, and give up a lost one. Call it on every tick."""
+        if not self._was_ready:
+            self._backdate_replayed_clusters(now_s)
+        self._was_ready = self._context.replica.is_ready
         for cluster_id, adopted_s in list(self._adoption_times_s.items()):
             if cluster_id not in self._context.state.open_clusters:
                 del self._adoption_times_s[cluster_id]
@@ -169,6 +173,14 @@ class ClusterWatch:
                 self._on_failure()
             elif now_s - seat.seated_s >= PROBE_DELAY_S:
                 self._context.liveness.probe_server(seat.coordinator)
+
+    def _backdate_replayed_clusters(self, now_s: float) -> None:
+        """Count each open cluster as deferred, since a new process does not know its age."""
+        time_s = now_s - MIN_ABORT_AGE_S
+        self._open = {key: item._replace(time_s=time_s) for key, item in self._open.items()}
+        self._adoption_times_s = dict.fromkeys(self._adoption_times_s, time_s)
+        if self._open:
+            self._last_deferral_s = now_s
 
     def _end_cluster(self, cluster_id: bytes, is_exposed: bool) -> None:
         """Keep counting the cluster until its exposed members have returned.
