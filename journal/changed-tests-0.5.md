@@ -91,7 +91,7 @@ A model that wrote none of them read each change to an existing test, checker or
 | --- | --- |
 | `test_voters_who_cast_together_in_an_outage_are_not_held_for_close`, `election.test.ts` and two others | **Retimed for a hold of 240 s, and restored.** With that hold, an outage of 15 s ended 30 of 30 timely casts without a receipt. It is undone. |
 | A latency test, the small tally and others | **Eased, and restored.** They switched off a rule that required proved rosters. With that rule, a malicious coordinator's sum exposed nobody. It is undone. |
-| `test_reserve_waits_for_the_members_of_an_open_cluster`, `test_cluster_whose_members_never_return_is_aborted` | **Weaker:** the abort may take 135 s and 170 s, not 20 s and 30 s, because the early one stranded returning members. The old limits hold in a short grace. |
+| `test_reserve_waits_for_the_members_of_an_open_cluster`, `test_cluster_whose_members_never_return_is_aborted` | **Weaker:** the abort may take 135 s and 170 s, not 20 s and 30 s, because the early one stranded returning members. The old limits hold in a short grace. With the default one, they [demand the loss](k1-exposed-voters.md#the-loss-of-16-of-45-voters). |
 | `test_linear_algebra.py` | It waits for those later aborts. The assertions are the same. |
 | `test_second_devices_are_counted_once_after_their_first_clusters_stalled` | More companions. The old 300 sufficed only because exposures went uncounted, and now leave voters without a receipt. It also checks each set's balance. |
 | The recovery tests and simulations | **Weaker in availability:** operators pass `--discard-unavailable-commits` if a server is down or malicious. Without it the recovery now waits. The assertions are the same. |

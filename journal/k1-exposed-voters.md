@@ -28,11 +28,13 @@ A model tester found it with random faults across the close, on real processes, 
 
 **Cause.** Ten companions ended the wait for absent members, although 20 exposed members need 80.
 
-**Fix.** In the last minute and the grace, the abort comes early only for enough companions, or when someone [cannot wait longer](../docs/lobby-and-close.md#stalled-clusters).
-The tester's run now counts 45 of 45. In that period, a cluster whose opening was lost in a crash also waits, while enough of its members are free to dissolve it.
+**Fix.** The abort comes early only for enough companions, or when someone [cannot wait longer](../docs/lobby-and-close.md#stalled-clusters).
+The tester's run now counts 45 of 45. A cluster whose opening was lost in a crash also waits, while enough of its members are free to dissolve it.
 
-**Open.** We first did that at any time, and also after a burst had ended. That caused [K193](k193-late-abort.md), so earlier in the election ten companions still end the wait.
-Members who then return need later voters. Four cases of the tests below are expected failures for that.
+Our first versions caused [K193](k193-late-abort.md) and [K196](k196-old-cast-abort.md), whose file has the final rule.
+
+**Open.** Members who return after the abort need later voters, since the companions are seated with the survivors. `test_members_who_return_after_an_abort_with_enough_companions_are_counted` is expected to fail.
+We tried keeping companions for half of an aborted cluster near the close. K196's 100 elections then lost 150 voters instead of 178. We left that out, since the hold would delay the survivors too, and earlier holds had caused new losses.
 
 **A failed attempt.** Our first version also waited for invented clusters, and three tests with a malicious server lost voters. A cluster without a roster keeps the old timeouts.
 
@@ -44,7 +46,10 @@ Ten more lost 44 as in [K3](k3-slow-device.md).
 `test_adopted_cluster_waits_for_the_members_who_missed_its_roster`.
 
 **Cost.** If the members never return, the reserve and the survivors wait up to 120 s longer. A malicious coordinator of a real roster can cause that too.
-Two tests required the abort after 30 s. Their old limits remain as expected failures, since no server can tell their dropouts from these 16.
+
+**The old limits demand the loss.** Two tests required the abort after 30 s of the grace, with 12 or 20 companions. `test_members_who_return_after_a_minute_of_the_grace_are_counted` has
+the same stalls and companions, but its members return after 60 s. Until then, no server can tell the cases apart, and after an abort 20 members need 80 companions.
+We restored the early abort in a copy: both old limits passed, and both new cases lost voters. The old limits therefore remain expected failures.
 
 **Not built.** A device deals once for each join, so a later deal with the aborted roster's join shows that the first sum lacks its ballot. Ignoring the mark for such a join would count
 members who return after the abort. A copied or restored device state breaks that argument, and the mark exists for exactly such devices.

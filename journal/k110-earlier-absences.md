@@ -4,9 +4,10 @@ A model tester found it. Six of eight connected voters who had missed two roster
 
 **Cause.** Such voters got only a roster's spare seats.
 
-**Fix.** For a [probably last roster](k3-slow-device.md), a lobby ignores absences that have not yet [expired](k120-absences-never-expire.md), unless three aborts of the last
+**Fix.** For a roster that seats everyone, a lobby ignores absences that have not yet [expired](k120-absences-never-expire.md), unless three aborts of the last
 five minutes name the voter, or one if no time is left to retry. We rejected a hold until the penalties end, which would exceed a quarter of the grace.
+Our first fix applied only in the last hour or to the last 500 members, but any such roster can be the last.
 
-**Test.** `test_last_roster_counts_the_voters_who_missed_two_earlier_ones`.
+**Tests.** `test_last_roster_counts_the_voters_who_missed_two_earlier_ones` and `test_false_absences.py`.
 
-**Cost.** Devices that never deal can dissolve the last roster once more.
+**Cost.** Devices that never deal can dissolve such a roster once more in five minutes.

@@ -6,9 +6,13 @@ A model tester found it on real processes. Three members dropped out, resumed th
 
 **Fix.** With at least 22 waiting and none exposed, line 5 accepts the stated age. It then seats only the older half, so a false age leaves a reserve.
 
-**Test.** `test_old_casts_that_resume_before_the_close_are_seated_in_time`.
+With fewer voters, the age now counts if [any root has measured it](k194-root-crash.md), and no ballot was counted during the voter's absence.
+A repeated `ruvera vote --choice` also restarts the age, as a new choice on the page does.
 
-**Cost.** A voter who overstates its wait can get a cluster of 11 instead of 20, and leave a reserve of 11.
+**Tests.** `test_old_casts_that_resume_before_the_close_are_seated_in_time`, `test_old_casts_that_return_to_another_root_are_seated_in_time`, `test_repeated_choice_starts_a_new_wait`.
 
-**Open.** With fewer voters, seating the old cast uses up the reserve. The servers see the same frames as in `test_restart_or_earlier_outage_does_not_explain_an_overstated_wait`, where that
-strands three later voters. The test is expected to fail with 14 others. A device could restart the age when its voter resumes a cast, which we have not tried.
+**Cost.** A voter who overstates its wait can get a cluster of 11 instead of 20, and leave a reserve of 11. A repeated command loses its position in an admission queue.
+
+**Open.** With under 22 waiting, a running or resumed cast still expires if no root has measured it, or others were counted meanwhile. The first test is expected to fail with 14 others.
+The servers see the same frames as in `test_wait_before_an_earlier_cluster_does_not_explain_an_overstated_wait`, where seating it strands three later voters.
+The device cannot restart such a cast's age either, since it owes an outcome within five minutes of the cast, also after a reload.

@@ -4,11 +4,11 @@ A model tester found it on real processes, on 0.4.0 too. The root was killed 50 
 
 **Cause.** The next root had no measured waits, [distrusted](k30-overstated-wait.md) the stated ones, and held the casts for the close.
 
-**Fix.** For tickets that arrive within 20 s of a root's failure, a second voter's statement replaces the measurement, as after a restart.
+**Fix.** Every 3 s, the root sends its 50 longest waits over 6 s to all live servers. The next root believes those, as it does a handover.
+
+**A failed attempt.** We first accepted a second voter's statement after a root's failure. One cast that was over 30 s older than all others still expired, and a model tester lost 10 of 10 voters that way.
+That script now counts 10 of 10, and the special case is gone.
 
 **Test.** `test_casts_are_seated_in_time_after_the_crash_of_their_root`.
 
-**Cost.** Two voters who overstate their waits can then seat the reserve early.
-
-**Open.** A single cast that is over 30 s older than all others still expires, as in [K182](k182-resumed-casts.md). That case is an expected failure.
-If exactly ten wait and that voter does not vote again, all ten stay uncounted, as a model tester showed.
+**Cost.** One small message to each server every 3 s while voters wait that long. A restart of all servers still loses the waits, as in [K30](k30-overstated-wait.md).

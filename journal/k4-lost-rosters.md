@@ -6,7 +6,8 @@ It was in our records. A model tester showed it by killing all servers with 10 o
 
 **Fix.** The coordinator fsyncs a roster before it sends it, waiting at most 0.25 s. Its standby verifies the joins and stores a copy, since the coordinator may stay down.
 Our first version stored nothing in heavy traffic, which may end with the crash. Gateways [no longer](k125-share-on-disk.md) store their copies.
-A successor fetches one as before. Each server has 256 rows for them, which hold public headers only.
+A successor fetches one as before. Each server keeps its last 256, which hold public headers only. Our first version selected the row by a byte of the cluster ID,
+and had one rate limit for all senders: 101 of 140 rosters survived, against all now (`test_roster_store.py`).
 
 A roster that was delayed after its claim could also find its members in another cluster, and then neither finished nor dissolved. Its coordinator now cancels it
 unless the ledger shows a confirmation quorum of them as free.
@@ -16,8 +17,16 @@ unless the ledger shows a confirmation quorum of them as free.
 
 **Cost.** One fsync before each roster, a second verification of its joins, and about 6 MB of disk.
 
+## Two rosters for one join
+
+Two overlapping rosters within one commit, both without a valid claim, exposed the members of one. A gateway now sends a seated device a `DeclineRequest` for the second roster, and the device signs its `Dissolve`.
+That statement is true, since an attempt's seat never changes, and the quorum is the same. In 12 simulated races, 91 voters were lost before, and none with the prototype of this fix.
+
+**Tests.** The last one above, `test_decline.py`, `test_second_rosters.py` and the page's vectors.
+
+**Cost.** A new frame in wire version 5. Each server can make a seated device sign once more on each connection.
+
 ## Open
 
-Two overlapping rosters that are sent within one commit, both without a valid claim, still expose the members of one. The last test is expected to fail with a delay of 0.05 s.
-A device could sign `Dissolve` for a second roster, but its gateway relays only one cluster, and we did not build that.
-A server stores at most 32 rosters a second, about the whole planned peak, and a later roster can replace an open one's row.
+Devices of wire version 4 get no such request. A server stores at most 32 rosters a second from one sender, about the planned peak of all servers together.
+Without that limit, one peer could saturate the ledger's disk. That case of `test_roster_store.py` is expected to fail.

@@ -6,3 +6,5 @@ We simulated 1,000 casts in 3 s on 16 servers, 8 s before the close, and killed 
 uncounted or exposed. The simulation has no CPU limit, and we had no machines for the original 400,000 a minute.
 
 One inferred cause, voters who had missed two rosters, turned out to be still possible: see [K110](k110-earlier-absences.md).
+
+**Cost.** None, since nothing was changed.

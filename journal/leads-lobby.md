@@ -13,4 +13,5 @@ Model testers listed these. We tried them in simulation.
 | An outage of 120 s splits a cluster; some devices lose their network in mid-election | [K85](k85-returning-members.md) |
 | A dead device's ticket outranks the second device | [K95](k95-barred-coordinator.md) |
 | Attack seeds 800274 and 800357 pass over timely voters | Reports kept them out of the last roster, which is [K30](k30-overstated-wait.md)'s open part. In the first seed, a malicious coordinator had invented them. |
-| Two absences keep a voter out of the only roster, with over an hour and 500 members left | Reproduced, as an open part of [K110](k110-earlier-absences.md), with the same condition as [K3](k3-slow-device.md): `test_false_absences.py` is expected to fail. |
+| Two absences keep a voter out of the only roster, with over an hour and 500 members left | Reproduced, and fixed as a part of [K110](k110-earlier-absences.md). |
+| After mass dropouts, exposed voters are refused although rosters of unexposed ones formed | No new bug. We simulated 12 elections of 450 voters, in which a quarter of the clusters lost 70% of their members, and six had an outage. No roster of only unexposed voters that we logged formed while its lobby had an exposed ticket. The 472 lost voters were all exposed: a roster's companions were used before they returned, or were too few, as in [K1](k1-exposed-voters.md). Five of the six histories in the tester's logs also show dropouts into the grace. |
