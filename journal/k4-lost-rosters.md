@@ -28,5 +28,5 @@ That statement is true, since an attempt's seat never changes, and the quorum is
 
 ## Open
 
-Devices of wire version 4 get no such request. A server stores at most 32 rosters a second from one sender, about the planned peak of all servers together.
+Devices of wire version 4 get no such request, which is an expected failure in `test_second_rosters.py`. A server stores at most 32 rosters a second from one sender, about the planned peak of all servers together.
 Without that limit, one peer could saturate the ledger's disk. That case of `test_roster_store.py` is expected to fail.

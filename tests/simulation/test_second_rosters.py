@@ -6,9 +6,10 @@ from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.protocol import frames
 from ruvera.protocol.roster import build_roster, derive_cluster
 from ruvera.serialization import encode
+from tests.simulation import test_unavoidable_losses as losses
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import list_roster_sizes, record_frames
-from tests.simulation.test_unavoidable_losses import add_waiting_voters
+from tests.simulation.test_unavoidable_losses import add_waiting_voters, expect_loss
 
 
 @pytest.mark.parametrize(("version", "expected_count"), [(frames.PROTOCOL_VERSION, 12), (4, 0)])
@@ -32,3 +33,10 @@ def test_one_server_gets_at_most_one_decline_from_a_device(
     if expected_count:
         wait_for_receipts(election, election.devices, timeout_s=5)
         assert list_roster_sizes(election) == [12]
+
+
+@expect_loss("K4: a device of an earlier wire version cannot decline a roster")
+def test_second_roster_of_earlier_devices_is_dissolved(election, monkeypatch):
+    version = frames.PROTOCOL_VERSION + 1
+    monkeypatch.setattr("ruvera.node.gateway.member_relay.PROTOCOL_VERSION", version)
+    losses.test_members_of_a_roster_that_another_has_overtaken_are_counted(election, delay_s=0.05)
