@@ -5,74 +5,75 @@ Every known bug, by id. K1 to K103 were known at 0.4.0. Model testers found the 
 
 ## Next, worst first
 
-1. K19: a coordinator that omits reservations gets a sum that marks nobody. Its journal file has the next design.
-2. K8: a malicious leader can get a dropped receipt to a cut-off server's device. K197 is the cost of K8's last fix, and has had no attempt.
-3. Honest voters: K196 and K110's remainder have had no attempt. K1 is open long before the close, and K182, K192 and K194 have remainders.
-   Untried: a device that restarts a resumed cast's age (K182), and a `Dissolve` for a second roster (K4).
-4. About 1% of fresh seeds fail, all with malicious servers, since each lost voter needs a proved cause (K22, K30, K43, K195). Seeds 800309 and 80011 are not traced.
-5. These open parts have no expected failure of their own: K4 above 32 rosters a second, K27's claimed queue, and two parts of K29. No test can show K51.
-6. Before the release: a checked history with 72 or more servers after the last fix, 3,000 fresh seeds, the main job's cost against 0.4.0, all sweeps, a rerun of
-   0.4.0's reproductions, and a reading of the guides against the product.
+1. K221: members of ballots that a recovery dropped need first-time voters. One prototype failed.
+2. Some fresh seeds fail, all with malicious servers (K22, K23, K27, K30, K43). No seed reaches the 1,000 ballots after which K22's fix stops, so run them
+   with `--large-election` too.
+3. Clocks and outages have had several fixes of fixes (K199, K218, K226, K239, K243), and need another tester.
+4. K224's CPU limit has had no attempt. No test can show K51.
+5. Before the release: a checked history with 72 or more servers after the last fix, 3,000 fresh seeds, all sweeps, a rerun of 0.4.0's reproductions,
+   the independent check, and 0.5.0's fixtures.
 
 ## Leads that nobody has tried
 
 The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-ledger.md), [leads-lobby](leads-lobby.md) and [leads-tools](leads-tools.md).
 [promise-verdicts](promise-verdicts.md) compares the documents with the brief.
 
-- Repeated restarts with a region's clocks 5 s off lengthened a grace of 50 s to 61-69 s (three runs, no control).
-- With 72 servers and a stalled load generator, two voters who began 3 to 4 s after the close were counted (once, not traced).
-- After repeated mass dropouts, over 100 exposed voters were refused although rosters of unexposed ones formed in the grace. They may have been offline then.
-- A version 4 payload that a malicious server left in an uncommitted log of 0.4.0 may get another verdict after the upgrade.
-- A stopped server's wrong clock counts forever. A quorum may lack a copy of evidence just after a region's return.
+- A command whose fsync takes 3 or 6 s was never counted at 240 ballots a minute (one run).
+- With a 2.5 s fsync, leaders step down and the ledger pauses for about 12 s. A healthy leader was deposed 5 s after two of five servers resumed.
+- Unquoted line breaks in every row of a list, or in a name just before the address, silently add members (seen once).
+- `amend add --name 'Ana Berg' --column 'First name=A.'` is not similar to Ana Berg, as in an import.
+- `amend resume` warns of a missing history only once, since any `amend` step creates the file.
+- A failed `--output` after a saved ballot exits with 1, and `receipt --record` advises voting again after the count.
+- Just after an upgrade across the closing time, `status` blames the clocks.
 - The Python client reads its state without a timeout before a cast. With final files and no servers, a resumed page may briefly say "No receipt".
 
 ## All bugs
 
 | Id | State | Tests | Journal |
 | --- | --- | --- | --- |
-| K1 | early aborts in the last minute and the grace fixed in 974ae55, baf6396, 2cf0343 (the traced run counts 45 of 45). Open: earlier in the election, where the same fix caused K193 (4 xfail), and members who return after 150 s or half of the grace; no fix possible if they never do (xfail). Its script shows K2 | test_returning_members.py::test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few | [k1-exposed-voters](k1-exposed-voters.md) |
+| K1 | early aborts fixed in 974ae55, baf6396, 06c10b1, at any time of the election. Open (xfail, one attempt): members who return after the abort, which comes at 150 s, at half of the grace, in busy traffic or with enough companions. No fix possible if they never return (xfail). Its script shows K2 | test_returning_members.py::test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few; xfail ::test_members_who_return_after_an_abort_with_enough_companions_are_counted | [k1-exposed-voters](k1-exposed-voters.md) |
 | K2 | no fix possible if the previous voters cast over 240 s before the close; open otherwise, which is the script's case (2 xfail). A longer hold passed the script, caused K190, and was undone | test_five_voters_after_a_pause_in_the_traffic_are_counted | [k2-last-voters](k2-last-voters.md) |
 | K3 | fixed in 10098b6 for stalls up to 10 s (20 s in the grace); open: 2.5 s with over an hour and 500 members left, where 10 s broke the burst's limit (xfail); no fix for arbitrary stalls (xfail) | test_last_roster.py::test_last_roster_waits_for_a_member_who_is_briefly_offline | [k3-slow-device](k3-slow-device.md) |
-| K4 | fixed in 94575e5, 8ef1f59 (heavy traffic, lost coordinator) and b9c4a63 (overtaken roster); open: two unclaimed rosters within one commit (xfail), and over 32 rosters a second on one server (no test) | test_returning_members.py::test_partly_sent_roster_is_on_two_disks | [k4-lost-rosters](k4-lost-rosters.md) |
-| K5 | fixed in fd31acb for the reproduced cause; the second-roster cause is K4's open part | as K85 | [k85-returning-members](k85-returning-members.md) |
+| K4 | fixed in 94575e5, 8ef1f59, b9c4a63, 3276ba6 (replaced rows, shared limit) and 66adac0 (second roster). Open: second rosters of wire version 4 devices (xfail), and over 32 rosters a second from one sender (xfail) | test_unavoidable_losses.py::test_members_of_a_roster_that_another_has_overtaken_are_counted, test_roster_store.py, test_second_rosters.py; tests/protocol/test_decline.py | [k4-lost-rosters](k4-lost-rosters.md) |
+| K5 | fixed in fd31acb, and its second-roster cause in 66adac0 | as K85 and K4 | [k5-region-loss-stalls-roster](k5-region-loss-stalls-roster.md) |
 | K6 | not reproduced (12 simulated surges, no CPU limit) | none | [k6-surge-and-region-loss](k6-surge-and-region-loss.md) |
 | K7 | 2.5 s fsync fixed in 1e2bad5; restart in a bare quorum: no fix possible | tests/consensus/test_slow_disk.py::test_slow_server_stays_live_if_the_quorum_needs_it; xfail tests/consensus/test_returning_region.py::test_bare_quorum_resumes_after_one_restart | [k7-slow-disk-and-bare-quorum](k7-slow-disk-and-bare-quorum.md) |
-| K8 | clients' claims fixed in 4d853a5, d993082, 4c932a0; cut-off holders in c9cfdc4, 3e0a887; open (xfail in test_dropped_receipts.py): a malicious leader withholds a commit from a cut-off server until after the recovery; no fix possible once every copy is gone | tests/client/test_receipt_command.py::test_file_is_compared_with_the_ledger; tests/simulation/test_held_casts.py::test_gateway_without_a_quorum_sends_a_seated_device_no_receipt; test_dropped_receipts.py::test_malicious_leader_cannot_make_a_server_without_a_quorum_send_a_receipt; xfail tests/consensus/test_rollback.py::test_recovery_keeps_commits_that_no_disk_holds | [k08-dropped-receipts-in-clients](k08-dropped-receipts-in-clients.md), [k8-lost-commits](k8-lost-commits.md) |
+| K8 | clients' claims fixed in 4d853a5, d993082, 4c932a0; cut-off holders in c9cfdc4, 3e0a887; a leader's withheld commit in 91ac81e; no fix possible once every copy is gone | tests/client/test_receipt_command.py::test_file_is_compared_with_the_ledger; tests/simulation/test_dropped_receipts.py::test_commit_that_a_malicious_leader_delays_yields_no_receipt_without_a_quorum, ::test_open_page_gets_no_receipt_from_commits_that_a_malicious_leader_delays; xfail tests/consensus/test_rollback.py::test_recovery_keeps_commits_that_no_disk_holds | [k08-dropped-receipts-in-clients](k08-dropped-receipts-in-clients.md), [k8-lost-commits](k8-lost-commits.md) |
 | K9 | fixed in 00c48fb (restored data, `--copy`, `--init`); `--snapshot`: no fix possible (xfail) | tests/consensus/test_rollback.py::test_restored_data_directories_carry_only_a_recovery, ::test_snapshots_of_both_directories_carry_no_cold_start | [k9-rolled-back-directories](k9-rolled-back-directories.md) |
 | K10 | fixed in ea0dedd; open (no fix possible, xfail) if every log ends over 4,096 entries before the close, or under Q key directories survive | tests/node/test_recovered_close.py::test_one_key_directory_restores_the_close_to_older_logs, ::test_logs_that_end_before_the_stored_close_yield_a_result | [k10-close-in-key-directory](k10-close-in-key-directory.md) |
-| K11 | fixed in 00c48fb | tests/consensus/test_rollback.py::test_second_recovery_prefers_the_recovered_log_to_a_dropped_one_of_a_later_term | [k56-recovery-outranks-dropped-log](k56-recovery-outranks-dropped-log.md) |
-| K12 | erasure fixed in 6f12824, and a copy in every quorum in 706a6aa; no fix possible for larger losses, or before those copies exist (xfail) | tests/node/test_evidence_repair.py::test_evidence_survives_every_loss_of_disks_that_the_ledger_survives; tests/audit/test_key_erasure.py | [k12-lost-evidence](k12-lost-evidence.md) |
+| K11 | fixed in 00c48fb | tests/consensus/test_rollback.py::test_second_recovery_prefers_the_recovered_log_to_a_dropped_one_of_a_later_term | [k11-empty-server-adopts-dropped-log](k11-empty-server-adopts-dropped-log.md) |
+| K12 | erasure fixed in 6f12824, and a copy in every quorum in 706a6aa; no fix possible for larger losses, or before those copies exist (xfail) | tests/node/test_evidence_repair.py::test_evidence_survives_every_loss_of_disks_that_the_ledger_survives; tests/audit/test_key_erasure.py; xfail tests/node/test_evidence_after_recovery.py::test_counted_subtotal_verifies_after_a_recovery_from_one_disk | [k12-lost-evidence](k12-lost-evidence.md) |
 | K13 | no fix possible without refusing receipted ballots (xfail) | tests/node/test_evidence_after_recovery.py | [k13-resubmitted-subtotal](k13-resubmitted-subtotal.md) |
 | K14 | fixed in 03c61d4, 84a595f | tests/node/test_evidence_after_recovery.py; tests/admin/test_malicious_server.py | [k14-dropped-grant-and-checkpoint](k14-dropped-grant-and-checkpoint.md) |
 | K15 | false reason and status fixed in ea0dedd (status shows no count of waivers); the pause: no fix possible (xfail), so its script still exits 1 | tests/simulation/test_recovery_scenarios.py::test_voters_who_wait_for_a_waived_officer_are_told_that_voting_has_closed, tests/node/test_officer_waiver.py::test_voting_resumes_without_the_officers_key | [k15-lost-officer-key](k15-lost-officer-key.md) |
 | K16 | open; no fix possible for a key majority, or for `2Q - n` servers (`f + 1` or `f + 2`). One attempt (`Q` attesters) failed | xfail tests/privacy/test_forged_subtotal.py (two tests) | [k16-more-than-f-servers](k16-more-than-f-servers.md) |
 | K17 | poisoned keys fixed in 410ba7d. open: the fork (no fix that keeps issued receipts valid) | tests/server/test_peers.py::test_one_servers_keys_in_an_old_manifest_disconnect_no_other; tests/election/test_old_manifests.py (one xfail) | [k17-old-manifests](k17-old-manifests.md) |
 | K18 | no fix possible | xfail tests/simulation/test_open_attacks.py::test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster | [k18-minimum-tally](k18-minimum-tally.md) |
-| K19 | partly fixed: ledger's cap (6b08586), the page after a replaced code or a recovery (723051a, e2219be), the coordinator's budget and a member outside the certified set (ae761f0). open: a new device after a recovery or under a malicious coordinator, and the second sum itself (no fix possible for the first and last; one attempt against the coordinator failed) | tests/simulation/test_second_devices.py::test_new_devices_get_companions_after_aborts_beyond_the_coordinators_budget, ::test_member_who_never_dealt_is_not_exposed_by_a_stalled_release, ::test_new_device_after_two_sums_gets_twenty_companions; tests/ledger/test_exposure_proofs.py; web/tests/browser/exposure.test.ts; xfail test_second_devices.py::test_second_devices_get_companions_after_a_recovery_dropped_their_sum, test_skipped_proofs.py | [k19-uncounted-exposures](k19-uncounted-exposures.md) |
-| K20 | order of operations fixed in e0f9a2a (Python), not reproduced in TypeScript. open: stored state with the code (no fix possible while a cast can resume), integer timing (measured; masking tried only in a microbenchmark), a wrong "yes" (no fix built) | tests/privacy/test_operation_order.py; web/tests/unit/operation-order.test.ts; xfail tests/privacy/test_stored_state.py::test_state_before_the_deal_and_the_code_do_not_yield_the_ballot, test_operation_order.py::test_every_choice_computes_with_integers_of_the_same_size, web/tests/browser/wrong-owner.test.ts | [k20-operation-order](k20-operation-order.md) |
+| K19 | partly fixed: ledger's cap (6b08586), the page after a replaced code or a recovery (723051a, e2219be), the coordinator's budget and a member outside the certified set (ae761f0), a malicious coordinator (5272603, d92151b). no fix possible: a new device after a recovery, the second sum itself, and clients of 0.4.0 on a malicious gateway | tests/simulation/test_second_devices.py, test_skipped_proofs.py; tests/protocol/test_permits.py; tests/ledger/test_exposure_proofs.py; web/tests/browser/exposure.test.ts; xfail test_second_devices.py::test_second_devices_get_companions_after_a_recovery_dropped_their_sum | [k19-uncounted-exposures](k19-uncounted-exposures.md) |
+| K20 | order of operations fixed in e0f9a2a, integer sizes in dd474f1, a wrong "yes" in 9781572. open: stored state with the code (no fix possible while a cast can resume); table lookups and the languages' integers are still not constant-time | tests/privacy/test_operation_order.py; web/tests/unit/operation-order.test.ts; web/tests/browser/wrong-owner.test.ts; xfail tests/privacy/test_stored_state.py::test_state_before_the_deal_and_the_code_do_not_yield_the_ballot | [k20-operation-order](k20-operation-order.md) |
 | K21 | malformed submissions fixed in 4cdd8d1. open: well-formed entries, and a malicious leader's. The rest is bounded, by reading | test_open_attacks.py::test_ledger_does_not_grow_with_one_servers_malformed_entries; xfail ::test_ledger_does_not_grow_with_one_servers_valid_entries | [k21-ledger-growth](k21-ledger-growth.md) |
-| K22 | partly fixed in 1175b2c (a successor dissolves a proved roster that was never sent). Open: marks and reports of invented clusters; the fix dc1d773 was undone in a9d690d (K189). Seed 510082 fails at a9d690d | xfail test_unavoidable_losses.py::test_voters_of_an_invented_cluster_are_counted; test_invented_clusters.py | [k22-attacked-voters](k22-attacked-voters.md) |
-| K23 | traced; three causes fixed: an invalid frame cost the seat (f3af937), a corrupted deal (770c1ce), one root spanned a short grace (cc6d48b). Open (xfails): a gateway that drops deals or tickets; a short grace in which no root seats | tests/simulation/test_lying_gateway.py, test_omission_watch.py | [k22-attacked-voters](k22-attacked-voters.md) |
+| K22 | partly fixed: an invented cluster's reports and absences (53c22bf), and its marks for the first 1,000 ballots of the election and of the grace (795f782). Open: marks in between, and by a roster of replayed joins (2 xfail) | tests/simulation/test_invented_clusters.py; test_unavoidable_losses.py::test_voters_of_an_invented_cluster_are_counted | [k22-attacked-voters](k22-attacked-voters.md) |
+| K23 | traced; three causes fixed: an invalid frame cost the seat (f3af937), a corrupted deal (770c1ce), one root spanned a short grace (cc6d48b). Open (xfails): a gateway that drops deals or tickets (one failed attempt each); a short grace in which no root seats | tests/simulation/test_lying_gateway.py, test_omission_watch.py | [k22-attacked-voters](k22-attacked-voters.md) |
 | K24 | fixed in 46bff6f | tests/protocol/test_outcomes.py::test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed; tests/simulation/test_outcomes.py::test_late_refusal_of_one_gateway_does_not_keep_a_voter_from_its_roster | [k24-late-single-refusal](k24-late-single-refusal.md) |
 | K25 | blocking holder and slow source fixed in 00c48fb; forcing a recovery: no fix possible; halting one server and forcing a second consent: open, both attempts risked ballots | tests/consensus/test_lock_transfer.py::test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time; xfail test_rollback.py::test_cold_start_with_one_empty_disk_needs_no_malicious_server, and two in test_proved_commits.py | [k25-malicious-holder](k25-malicious-holder.md) |
-| K26 | both reproduced attacks fixed in cc6d48b. Open: omissions until or below the limits (xfail); different lists for different servers (by reading) | tests/simulation/test_omission_watch.py | [k26-leaders-lists](k26-leaders-lists.md) |
-| K27 | a reservation without joins ends after 20 s (cc6d48b). Open: replayed joins (xfail); a gateway that claims a queue (one failed attempt; no xfail of its own) | test_open_attacks.py::test_chosen_voter_is_counted_within_a_minute_in_steady_traffic, test_invented_clusters.py | [k27-chosen-voter](k27-chosen-voter.md) |
+| K26 | both reproduced attacks fixed in cc6d48b, and the delay until the leader is deposed in 78b9bcf. Open: a voter who reaches only omitted servers (xfail); different lists for different servers (by reading) | tests/simulation/test_omission_watch.py | [k26-leaders-lists](k26-leaders-lists.md) |
+| K27 | a reservation without joins ends after 20 s (cc6d48b). Open (3 xfail): replayed joins; those 20 s in a short grace (seed 510082); a gateway that claims a queue (one failed attempt) | test_open_attacks.py::test_chosen_voter_is_counted_within_a_minute_in_steady_traffic, test_invented_clusters.py, test_lying_gateway.py::test_voter_leaves_a_gateway_that_withholds_its_ticket | [k27-chosen-voter](k27-chosen-voter.md) |
 | K28 | forged releases fixed in af386cc, forged denials in f3ff63a (by the Hello's gateway signature; Progress stays unsigned). open: the members' own gateway, which needs no forgery | test_forged_progress.py::test_forged_answers_do_not_split_a_cluster_in_which_half_have_released; xfail ::test_gateway_of_all_members_cannot_split_their_cluster | [k28-forged-progress](k28-forged-progress.md) |
-| K29 | small pauses fixed in aa599de; followers that deny an outage in a bare quorum in cc83b85 (the certificate still omits it); no fix possible: a malicious leader's two pauses, its denial in a bare quorum, modified clients (only the first has an xfail) | tests/node/test_downtime.py::test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause; tests/simulation/test_false_pauses.py::test_leader_that_pauses_the_grace_in_small_steps_is_deposed; xfail ::test_leader_cannot_pause_the_grace_while_servers_admit_voters | [k29-false-pauses](k29-false-pauses.md) |
-| K30 | fixed in 0c53e21 for one false claim after a restart or short outage; no fix: a wait within a long outage, a reserve that leaves; open: false reports (3 xfail) | test_lapsed_tickets.py::test_restart_or_earlier_outage_does_not_explain_an_overstated_wait | [k30-overstated-wait](k30-overstated-wait.md) |
+| K29 | small pauses fixed in aa599de; followers that deny an outage in a bare quorum in cc83b85 (the certificate still omits it); no fix possible: a malicious leader's two pauses, its denial in a bare quorum, modified clients | tests/node/test_downtime.py::test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause; tests/simulation/test_false_pauses.py::test_leader_that_pauses_the_grace_in_small_steps_is_deposed; xfail ::test_leader_cannot_pause_the_grace_while_servers_admit_voters, ::test_outage_under_the_leader_of_a_bare_quorum_pauses_the_grace, ::test_voters_who_begin_after_the_closing_time_are_not_counted | [k29-false-pauses](k29-false-pauses.md) |
+| K30 | fixed for one false wait after a restart or short outage (0c53e21), and for earlier false reports with 60 s of the grace left (1e64194); no fix: a wait within a long outage, a reserve that leaves; open: false reports in a short grace (3 xfail), or repeated in the grace | test_lapsed_tickets.py::test_restart_or_earlier_outage_does_not_explain_an_overstated_wait, test_unavoidable_losses.py::test_voter_with_two_false_reports_is_counted_in_the_last_cluster | [k30-overstated-wait](k30-overstated-wait.md) |
 | K31 | spread downtime fixed in aa599de; one honest preemption in 34a9ed4; term claims reduced in a0e262c, and open: ignoring them excluded an honest server | tests/simulation/test_leader_monitor.py::test_one_honest_preemption_does_not_let_a_follower_depose_the_leader; test_false_pauses.py::test_follower_that_reports_an_old_downtime_in_parts_deposes_no_leader; tests/consensus/test_false_messages.py::test_claims_of_several_servers_share_one_limit (case 0 xfail) | [k31-forced-elections](k31-forced-elections.md) |
-| K32 | surplus reservations fixed in 5495f3e. open: a cluster that ends before the proof; dropped tickets and rosters and a successor's stall (no proof of them exists) | tests/simulation/test_surplus_reservations.py; xfail tests/ledger/test_suspension_rules.py::test_coordinator_that_keeps_reserving_surplus_voters_is_suspended | [k32-unscored-sabotage](k32-unscored-sabotage.md) |
-| K33 | forged confirmation fixed in 58b8e56, the absent server's share in d2c3af5. open: bias (needs a second round, not built), delay (no fix possible) | tests/node/test_key_generation.py::test_server_accuses_a_dealer_that_forged_its_confirmation, ::test_server_that_was_down_until_the_opening_has_a_valid_key_share; xfail ::test_last_dealer_cannot_choose_a_bit_of_the_election_key, ::test_leader_cannot_delay_the_election_key | [k33-forged-confirmation](k33-forged-confirmation.md) |
-| K34 | not reproduced | tests/consensus/test_recovery_simulation.py | [k25-malicious-holder](k25-malicious-holder.md) |
-| K35 | not reproduced | tests/consensus/test_recovery_simulation.py | [k25-malicious-holder](k25-malicious-holder.md) |
+| K32 | surplus reservations fixed in 5495f3e and 1db0986. open: a cluster whose members release without permits (accomplices, or clients of 0.4.0 on its own gateway); dropped tickets and rosters and a successor's stall (no proof of them exists) | tests/simulation/test_surplus_reservations.py; xfail tests/ledger/test_suspension_rules.py::test_coordinator_that_keeps_reserving_surplus_voters_is_suspended | [k32-unscored-sabotage](k32-unscored-sabotage.md) |
+| K33 | forged confirmation fixed in 58b8e56, the absent server's share in d2c3af5. open: bias (two local changes failed in a prototype; a threshold coin works, but needs a new round, not built), delay (no fix possible) | tests/node/test_key_generation.py::test_server_accuses_a_dealer_that_forged_its_confirmation, ::test_server_that_was_down_until_the_opening_has_a_valid_key_share; xfail ::test_last_dealer_cannot_choose_a_bit_of_the_election_key, ::test_leader_cannot_delay_the_election_key | [k33-forged-confirmation](k33-forged-confirmation.md) |
+| K34 | not reproduced | tests/consensus/test_recovery_simulation.py | [k34-recovery-locks-a-wrong-base](k34-recovery-locks-a-wrong-base.md) |
+| K35 | not reproduced | tests/consensus/test_recovery_simulation.py | [k35-lock-of-a-dropped-branch](k35-lock-of-a-dropped-branch.md) |
 | K36 | fixed in 4d853a5, d993082, 4c932a0 | tests/client/test_interrupted_casts.py::test_device_leaves_a_gateway_that_withholds_the_opening; web/tests/unit/schedule.test.ts | [k36-one-servers-schedule](k36-one-servers-schedule.md) |
 | K37 | no fix possible | xfail tests/admin/test_malicious_server.py::test_receipt_is_found_if_one_server_denies_it_and_one_has_it | [k37-too-few-honest-answers](k37-too-few-honest-answers.md) |
-| K38 | median, period and admission fixed in aa599de, 424aef9, 07608c5; no fix possible: a faster close would also follow a brief clock error, and a restarted server cannot trust under half of all clocks | tests/node/test_election_clock.py::test_step_of_all_clocks_ends_admission_within_one_fast_turn, ::test_clocks_that_are_wrong_for_under_three_regular_turns_do_not_close; xfail ::test_step_of_all_clocks_closes_within_four_fast_turns, ::test_restarted_server_corrects_its_clock_with_a_minority_of_readings | [k38-clock-steps](k38-clock-steps.md) |
-| K39 | fixed in ea0dedd | tests/node/test_recovered_close.py::test_recovery_from_logs_before_the_opening_keeps_the_election_key | [k10-close-in-key-directory](k10-close-in-key-directory.md) |
+| K38 | median, period and admission fixed in aa599de, 424aef9, 07608c5; a restarted server with a minority of readings in 448e534; no fix possible: a faster close would also follow a brief clock error | tests/node/test_election_clock.py::test_step_of_all_clocks_ends_admission_within_one_fast_turn, ::test_clocks_that_are_wrong_for_under_three_regular_turns_do_not_close, ::test_restarted_server_corrects_its_clock_with_a_minority_of_readings; xfail ::test_step_of_all_clocks_closes_within_four_fast_turns | [k38-clock-steps](k38-clock-steps.md) |
+| K39 | fixed in ea0dedd | tests/node/test_recovered_close.py::test_recovery_from_logs_before_the_opening_keeps_the_election_key | [k39-new-election-key](k39-new-election-key.md) |
 | K40 | open (delay only). No crash in one overload run; memory not measured. The cold-start part is not in the code | xfail tests/server/test_public_port.py::test_firefox_readers_leave_a_device_its_handshake_in_an_overload | [k40-overload](k40-overload.md) |
 | K41 | no change needed: the `Welcome` is harmless; the false absences are not reproduced; the 5.58 s are one roster that was lost with the leader, a bounded delay | none | [k41-mutated-welcome](k41-mutated-welcome.md), [k110-earlier-absences](k110-earlier-absences.md) |
-| K42 | server count fixed in 00c48fb, "1 votes" in 6f12824; of two duplicate processes the later one still wins, by design | tests/election/test_result_wording.py; tests/consensus/test_rollback.py::test_start_with_a_quorum_of_consents_is_a_recovery | [k101-certificate-rows](k101-certificate-rows.md), [k103-duplicate-and-init](k103-duplicate-and-init.md) |
-| K43 | fixed in 770c1ce: every seed needs a cause for each lost voter, with five new excuses for malicious servers. Open: about 1% of fresh seeds fail (mostly K22), and 6 of 215 pass only by those excuses; withheld tickets (xfail, one failed attempt) | tests/simulation/test_excuses.py; xfail test_voters_of_a_gateway_that_withholds_their_tickets_are_counted | [k43-attack-seeds](k43-attack-seeds.md) |
+| K42 | server count fixed in 00c48fb, "1 votes" in 6f12824; of two duplicate processes the later one still wins, by design | tests/election/test_result_wording.py; tests/consensus/test_rollback.py::test_start_with_a_quorum_of_consents_is_a_recovery | [k42-cosmetic-statements](k42-cosmetic-statements.md) |
+| K43 | fixed in 770c1ce: every seed needs a cause for each lost voter, with five excuses for malicious servers. Most failing seeds were K22; a few still fail (K27), and some pass only by those excuses. Open: withheld tickets (xfail, one failed attempt) | tests/simulation/test_excuses.py; xfail test_voters_of_a_gateway_that_withholds_their_tickets_are_counted | [k43-attack-seeds](k43-attack-seeds.md) |
 | K44 | fixed in 974ae55: `too_few_voters`, unless the outage ended after the cast's first 240 s | test_strict_forms.py::test_voters_who_never_dealt_are_told_not_saved_after_an_outage | [k44-timeout-after-outage](k44-timeout-after-outage.md) |
 | K45 | fixed in ee432bd | test_excuses.py; test_random_faults.py::test_promises_hold_without_further_voters | [k45-proved-excuses](k45-proved-excuses.md) |
 | K46 | excuses fixed in f478a18; P2, P5 and the fleet's merge in b5a53b0. Open (xfails): shares in memory or other encodings; a fleet's hung servers | tests/end_to_end/test_secrecy_checks.py, tests/simulator/test_uncounted.py | [k46-simulate-excuses](k46-simulate-excuses.md) |
@@ -139,7 +140,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K107 | fixed in 598d2cb | tests/node/test_evidence_repair.py | [k107-export-with-silent-holders](k107-export-with-silent-holders.md) |
 | K108 | fixed in 598d2cb, 607c54c | tests/node/test_evidence_repair.py | [k108-ready-without-evidence](k108-ready-without-evidence.md) |
 | K109 | fixed in fb822d2 | tests/server/test_sockets.py | [k109-abort-after-peer-loss](k109-abort-after-peer-loss.md) |
-| K110 | fixed in f79016d; open with over an hour and 500 members left, no fix attempted (xfail) | test_last_roster.py::test_last_roster_counts_the_voters_who_missed_two_earlier_ones, test_false_absences.py | [k110-earlier-absences](k110-earlier-absences.md) |
+| K110 | fixed in f79016d, 2127ffe | test_last_roster.py::test_last_roster_counts_the_voters_who_missed_two_earlier_ones, test_false_absences.py | [k110-earlier-absences](k110-earlier-absences.md) |
 | K111 | fixed in 0c53e21, 051c337 (both devices) | tests/client/test_failover.py::test_admission_to_the_lobby_resets_the_backoff | [k111-gateway-change](k111-gateway-change.md) |
 | K112 | fixed in 07608c5 | tests/node/test_downtime.py::test_servers_that_boot_with_wrong_clocks_report_the_true_downtime | [k112-boot-clock](k112-boot-clock.md) |
 | K113 | fixed in ea0dedd | tests/election/test_closing_record.py::test_registration_creates_a_file_that_every_release_reads | [k113-key-record-version](k113-key-record-version.md) |
@@ -149,10 +150,10 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K117 | fixed in 512aa76, 0da995d: the cluster stays open until the resume, unless it blocks an amendment. By reading, no release commits from a stored completion; a takeover needs the members' releases again | test_recovered_clusters.py::test_open_cluster_is_counted_only_after_the_officer_resumes | [k117-reopened-cluster](k117-reopened-cluster.md) |
 | K118 | fixed in c6203b9 | tests/client/test_interrupted_casts.py::test_repeated_cast_without_servers_keeps_the_stored_receipt | [k118-repeated-vote-hides-receipt](k118-repeated-vote-hides-receipt.md) |
 | K119 | fixed in c6203b9, f7d6bc4 | web/tests/unit/voter.test.ts "a damaged state is replaced"; web/tests/unit/client.test.ts | [k119-damaged-page-state](k119-damaged-page-state.md) |
-| K120 | fixed in cd32b01 | test_last_roster.py::test_absences_delay_no_cast_after_two_minutes | [k110-earlier-absences](k110-earlier-absences.md) |
+| K120 | fixed in cd32b01 | test_last_roster.py::test_absences_delay_no_cast_after_two_minutes | [k120-absences-never-expire](k120-absences-never-expire.md) |
 | K121 | fixed in 84a595f | tests/audit | [k121-record-tool-errors](k121-record-tool-errors.md) |
-| K122 | fixed in 1478395 (an empty server fetched a dropped log) | tests/consensus/test_rollback.py::test_wiped_server_of_the_recovered_ledger_fetches_no_dropped_log | [k123-recorded-commit](k123-recorded-commit.md) |
-| K123 | fixed in 1478395 | tests/consensus/test_rollback.py::test_commit_in_one_key_directory_prevents_a_start_without_it, ::test_wiped_server_of_the_recovered_ledger_fetches_no_dropped_log | [k123-recorded-commit](k123-recorded-commit.md) |
+| K122 | fixed in 1478395 (an empty server fetched a dropped log) | tests/consensus/test_rollback.py::test_wiped_server_of_the_recovered_ledger_fetches_no_dropped_log | [k122-wiped-server-fetches-dropped-log](k122-wiped-server-fetches-dropped-log.md) |
+| K123 | fixed in 1478395 | tests/consensus/test_rollback.py::test_commit_in_one_key_directory_prevents_a_start_without_it | [k123-recorded-commit](k123-recorded-commit.md) |
 | K124 | fixed in cd32b01, 3cf2281 | test_last_roster.py::test_wait_for_dropouts_leaves_a_short_grace_the_time_for_a_second_roster | [k124-deal-timeout](k124-deal-timeout.md) |
 | K125 | fixed in 8c202e2: only a roster that the server built from verified joins is stored | test_returning_members.py::test_frame_that_a_peer_calls_a_roster_reaches_no_disk | [k125-share-on-disk](k125-share-on-disk.md) |
 | K126 | fixed in ee71ed5 | web/tests/browser/recovery.test.ts "opened again during the cast" | [k126-same-link-during-cast](k126-same-link-during-cast.md) |
@@ -167,7 +168,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K135 | both leads reproduced (simulator only) and fixed in 0345d73 | tests/consensus/test_false_messages.py::test_interval_between_reelections_shrinks_while_no_later_term_is_claimed; tests/node/test_closing.py::test_server_with_a_hung_key_directory_neither_signs_nor_decrypts | [k135-reelection-interval-and-closing-writes](k135-reelection-interval-and-closing-writes.md) |
 | K136 | fixed in cb895db | tests/audit/test_export.py | [k136-slow-export-of-lost-evidence](k136-slow-export-of-lost-evidence.md) |
 | K137 | fixed in 86d683f; the last 3 s have no fix, since an earlier abort loses members who return then (tried; xfail) | test_returning_members.py::test_companions_in_the_last_seconds_of_the_grace_end_the_wait_for_members | [k137-late-companions](k137-late-companions.md) |
-| K138 | fixed in cd03295 | tests/node/test_recovered_close.py::test_intact_servers_rejoin_a_ledger_that_was_recovered_after_the_result | [k10-close-in-key-directory](k10-close-in-key-directory.md) |
+| K138 | fixed in cd03295 | tests/node/test_recovered_close.py::test_intact_servers_rejoin_a_ledger_that_was_recovered_after_the_result | [k138-commits-after-the-close](k138-commits-after-the-close.md) |
 | K139 | fixed in 9221cd2, faef0d4; no fix possible if the header names no known column (xfail) | tests/admin/test_roll_commands.py::test_title_that_names_the_id_does_not_silently_become_the_header | [k139-title-as-header](k139-title-as-header.md) |
 | K140 | fixed in 9221cd2, e18345e | tests/admin/test_amending.py::test_copy_that_lacks_a_second_addition_does_not_call_the_member_removed | [k140-stale-copy-calls-member-removed](k140-stale-copy-calls-member-removed.md) |
 | K141 | fixed in 9221cd2 | tests/admin/test_restoration.py::test_extension_that_is_signed_again_outlasts_the_deletion_of_its_first_file | [k141-restaged-extension](k141-restaged-extension.md) |
@@ -179,7 +180,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K147 | fixed in bc76653 | tests/node/test_recovered_close.py::test_key_directories_alone_restore_the_result | [k147-recovery-without-data](k147-recovery-without-data.md) |
 | K148 | fixed in b128efb, faef0d4; no fix possible for a subtotal that lies among the IDs and has a foreign label (xfail in test_roll_commands.py) | tests/admin/test_doubtful_rows.py::test_total_row_is_doubtful_if_the_id_is_not_the_first_column, ::test_subtotals_are_doubtful_in_any_language | [k148-total-row](k148-total-row.md) |
 | K149 | fixed in 76b6db6, cc83b85, 41c244c | tests/node/test_downtime.py::test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks | [k149-withheld-reports](k149-withheld-reports.md) |
-| K150 | fixed in 76b6db6 | tests/node/test_downtime.py::test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks | [k149-withheld-reports](k149-withheld-reports.md) |
+| K150 | fixed in 76b6db6 | as K149 | [k150-blocked-close](k150-blocked-close.md) |
 | K151 | fixed in db57563 | tests/node/test_evidence_repair.py::test_repair_over_slow_links_fetches_each_copy_once | [k151-repair-on-slow-links](k151-repair-on-slow-links.md) |
 | K152 | fixed in db57563, faef0d4 | tests/node/test_evidence_repair.py::test_wiped_substitute_is_ready_only_with_its_copy | [k152-wiped-substitute](k152-wiped-substitute.md) |
 | K153 | fixed in db57563 | tests/election/test_directories.py | [k153-two-exports](k153-two-exports.md) |
@@ -211,20 +212,65 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K179 | fixed in 5404c08 | test_last_roster.py::test_reports_in_an_earlier_grace_keep_no_voter_out_of_the_last_roster | [k179-reported-aborts](k179-reported-aborts.md) |
 | K180 | fixed in 974ae55 | test_handover.py | [k180-lost-handovers](k180-lost-handovers.md) |
 | K181 | fixed in bfc5450 | tests/consensus/test_rollback.py::test_recovery_that_lacks_a_recorded_commit_waits_for_every_server | [k181-unanswered-holder](k181-unanswered-holder.md) |
-| K182 | fixed in a3ef756 if at least 22 unexposed voters wait; open with fewer (xfail) | test_lapsed_tickets.py::test_old_casts_that_resume_before_the_close_are_seated_in_time | [k182-resumed-casts](k182-resumed-casts.md) |
+| K182 | fixed in a3ef756 (22 waiting), 06c10b1 (an age that any root measured) and 66adac0 (a repeated command). With under 22 waiting, an age without a witness equals K30's false one: no fix possible within five minutes (xfail) | test_lapsed_tickets.py::test_old_casts_that_return_to_another_root_are_seated_in_time; tests/protocol/test_repeated_cast.py | [k182-resumed-casts](k182-resumed-casts.md) |
 | K183 | fixed in 2d25660 | tests/node/test_recovered_close.py::test_upgrade_of_a_long_ledger_stores_the_opening | [k183-opening-of-a-long-ledger](k183-opening-of-a-long-ledger.md) |
 | K184 | fixed in 358f543 | tests/client/test_early_connection.py, test_receipt_command.py; web/tests/unit/voter.test.ts | [k184-three-client-leads](k184-three-client-leads.md) |
 | K185 | fixed in e18345e | tests/server/test_request_limits.py::test_target_with_an_invalid_host_closes_the_connection | [k185-invalid-host-in-target](k185-invalid-host-in-target.md) |
 | K186 | fixed in e18345e | tests/admin/test_amending.py::test_amendment_needs_no_exclusive_lock_on_a_read_only_file | [k186-lock-on-nfs](k186-lock-on-nfs.md) |
-| K187 | open after one attempt; simulation only | xfail tests/consensus/test_proved_commits.py::test_cold_start_finishes_on_links_that_carry_a_running_ledger | [k187-first-round-on-slow-links](k187-first-round-on-slow-links.md) |
+| K187 | partly fixed in c1af1e6 (100 servers start at 2.5 Mbit/s); open for 200 at 10 Mbit/s (xfail); simulation only | tests/consensus/test_proved_commits.py::test_cold_start_uses_relays_after_a_first_round_that_saturated_the_uplink; xfail ::test_cold_start_finishes_on_links_that_carry_a_running_ledger | [k187-first-round-on-slow-links](k187-first-round-on-slow-links.md) |
 | K188 | fixed in bad1abe; caused by ae761f0 | tests/ledger/test_exposure_proofs.py::test_ledger_without_proofs_keeps_its_exposures_despite_an_older_open_cluster | [k188-upgrade-forgets-exposures](k188-upgrade-forgets-exposures.md) |
-| K189 | caused by dc1d773, undone in a9d690d | tests/simulation/test_skipped_proofs.py | [k189-skipped-proof](k189-skipped-proof.md) |
+| K189 | caused by dc1d773, undone in a9d690d; 795f782 restores the rule on top of K19's permits | tests/simulation/test_skipped_proofs.py | [k189-skipped-proof](k189-skipped-proof.md) |
 | K190 | fixed in 0542c7f, which undoes K2's hold | test_slow_traffic_scenarios.py::test_outage_in_the_grace_costs_no_cast_of_the_minutes_before_the_close | [k190-long-hold](k190-long-hold.md) |
-| K191 | fixed in 791d4f2 | tests/node/test_downtime.py::test_restart_keeps_the_pause_of_an_outage_that_lacks_reports | [k149-withheld-reports](k149-withheld-reports.md) |
-| K192 | fixed in 41c244c; open (last case xfail) if at most f servers kept running and some clocks are far too slow | tests/node/test_downtime.py::test_outage_is_recorded_before_the_clocks_agree | [k149-withheld-reports](k149-withheld-reports.md) |
-| K193 | fixed in 2cf0343 (a regression of 974ae55 and of K85's fix) | test_returning_members.py::test_survivors_join_companions_who_arrive_long_before_the_close | [k193-late-abort](k193-late-abort.md) |
-| K194 | fixed in 4f11ff0; open: one cast over 30 s older than all others (xfail) | test_lapsed_tickets.py::test_casts_are_seated_in_time_after_the_crash_of_their_root | [k194-root-crash](k194-root-crash.md) |
-| K195 | open, no attempt: after a root that dropped tickets, the last root of the grace seats before all are repeated (seed 930197) | xfail test_omission_watch.py::test_last_root_of_the_grace_waits_for_every_ticket | [k195-last-root](k195-last-root.md) |
-| K196 | open, no fix attempted (xfail): the part of K1 that 2cf0343 reopened for casts over 150 s old | test_returning_members.py::test_stalled_cluster_of_held_casts_waits_for_its_members | [k196-old-cast-abort](k196-old-cast-abort.md) |
-| K197 | open (xfail), caused by 3e0a887; no attempt | test_slow_barrier.py | [k197-receipts-on-slow-disks](k197-receipts-on-slow-disks.md) |
+| K191 | fixed in 791d4f2 | tests/node/test_downtime.py::test_restart_keeps_the_pause_of_an_outage_that_lacks_reports | [k191-forgotten-pause](k191-forgotten-pause.md) |
+| K192 | fixed in 41c244c, e1b48da. No fix possible (xfail): after a restart of all servers with half of the running clocks slow, the record waits for their correction | tests/node/test_downtime.py::test_short_outages_before_the_clocks_agree_do_not_evict_the_long_one | [k192-evicted-outage](k192-evicted-outage.md) |
+| K193 | fixed in 2cf0343, 06c10b1 | test_returning_members.py::test_survivors_join_companions_who_arrive_long_before_the_close | [k193-late-abort](k193-late-abort.md) |
+| K194 | fixed in 06c10b1, which replaces 4f11ff0 | test_lapsed_tickets.py::test_casts_are_seated_in_time_after_the_crash_of_their_root | [k194-root-crash](k194-root-crash.md) |
+| K195 | fixed in 78b9bcf | test_omission_watch.py::test_last_root_of_the_grace_waits_for_every_ticket | [k195-last-root](k195-last-root.md) |
+| K196 | fixed in 06c10b1, 71a9b00 | test_returning_members.py::test_stalled_cluster_of_held_casts_waits_for_its_members | [k196-old-cast-abort](k196-old-cast-abort.md) |
+| K197 | fixed in 91ac81e | tests/simulation/test_slow_barrier.py | [k197-receipts-on-slow-disks](k197-receipts-on-slow-disks.md) |
 | K198 | the missing blocker is fixed in 82185b5; no fix possible for the wait (xfail) | tests/node/test_election_clock.py::test_close_that_waits_for_a_slow_clock_names_the_clocks | [k198-slow-clocks-block-the-close](k198-slow-clocks-block-the-close.md) |
+| K199 | partly fixed in 78ff19e: a restart adds about the clocks' error. Open (xfail) for errors above the time between restarts; that attempt shortened the grace | tests/node/test_downtime.py::test_restart_during_the_wait_for_clocks_does_not_return_the_used_grace | [k199-live-time-as-outage](k199-live-time-as-outage.md) |
+| K200 | no fix possible without refusing timely voters (xfail) | tests/protocol/test_begin_time.py::test_only_a_timely_voter_is_admitted_after_a_slow_exchange | [k200-delayed-welcome](k200-delayed-welcome.md) |
+| K201 | fixed in 73ca38d | tests/node/test_old_verdicts.py | [k201-old-verdicts](k201-old-verdicts.md) |
+| K202 | fixed in 222c8d7 | tests/node/test_evidence_repair.py::test_every_quorum_has_the_evidence_that_is_committed_while_a_region_is_down | [k202-archives-of-a-lost-region](k202-archives-of-a-lost-region.md) |
+| K203 | fixed in 7351883 | test_slow_traffic_scenarios.py::test_voter_who_returns_during_the_cluster_that_it_missed_shows_no_slow_traffic | [k203-returning-voter-hold](k203-returning-voter-hold.md) |
+| K204 | fixed in 7b0764e, ee2357d; no fix possible for `--choice` on a disk that takes no write (xfail) | tests/client/test_commands.py::test_resume_sends_no_choice_that_the_member_replaced_at_the_prompt | [k204-resume-after-failed-write](k204-resume-after-failed-write.md) |
+| K205 | fixed in 63ab68f | tests/server/test_status.py::test_election_time_ignores_one_wrong_clock; web/tests/browser/schedule.test.ts | [k205-grace-end-from-one-clock](k205-grace-end-from-one-clock.md) |
+| K206 | fixed in 0518764 | tests/admin/test_irregular_rows.py::test_count_in_the_id_column_gets_no_code | [k206-labelled-totals](k206-labelled-totals.md) |
+| K207 | fixed in 0518764; no fix possible if over a third of the rows are as short (K128's xfail) | tests/admin/test_irregular_rows.py::test_missing_cell_does_not_change_who_is_eligible, and three more there | [k207-short-rows](k207-short-rows.md) |
+| K208 | fixed in a4055ba | tests/admin/test_amending.py::test_addition_is_compared_by_the_name_in_the_columns, ::test_copy_doubts_the_namesake_of_a_member_whom_another_copy_reissued | [k208-similar-additions](k208-similar-additions.md) |
+| K209 | the false remedy is fixed in a4055ba; no fix possible for the repetition (xfail) | tests/admin/test_amending.py::test_refused_repetition_after_two_recoveries_names_a_working_remedy | [k209-addition-between-recoveries](k209-addition-between-recoveries.md) |
+| K210 | fixed in e85c42c | web/tests/browser/schedule.test.ts | [k210-cut-off-region-says-closed](k210-cut-off-region-says-closed.md) |
+| K211 | fixed in ee2357d; no fix possible for a step while the device is stopped (xfail) | tests/protocol/test_begin_time.py::test_restart_after_a_clock_step_keeps_the_casts_age; web/tests/unit/voter.test.ts | [k211-reload-after-clock-step](k211-reload-after-clock-step.md) |
+| K212 | fixed in 2127d58. Its script still exits with 1, since it expects JSON for an error | tests/client/test_slow_storage.py::test_write_that_failed_before_the_cast_does_not_end_it | [k212-write-failure-outcome](k212-write-failure-outcome.md) |
+| K213 | fixed in 318cb7b | tests/node/test_election_clock.py::test_stopped_servers_clock_error_does_not_add_up_with_later_ones | [k213-stopped-servers-clock](k213-stopped-servers-clock.md) |
+| K214 | fixed in 78ff19e, for the 256 longest outages | tests/node/test_downtime.py::test_recovery_from_backups_keeps_every_outage | [k214-outages-after-a-recovery](k214-outages-after-a-recovery.md) |
+| K215 | fixed in 7afa6de, e36c1bd | web/tests/unit/exposure-history.test.ts | [k215-timely-members-refused](k215-timely-members-refused.md) |
+| K216 | fixed in 8655ba2, ee2357d | tests/protocol/test_begin_time.py::test_open_ballot_follows_a_dropped_extension_once_enough_servers_agree; tests/client/test_receipt_command.py | [k216-dropped-amendments](k216-dropped-amendments.md) |
+| K217 | fixed in f95bef3 | web/tests/browser/status-page.test.ts | [k217-status-after-sleep](k217-status-after-sleep.md) |
+| K218 | the shortened pause is fixed in 78ff19e, b8f8fe4, 448e534; open (xfail): the recorded outage is too short if at most f servers kept running | tests/node/test_downtime.py::test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_pause, and the next | [k218-slow-witnesses](k218-slow-witnesses.md) |
+| K219 | fixed in b3fd78e: a handover made a replayed ticket pass as its gateway's (seed 1100542) | test_replayed_joins.py::test_replay_through_the_gateways_own_lobby_does_not_replace_its_ticket | [k219-replay-in-a-handover](k219-replay-in-a-handover.md) |
+| K220 | fixed in 91ac81e, 3ec945e, c45ce7a | tests/server/test_officer_api.py::test_acceptable_amendment_is_submitted_without_a_read_barrier; tests/client/test_amendment_submission.py::test_slow_read_asks_each_server_once | [k220-extension-on-slow-disks](k220-extension-on-slow-disks.md) |
+| K221 | open: any new set of only these members overlaps a released one. A prototype that restores the subtotal from a receipt loses its evidence, and fails after an amendment | xfail tests/simulation/test_dropped_voters.py | [k221-dropped-voters](k221-dropped-voters.md) |
+| K222 | fixed in b8f8fe4 | tests/node/test_downtime.py::test_fast_clocks_of_successive_minorities_record_no_future_outage, and the next | [k222-future-outage](k222-future-outage.md) |
+| K223 | fixed in 803f923 | tests/admin/test_command_messages.py::test_commit_is_reported_if_the_output_is_on_a_full_disk | [k223-unreported-commit](k223-unreported-commit.md) |
+| K224 | headers and timeout fixed in 406bba7; open, no attempt (xfail): the CPU of handshakes and invalid requests | tests/server/test_public_port.py::test_error_outside_the_routes_names_the_election | [k224-errors-outside-the-routes](k224-errors-outside-the-routes.md) |
+| K225 | fixed in 404eee4 | tests/server/test_public_port.py::test_connections_with_large_buffers_evict_each_other | [k225-large-device-buffers](k225-large-device-buffers.md) |
+| K226 | fixed in 448e534; open (xfail) if at most f servers kept running | tests/node/test_downtime.py::test_servers_that_boot_with_fast_clocks_adopt_the_time_that_peers_confirm | [k226-rebooted-fast-clocks](k226-rebooted-fast-clocks.md) |
+| K227 | fixed in 803f923 | tests/admin/test_command_messages.py::test_reminder_list_notes_the_members_whom_another_copy_added | [k227-reminders-omit-added-members](k227-reminders-omit-added-members.md) |
+| K228 | fixed in 803f923 | tests/admin/test_command_messages.py::test_damaged_code_of_the_import_is_neither_valid_nor_exported | [k228-damaged-code-is-valid](k228-damaged-code-is-valid.md) |
+| K229 | fixed in 803f923 | tests/admin/test_command_messages.py::test_expired_grace_does_not_deny_the_time_for_an_extension | [k229-no-time-for-an-extension](k229-no-time-for-an-extension.md) |
+| K230 | fixed in 803f923 | tests/audit/test_verify.py::test_missing_receipt_names_the_recorded_recovery | [k230-verify-omits-the-recovery](k230-verify-omits-the-recovery.md) |
+| K231 | fixed in 803f923 | tests/page/test_site.py::test_printed_translation_escapes_control_characters | [k231-control-characters-in-translation](k231-control-characters-in-translation.md) |
+| K232 | fixed in 803f923 | tests/page/test_site.py::test_abandoned_websocket_handshake_logs_no_error | [k232-abandoned-handshake](k232-abandoned-handshake.md) |
+| K233 | fixed in 1ba1587 | tests/admin/test_command_messages.py::test_later_part_is_refused_as_the_codes_file | [k233-later-part-as-codes-file](k233-later-part-as-codes-file.md) |
+| K234 | caused by 0518764, fixed in 1736a9c | tests/admin/test_irregular_rows.py::test_member_with_the_word_total_hides_no_total_row | [k234-member-named-total](k234-member-named-total.md) |
+| K235 | fixed in 34fa9e3 | web/tests/browser/status-page.test.ts | [k235-status-page-after-the-grace](k235-status-page-after-the-grace.md) |
+| K236 | fixed in 34fa9e3 | tests/node/test_key_generation.py::test_blocker_names_no_absent_server_once_all_have_confirmed | [k236-opening-waits-for-nobody](k236-opening-waits-for-nobody.md) |
+| K237 | caused by 5272603, fixed in 1850781 | tests/simulation/test_skipped_proofs.py::test_successor_dissolves_a_set_that_no_holder_permits | [k237-upgrade-denies-permits](k237-upgrade-denies-permits.md) |
+| K238 | fixed in 7c4aa8c (made likelier by 06c10b1) | test_returning_members.py::test_restarted_root_keeps_the_companions_of_a_stalled_cluster | [k238-restarted-root](k238-restarted-root.md) |
+| K239 | caused by 318cb7b, fixed in e15f0d1 | tests/node/test_election_clock.py::test_stopped_server_does_not_keep_a_brief_error_of_the_median | [k239-stored-median](k239-stored-median.md) |
+| K240 | caused by 404eee4, fixed in 6ced5cf | tests/server/test_public_port.py::test_large_buffers_evict_no_seated_device | [k240-seated-voters-evicted](k240-seated-voters-evicted.md) |
+| K241 | caused by e85c42c, fixed in 637fccc | web/tests/browser/schedule.test.ts | [k241-ballot-hides-closing-time](k241-ballot-hides-closing-time.md) |
+| K242 | caused by ee2357d, fixed in 321fb0f | tests/client/test_commands.py::test_resume_sends_no_choice_that_the_member_replaced_at_the_prompt | [k242-prompt-erases-silently](k242-prompt-erases-silently.md) |
+| K243 | fixed in PENDING | tests/node/test_downtime.py::test_restored_key_directories_do_not_report_the_time_between_two_outages | [k243-time-between-outages](k243-time-between-outages.md) |

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+from unittest.mock import Mock
 
 import click
 import pytest
@@ -293,6 +294,17 @@ def test_choice_that_is_not_stored_is_not_to_be_resumed(
     assert ("interrupted" if is_interrupted else "No space") in result.stderr
     assert "continue with" not in result.stderr
     assert is_interrupted or "unknown whether a ballot with this code counts" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K204: no write records --choice")
+def test_choice_option_replaces_the_stored_choice_on_a_full_disk(ledger, tmp_path, monkeypatch):
+    voter, code = LocalVoter(ledger, 0), format_code(ledger.election.credentials[0])
+    voter.cast_ballot(0)
+    with open_file_store(tmp_path / "config/ruvera", ledger.manifest, 0) as store:
+        store.save(voter.state)
+    monkeypatch.setattr(type(store), "save", Mock(side_effect=OSError("No space left on device")))
+    run_command(tmp_path, "vote", "--code", code, "--choice", ledger.manifest.options[1])
+    assert store.load() != voter.state
 
 
 def test_resume_sends_no_choice_that_the_member_replaced_at_the_prompt(
