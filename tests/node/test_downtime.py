@@ -1,5 +1,7 @@
 """The ledger records the outages that happened, and no others."""
 
+from copy import deepcopy
+
 import pytest
 
 from ruvera.consensus.recovery import record_recovery_consent
@@ -591,3 +593,21 @@ def test_servers_that_boot_with_fast_clocks_adopt_the_time_that_peers_confirm(re
     ceremony.run_until_time(50)
     for server in ceremony.world.list_programs():
         assert server.clock.get_time_until_close_s() == pytest.approx(350, abs=1)
+
+
+def test_restored_key_directories_do_not_report_the_time_between_two_outages():
+    ceremony = Ceremony(5, close_s=1000)
+    ceremony.run_until_time(20)
+    backups = [host.disk.create_snapshot() for host in ceremony.hosts]
+    key_backups = deepcopy(ceremony.closing_stores[:3])
+    ceremony.run_until_time(30)
+    ceremony.world.isolate_servers([0, 1])
+    ceremony.run_until_time(40)
+    ceremony.world.heal_partitions()
+    ceremony.run_until_time(100)
+    for host, backup in zip(ceremony.hosts, backups, strict=True):
+        host.restore_disk(backup)
+    ceremony.closing_stores[:3] = key_backups
+    recover_hosts(ceremony, ceremony.hosts)
+    expected_outages = [30, 41], [100, ceremony.world.now_s - 10]
+    assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in expected_outages]

@@ -179,7 +179,8 @@ class DowntimeReporter:
         if is_time_known or abs(returned_at_s - peer_return_s) < MIN_DOWNTIME_S:
             for downtime in self._store.list_reported_downtimes():  # Also of earlier processes.
                 self._add_shared_periods(downtime, witnesses)
-            self._downtime = self._find_absence(returned_at_s, witnesses)
+            absence = self._find_absence(returned_at_s, witnesses)
+            self._downtime = absence and self._split_absence(absence, witnesses)
             self._is_absence_resolved, self._is_reported = True, False
             return
         # No minority's clocks move this end too late, so its report need not wait for them.
@@ -215,6 +216,15 @@ class DowntimeReporter:
             started_at_s = max(started_at_s, start_s)
         is_downtime = returned_at_s - started_at_s >= MIN_DOWNTIME_S
         return Outage(started_at_s, returned_at_s) if is_downtime else None
+
+    def _split_absence(self, absence: Outage, witnesses: list[Witness]) -> Outage:
+        """Queue the reports of the earlier outages in `absence`, and return the rest of it."""
+        witnesses = [item for item in witnesses if item.downtimes is not None]
+        min_count = max(len(witnesses) - self._context.manifest.fault_limit, 1)
+        periods = find_shared_periods(absence, witnesses, min_count)
+        for period in periods[:-1]:
+            self._store.add_downtime(period)
+        return Outage(periods[-1].started_at_s, absence.ended_at_s) if periods[1:] else absence
 
     def _convert_to_unix_time_s(self, monotonic_s: float) -> float:
         return self._time.get_time_s() - (self._context.runtime.get_monotonic_s() - monotonic_s)
