@@ -112,13 +112,16 @@ SCENARIOS = {
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_claims_hold_under_random_attacks(seed, monkeypatch):
+@pytest.mark.parametrize("is_large_election", [False, True])
+def test_claims_hold_under_random_attacks(seed, monkeypatch, is_large_election):
     def finish_and_record_counts(election, timeout_s):
         finish_election(election, timeout_s)
         counts.extend(election.get_state().counts)
 
     counts = []
     monkeypatch.setattr(random_attacks, "finish_election", finish_and_record_counts)
+    if is_large_election:
+        monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
     with random_attacks.create_election(seed) as election:
         random_attacks.run_election(election)
         assert election.fault_names and sum(counts) >= random_attacks.MIN_BALLOT_COUNT
