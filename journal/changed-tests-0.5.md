@@ -136,3 +136,27 @@ Each of these runs beside the changed test. None found a fault in the product.
 | The simulation's operators | `test_silent_server_blocks_a_recovery_only_if_no_other_has_the_commits` runs whole servers without the option. The random attack seeds still always pass it. |
 | The second devices' companions | `test_second_devices_without_enough_companions_enter_no_sum_and_are_counted_later` has the old 300. The old assertion cannot hold, since 80 exposed voters need 320. All 300 and 67 of the 80 are counted, of a possible 75: each full roster has 18 companions for 4. The test requires 60. The others must enter no sum, be told why, and count once more voters come. |
 | The leader with a saturated link | `test_saturated_leader.py` has the old replicas, link and timeout, and adds only the servers' `OutageMonitor`. So the moved test does not pass merely through other traffic. |
+
+## Changes from 3c110ef to 7a4e1e4
+
+A model that had written none of these changes read each one. The verdicts rest on reading, unless a row names a run.
+`excuses.py` is unchanged, and `privacy_monitor.py` is the only monitor that changed.
+
+| Test | Change | As strict? |
+| --- | --- | --- |
+| Random seeds, and the unchanged simulation scenarios | None reaches `PROVED_BALLOT_COUNT`, so every cluster now needs a proved roster. | **No.** They no longer run the exposure budget, which applies after 1,000 ballots. `--large-election` does (seeds 0 to 7 pass). Since 4b179f7 the attack seeds run under both rules; the other scenarios do not. |
+| `schedule.test.ts`, an extension in the grace | Timeout of 300 s, not 180 s | **No**, in the timeout only. The test took up to 174 s, because of K203's hold. |
+| `test_skipped_proofs.py` | The attacker sends its draft. One passing case and three expected failures now require zero releases. | Yes. Without the holders' check of coverage, 12 of 18 cases fail; without their check of the set, 6. |
+| `test_second_devices.py`, `test_surplus_reservations.py`, `test_exposure_proofs.py` | `PROVED_BALLOT_COUNT` is 0. | Yes. That keeps their old code path. |
+| `privacy_monitor.py` | Accepts a `Dissolve` of a roster that no device has received, formerly a `KeyError` | Yes. A later deal, confirmation or release of that voter in it fails. |
+| `record_two_absences`, `invent_cluster` | `treat_as_real` | Yes. The lobby would otherwise ignore these clusters. New tests cover invented ones. |
+| K22's marks and K30's reports, in `test_unavoidable_losses.py` | One passing case and one expected failure each | Yes. The failures remain, after 1,000 ballots and with a grace of 30 s. |
+| K12 in `test_evidence_repair.py` | A recovery replaces the count of copies. | Yes. It is still an expected failure, now with a control. |
+| `wrong-owner.test.ts` | Was `test.fails` on a heading | Yes. An empty or wrong suffix must open no ballot, and the right one must. |
+| Other browser tests | They type the suffix; a mock sets `election_time_s`. | Yes |
+| `clusters.py`, `test_confirmation_macs.py`, `vectors.json` | Certificates have valid permits. | Yes. Forgeries must still fail on the signature. No named vector was removed. |
+| `operation-order.test.ts`, `test_coordinator_rules.py`, `generate.py`, `small_pools` | Padded integers, a new argument, a wait for the key, a further small pool | Yes |
+| `test_operation_order.py` | A real `Device`, with 2, 3 and 8 options | Stricter |
+| `test_every_message_and_entry_type_is_forged` | No filter of invented reservations | Stricter |
+| Expected failures of K128 and K187 | The error must name line 3; three seeds must pass. | Stricter for a fix |
+| Tests of K1, K4, K8, K22's reports, K26, K38, K110 and K194 to K197 | No longer expected failures, with the old workloads | Stricter |

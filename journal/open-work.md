@@ -25,6 +25,8 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 - `amend resume` warns of a missing history only once, since any `amend` step creates the file.
 - A failed `--output` after a saved ballot exits with 1, and `receipt --record` advises voting again after the count.
 - Just after an upgrade across the closing time, `status` blames the clocks.
+- With a 2.5 s fsync on all servers, the status showed no leader, and 197 of 597 casts were pending (one run).
+- `Certifying` cannot dissolve, so members who leave during a long wait for permits could cause an exposing abort.
 - The Python client reads its state without a timeout before a cast. With final files and no servers, a resumed page may briefly say "No receipt".
 
 ## All bugs
@@ -49,7 +51,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K16 | open; no fix possible for a key majority, or for `2Q - n` servers (`f + 1` or `f + 2`). One attempt (`Q` attesters) failed | xfail tests/privacy/test_forged_subtotal.py (two tests) | [k16-more-than-f-servers](k16-more-than-f-servers.md) |
 | K17 | poisoned keys fixed in 410ba7d. open: the fork (no fix that keeps issued receipts valid) | tests/server/test_peers.py::test_one_servers_keys_in_an_old_manifest_disconnect_no_other; tests/election/test_old_manifests.py (one xfail) | [k17-old-manifests](k17-old-manifests.md) |
 | K18 | no fix possible | xfail tests/simulation/test_open_attacks.py::test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster | [k18-minimum-tally](k18-minimum-tally.md) |
-| K19 | partly fixed: ledger's cap (6b08586), the page after a replaced code or a recovery (723051a, e2219be), the coordinator's budget and a member outside the certified set (ae761f0), a malicious coordinator (5272603, d92151b). no fix possible: a new device after a recovery, the second sum itself, and clients of 0.4.0 on a malicious gateway | tests/simulation/test_second_devices.py, test_skipped_proofs.py; tests/protocol/test_permits.py; tests/ledger/test_exposure_proofs.py; web/tests/browser/exposure.test.ts; xfail test_second_devices.py::test_second_devices_get_companions_after_a_recovery_dropped_their_sum | [k19-uncounted-exposures](k19-uncounted-exposures.md) |
+| K19 | partly fixed: ledger's cap (6b08586), the page after a replaced code or a recovery (723051a, e2219be), the coordinator's budget and a member outside the certified set (ae761f0), a malicious coordinator (5272603, d92151b). no fix possible: a new device after a recovery, the second sum itself, and clients of 0.4.0 on a malicious gateway (xfail) | tests/simulation/test_second_devices.py, test_skipped_proofs.py; tests/protocol/test_permits.py; tests/ledger/test_exposure_proofs.py; web/tests/browser/exposure.test.ts; xfail test_second_devices.py::test_second_devices_get_companions_after_a_recovery_dropped_their_sum | [k19-uncounted-exposures](k19-uncounted-exposures.md) |
 | K20 | order of operations fixed in e0f9a2a, integer sizes in dd474f1, a wrong "yes" in 9781572. open: stored state with the code (no fix possible while a cast can resume); table lookups and the languages' integers are still not constant-time | tests/privacy/test_operation_order.py; web/tests/unit/operation-order.test.ts; web/tests/browser/wrong-owner.test.ts; xfail tests/privacy/test_stored_state.py::test_state_before_the_deal_and_the_code_do_not_yield_the_ballot | [k20-operation-order](k20-operation-order.md) |
 | K21 | malformed submissions fixed in 4cdd8d1. open: well-formed entries, and a malicious leader's. The rest is bounded, by reading | test_open_attacks.py::test_ledger_does_not_grow_with_one_servers_malformed_entries; xfail ::test_ledger_does_not_grow_with_one_servers_valid_entries | [k21-ledger-growth](k21-ledger-growth.md) |
 | K22 | partly fixed: an invented cluster's reports and absences (53c22bf), and its marks for the first 1,000 ballots of the election and of the grace (795f782). Open: marks in between, and by a roster of replayed joins (2 xfail) | tests/simulation/test_invented_clusters.py; test_unavoidable_losses.py::test_voters_of_an_invented_cluster_are_counted | [k22-attacked-voters](k22-attacked-voters.md) |
@@ -229,7 +231,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K196 | fixed in 06c10b1, 71a9b00 | test_returning_members.py::test_stalled_cluster_of_held_casts_waits_for_its_members | [k196-old-cast-abort](k196-old-cast-abort.md) |
 | K197 | fixed in 91ac81e | tests/simulation/test_slow_barrier.py | [k197-receipts-on-slow-disks](k197-receipts-on-slow-disks.md) |
 | K198 | the missing blocker is fixed in 82185b5; no fix possible for the wait (xfail) | tests/node/test_election_clock.py::test_close_that_waits_for_a_slow_clock_names_the_clocks | [k198-slow-clocks-block-the-close](k198-slow-clocks-block-the-close.md) |
-| K199 | partly fixed in 78ff19e: a restart adds about the clocks' error. Open (xfail) for errors above the time between restarts; that attempt shortened the grace | tests/node/test_downtime.py::test_restart_during_the_wait_for_clocks_does_not_return_the_used_grace | [k199-live-time-as-outage](k199-live-time-as-outage.md) |
+| K199 | partly fixed in 78ff19e: a restart adds about the clocks' error. Open (xfail) for errors above the time between restarts; that includes the first case, and the attempt shortened the grace | tests/node/test_downtime.py::test_restart_during_the_wait_for_clocks_does_not_return_the_used_grace | [k199-live-time-as-outage](k199-live-time-as-outage.md) |
 | K200 | no fix possible without refusing timely voters (xfail) | tests/protocol/test_begin_time.py::test_only_a_timely_voter_is_admitted_after_a_slow_exchange | [k200-delayed-welcome](k200-delayed-welcome.md) |
 | K201 | fixed in 73ca38d | tests/node/test_old_verdicts.py | [k201-old-verdicts](k201-old-verdicts.md) |
 | K202 | fixed in 222c8d7 | tests/node/test_evidence_repair.py::test_every_quorum_has_the_evidence_that_is_committed_while_a_region_is_down | [k202-archives-of-a-lost-region](k202-archives-of-a-lost-region.md) |
@@ -267,10 +269,10 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K234 | caused by 0518764, fixed in 1736a9c | tests/admin/test_irregular_rows.py::test_member_with_the_word_total_hides_no_total_row | [k234-member-named-total](k234-member-named-total.md) |
 | K235 | fixed in 34fa9e3 | web/tests/browser/status-page.test.ts | [k235-status-page-after-the-grace](k235-status-page-after-the-grace.md) |
 | K236 | fixed in 34fa9e3 | tests/node/test_key_generation.py::test_blocker_names_no_absent_server_once_all_have_confirmed | [k236-opening-waits-for-nobody](k236-opening-waits-for-nobody.md) |
-| K237 | caused by 5272603, fixed in 1850781 | tests/simulation/test_skipped_proofs.py::test_successor_dissolves_a_set_that_no_holder_permits | [k237-upgrade-denies-permits](k237-upgrade-denies-permits.md) |
+| K237 | caused by 5272603, fixed in 1850781; open, no attempt (xfail) if the members had already released | tests/simulation/test_skipped_proofs.py::test_successor_dissolves_a_set_that_no_holder_permits | [k237-upgrade-denies-permits](k237-upgrade-denies-permits.md) |
 | K238 | fixed in 7c4aa8c (made likelier by 06c10b1) | test_returning_members.py::test_restarted_root_keeps_the_companions_of_a_stalled_cluster | [k238-restarted-root](k238-restarted-root.md) |
 | K239 | caused by 318cb7b, fixed in e15f0d1 | tests/node/test_election_clock.py::test_stopped_server_does_not_keep_a_brief_error_of_the_median | [k239-stored-median](k239-stored-median.md) |
 | K240 | caused by 404eee4, fixed in 6ced5cf | tests/server/test_public_port.py::test_large_buffers_evict_no_seated_device | [k240-seated-voters-evicted](k240-seated-voters-evicted.md) |
 | K241 | caused by e85c42c, fixed in 637fccc | web/tests/browser/schedule.test.ts | [k241-ballot-hides-closing-time](k241-ballot-hides-closing-time.md) |
 | K242 | caused by ee2357d, fixed in 321fb0f | tests/client/test_commands.py::test_resume_sends_no_choice_that_the_member_replaced_at_the_prompt | [k242-prompt-erases-silently](k242-prompt-erases-silently.md) |
-| K243 | fixed in PENDING | tests/node/test_downtime.py::test_restored_key_directories_do_not_report_the_time_between_two_outages | [k243-time-between-outages](k243-time-between-outages.md) |
+| K243 | fixed in 096b4d8; open, no attempt (xfail): with a majority of old key directories, outages before the last four stay unrecorded | tests/node/test_downtime.py::test_restored_key_directories_do_not_report_the_time_between_two_outages | [k243-time-between-outages](k243-time-between-outages.md) |

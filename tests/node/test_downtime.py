@@ -611,3 +611,27 @@ def test_restored_key_directories_do_not_report_the_time_between_two_outages():
     recover_hosts(ceremony, ceremony.hosts)
     expected_outages = [30, 41], [100, ceremony.world.now_s - 10]
     assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in expected_outages]
+
+
+EXPECT_LOST_OUTAGES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K243: peers repeat only their last four reports"
+)
+
+
+@pytest.mark.parametrize("restored_count", [0, pytest.param(3, marks=EXPECT_LOST_OUTAGES)])
+def test_recovery_with_restored_key_directories_keeps_six_outages(restored_count):
+    ceremony = Ceremony(5, close_s=1000)
+    ceremony.run_until_time(20)
+    backups = [host.disk.create_snapshot() for host in ceremony.hosts]
+    key_backups = deepcopy(ceremony.closing_stores[:restored_count])
+    for start_s in range(30, 210, 30):
+        ceremony.run_until_time(start_s)
+        ceremony.world.isolate_servers([0, 1])
+        ceremony.run_until_time(start_s + 10)
+        ceremony.world.heal_partitions()
+    ceremony.run_until_time(220)
+    for host, backup in zip(ceremony.hosts, backups, strict=True):
+        host.restore_disk(backup)
+    ceremony.closing_stores[:restored_count] = key_backups
+    recover_hosts(ceremony, ceremony.hosts)
+    assert len(list_outages(ceremony)) == 7

@@ -139,6 +139,19 @@ def test_no_sum_is_released_that_an_abort_would_not_record(
         assert not any(cluster.released_voters for cluster in election.privacy.clusters.values())
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K19: only its gateway verifies for a 0.4.0 device"
+)
+@pytest.mark.parametrize("wire_version", [4], indirect=True)
+def test_malicious_gateway_gets_no_unrecorded_sum_of_old_devices(monkeypatch, wire_version):
+    monkeypatch.setattr("ruvera.protocol.versions.verify_permits", lambda *_: None)
+    with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
+        with attack_cluster(election, sign_without_voters, send_certificate):
+            election.wait_until(lambda: count_confirmations(election) == 12, 60, "confirmations")
+            election.world.run_for(10)
+        assert not any(cluster.released_voters for cluster in election.privacy.clusters.values())
+
+
 def confirm_unbalanced_set(election, monkeypatch):
     """Expose 12 voters, let 11 of them confirm a set on new devices, and return the 12."""
     expose_next_cluster(election, lambda: election.add_devices(12, rtt_ms=70))
@@ -160,6 +173,24 @@ def test_successor_dissolves_a_set_that_no_holder_permits(election, monkeypatch)
     election.crash_server(cluster.coordinator)
     election.wait_until(lambda: election.get_state().abort_count > 1, 300, "second abort")
     assert {election.get_state().get_exposure_count(voter, 0) for voter in voters} == {1}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K237: a released set of 0.4.0 gets no permits"
+)
+def test_successor_finishes_an_unbalanced_set_that_was_already_released(election, monkeypatch):
+    with monkeypatch.context() as old_release:
+        old_release.setattr("ruvera.protocol.member.verify_permits", lambda *_: None)
+        confirm_unbalanced_set(election, monkeypatch)
+        old_release.setattr(Certifying, "advance", send_certificate)
+        old_release.setattr(Releasing, "advance", lambda *_: None)
+        election.world.run_for(2)
+        if len(list_summed_sets(election)) != 2:
+            pytest.fail("the members did not release")
+        [cluster] = election.get_state().open_clusters.values()
+        election.crash_server(cluster.coordinator)
+    election.wait_until(lambda: not election.get_state().open_clusters, 300, "cluster's end")
+    assert election.get_state().abort_count == 1
 
 
 @pytest.mark.usefixtures("wire_version")
