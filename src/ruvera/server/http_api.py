@@ -35,7 +35,7 @@ from ruvera.server.downloads import (
     create_range_download,
 )
 from ruvera.server.officer_api import OfficerHandlers
-from ruvera.server.reader_budget import ReaderBudget
+from ruvera.server.reader_budget import BUDGET_KEY, ReaderBudget
 from ruvera.server.responses import (
     ApiError,
     add_common_headers,
@@ -61,6 +61,7 @@ def create_application(
     handlers = _Handlers(node, reader, status_builder, metrics)
     budget = ReaderBudget(lambda: node.context.state.phase is not Phase.DECRYPTED)
     application = web.Application(middlewares=[budget.serve_request, convert_errors])
+    application[BUDGET_KEY] = budget
     application.on_response_prepare.append(
         partial(add_common_headers, node.context.manifest.digest)
     )

@@ -17,6 +17,7 @@ from ruvera.node.gateway.gateway import Gateway
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.device_socket import DeviceProtocol, is_parsable_request
+from ruvera.server.reader_budget import BUDGET_KEY
 from ruvera.server.reader_connection import (
     HEADER_TERMINATOR,
     MAX_REQUEST_BYTES,
@@ -141,6 +142,7 @@ async def serve_public_port(
     create_http_protocol = partial(
         JsonErrorHandler,
         error_headers,
+        application[BUDGET_KEY].wait_for_error_turn,
         runner.server,
         loop=asyncio.get_running_loop(),
         # A log would link a voter's address to the index in a receipt look-up.

@@ -31,6 +31,7 @@ TARGET_COST_S_PER_BYTE = 3e-7
 # with another handshake, which costs more than its two responses.
 LONG_QUEUE_LENGTH = 256
 STATUS_PAGE_ROUTES = ("/v1/status", "/v1/turnout")
+UNKNOWN_ROUTE = "unknown"
 
 
 class ReaderBudget:
@@ -49,7 +50,7 @@ class ReaderBudget:
     async def serve_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Run `handler` in its route's turn, and send its response."""
         resource = request.match_info.route.resource
-        route = "unknown" if resource is None else resource.canonical
+        route = UNKNOWN_ROUTE if resource is None else resource.canonical
         response = web.StreamResponse()
         try:
             routes = self._routes_by_transport.setdefault(_get_transport(request), set())
@@ -73,6 +74,11 @@ class ReaderBudget:
             if isinstance(response, web.Response):
                 response.body = None  # aiohttp keeps a response until the connection's next one.
         return response
+
+    async def wait_for_error_turn(self) -> None:
+        """Charge an error that no middleware saw. It closes its connection, so add a handshake."""
+        await self._scheduler.wait_for_turn(UNKNOWN_ROUTE)
+        self._scheduler.charge_cpu(UNKNOWN_ROUTE, REFUSED_REQUEST_COST_S + HANDSHAKE_COST_S)
 
     async def _wait_for_turn(self, request: web.Request, route: str) -> None:
         self._waiting_count += 1
@@ -108,6 +114,9 @@ class ReaderBudget:
             await write()
         finally:
             sizes.pop(transport, None)
+
+
+BUDGET_KEY = web.AppKey("budget", ReaderBudget)
 
 
 def _estimate_cost_s(request: web.Request) -> float:

@@ -1,6 +1,7 @@
 """JSON responses, errors and parameter parsing for the HTTP API."""
 
 import re
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
@@ -67,9 +68,24 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
 class JsonErrorHandler(web.RequestHandler):
     """An HTTP connection whose errors outside the middlewares also have an ErrorResponse body."""
 
-    def __init__(self, headers: dict[str, str], server: web.Server, **options: Any) -> None:
+    def __init__(
+        self,
+        headers: dict[str, str],
+        wait_for_error_turn: Callable[[], Awaitable[None]],
+        server: web.Server,
+        **options: Any,
+    ) -> None:
         super().__init__(server, **options)
         self._error_headers = headers
+        self._wait_for_error_turn = wait_for_error_turn
+        self._has_error = False
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        if self._has_error:
+            await self._wait_for_error_turn()
+        return await super().finish_response(request, resp, start_time)
 
     def handle_error(
         self,
@@ -83,6 +99,7 @@ class JsonErrorHandler(web.RequestHandler):
         response = build_json_response(body, status)
         response.headers.update(self._error_headers)
         response.force_close()
+        self._has_error = True
         return response
 
 
