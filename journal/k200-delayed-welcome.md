@@ -6,3 +6,4 @@
 - **No fix possible** without refusing timely voters. A member who began 1 s before the close, with a clock 4 s fast and a delayed `Open`, observes the same frames at the same times.
   Asking again does not help on a link that stays slow. The error is at most that delay, and these ballots precede the legal deadline, the end of the grace.
 - **Test.** `test_only_a_timely_voter_is_admitted_after_a_slow_exchange` in `tests/protocol/test_begin_time.py` has both members. The late one is expected to fail.
+- **Cost.** None, since the product is unchanged.

@@ -21,3 +21,5 @@ Our first version counted a voter as its own companion, and so failed a seed wit
 
 **Tests.** `test_excuses.py`. The old rule accepted both its voter who is passed over and its voter who is falsely exposed.
 The losses that remain excused are [K1](k1-exposed-voters.md) and [K2](k2-last-voters.md).
+
+**Cost.** None, since only the checks changed.
