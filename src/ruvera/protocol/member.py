@@ -101,7 +101,8 @@ class Member(Struct, frozen=True):
             return self._sign_dissolve()
         if seat.confirmed_positions is None:
             return None
-        verify_permits(self.manifest, certificate)
+        if not seat.has_released:  # A repetition has the same ciphertexts, so it reveals nothing.
+            verify_permits(self.manifest, certificate)
         seat.has_released = True
         election_key = self.exchange.election_key
         openings = decode_openings(seat.partial_sum, self.exchange.slot_count)

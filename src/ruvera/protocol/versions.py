@@ -38,12 +38,16 @@ def is_other_version(first_frame: bytes) -> bool:
         return False
 
 
-def convert_request(manifest: Manifest, data: bytes, version: int) -> bytes:
-    """Return a coordinator's frame `data` in the wire `version`, and verify omitted permits."""
+def convert_request(manifest: Manifest, data: bytes, version: int, has_released: bool) -> bytes:
+    """Return a coordinator's frame `data` in the wire `version`.
+
+    Verify the permits that `version` omits, unless the device has stated `has_released`.
+    """
     frame = None if version == PROTOCOL_VERSION else decode_server_frame(data)
     if not isinstance(frame, Certificate):
         return data
-    verify_permits(manifest, frame)
+    if not has_released:
+        verify_permits(manifest, frame)
     return encode_for_version(frame, version)
 
 

@@ -158,8 +158,11 @@ export class Member {
     if (seat.hasDissolved) return this.#signDissolve();
     if (!seat.confirmedPositions) return null;
     const { manifest } = election;
-    const digest = computePermitDigest(this.#clusterId, certificate.positions);
-    await verifyServerSignatures(manifest, certificate.permits, digest, manifest.faultLimit + 1);
+    // A repetition has the same ciphertexts, so it reveals nothing.
+    if (!seat.hasReleased) {
+      const digest = computePermitDigest(this.#clusterId, certificate.positions);
+      await verifyServerSignatures(manifest, certificate.permits, digest, manifest.faultLimit + 1);
+    }
     seat.hasReleased = true;
     const openings = decodeOpenings(seat.partialSum, manifest.slotCount);
     const proofContext = computeReleaseContext(this.#clusterId, seat.position);

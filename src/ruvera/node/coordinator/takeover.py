@@ -14,7 +14,7 @@ from ruvera.election.limits import (
 )
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator.dealing import CollectingDeals
-from ruvera.node.coordinator.finishing import Certifying, Dissolving
+from ruvera.node.coordinator.finishing import Certifying, Dissolving, Releasing
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.standby import RecoveredRoster
@@ -25,7 +25,7 @@ from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector
 from ruvera.protocol.frames import ClusterReply, Deal, Poll, Progress
-from ruvera.protocol.roster import build_roster, map_positions
+from ruvera.protocol.roster import Cluster, build_roster, map_positions
 from ruvera.serialization import encode
 
 # A dissolve and a second cluster take over twice as long, so a successor that may still finish
@@ -103,11 +103,11 @@ class Polling(RoundStage):
         may_count = self.round.context.may_count_ballots
         if self._recovered is None:
             self._search_draft()
-        elif may_count and self._can_certify(*self._recovered, idle_s):
+        elif may_count and (next_stage := self._select_finishing_stage(*self._recovered, idle_s)):
             replication, confirmations = self._recovered
             self.round.replication = replication
             replication.send_draft()
-            self.round.enter_stage(Certifying(self.round, replication, confirmations))
+            self.round.enter_stage(next_stage(self.round, replication, confirmations))
             return
         is_idle = idle_s >= POLL_IDLE_S
         if may_count and self._recovered_roster is not None and self._can_resume():
@@ -155,22 +155,31 @@ class Polling(RoundStage):
         self.round.restrict_members(start.tickets)
         self.round.enter_stage(CollectingDeals(self.round, own_index, start, roster.deals))
 
-    def _can_certify(
+    def _select_finishing_stage(
         self, replication: EvidenceReplication, confirmations: ConfirmationCollector, idle_s: float
-    ) -> bool:
-        state, draft = self.round.context.state, replication.verified_draft.draft
-        if not is_set_releasable(state, self.round.cluster_id, draft):
-            return False  # No holder would sign a permit, and a dissolve exposes nobody.
-        cluster, count = replication.verified_draft.cluster, len(confirmations.signatures)
+    ) -> type[Certifying | Releasing] | None:
+        state, draft = self.round.context.state, replication.verified_draft
+        count = len(confirmations.signatures)
+        if is_set_releasable(state, self.round.cluster_id, draft.draft):
+            return Certifying if self._can_certify(draft.cluster, count, idle_s) else None
+        # No holder would sign a permit. Release 0.4.0 needed none, and neither does a repetition.
+        cluster = state.open_clusters.get(self.round.cluster_id)
+        is_released = min(count, self._count_releases()) >= draft.cluster.threshold
+        return Releasing if cluster and cluster.predates_proofs and is_released else None
+
+    def _count_releases(self) -> int:
+        return sum(answer.has_released for answer in self._answers.values())
+
+    def _can_certify(self, cluster: Cluster, count: int, idle_s: float) -> bool:
+        """Return whether to certify the set that `count` members of `cluster` have confirmed."""
         quorum = compute_confirmation_quorum(self.round.context.manifest, cluster.size)
         if count >= quorum:
             return True
         # More releases than the tolerated liars show that a predecessor had the quorum. Repeating
         # its certificate is then the only way to end a cluster that cannot dissolve.
-        released_count = sum(answer.has_released for answer in self._answers.values())
         return (
             count >= cluster.threshold
-            and released_count > quorum - cluster.threshold
+            and self._count_releases() > quorum - cluster.threshold
             and idle_s >= POLL_IDLE_S
             and not self._can_dissolve()
         )

@@ -57,6 +57,8 @@ class _Attempt:
     lock: TicketLock
     # The cluster that seats or reserves the voter.
     cluster_id: bytes | None = None
+    # Whether the device has answered a Poll with a release in its cluster.
+    has_released: bool = False
 
 
 class AdmittedCasts:
@@ -114,13 +116,14 @@ class AdmittedCasts:
             # A device changes its gateway after a long wait, and must not miss the last roster.
             self._runtime.call_later(PEER_TIMEOUT_S, attempt.tickets.withdraw)
 
-    def forward_reply(self, cast: Cast, cluster_id: bytes, frame: bytes) -> None:
-        """Pass the device's `frame` to the coordinator, if `cast` has a seat in `cluster_id`."""
+    def forward_reply(self, cast: Cast, reply: frames.ClusterReply, frame: bytes) -> None:
+        """Pass `frame`, which encodes `reply`, to the coordinator of the cluster that it names."""
         attempt = self._attempts.get(cast.join_id)
-        if attempt is not None and attempt.relay.cluster_id == cluster_id:
+        if attempt is not None and attempt.relay.cluster_id == reply.cluster_id:
+            attempt.has_released |= isinstance(reply, frames.Progress) and reply.has_released
             attempt.relay.forward_reply(frame)
         elif attempt is not None:
-            attempt.relay.forward_decline(cluster_id, frame)
+            attempt.relay.forward_decline(reply.cluster_id, frame)
 
     def has_lagging_coordinators(self) -> bool:
         """Return whether most of the seated casts depend on a server that lags."""
@@ -290,7 +293,8 @@ class AdmittedCasts:
             attempt = self._attempts.get(join_id)
             if attempt is not None and attempt.relay.accept_request(sender, message):
                 manifest, version = self._context.manifest, attempt.cast.hello.version
-                attempt.cast.session.send_frame(convert_request(manifest, message.frame, version))
+                frame = convert_request(manifest, message.frame, version, attempt.has_released)
+                attempt.cast.session.send_frame(frame)
                 if message.is_roster:
                     self._availability.record_progress()
                     attempt.tickets.reset()

@@ -155,7 +155,7 @@ class Gateway:
             else:
                 if isinstance(frame, frames.Deal):
                     cast.dealt_cluster_id = frame.cluster_id
-                self._admitted.forward_reply(cast, frame.cluster_id, data)
+                self._admitted.forward_reply(cast, frame, data)
 
     def _handle_deadline(self, session: Session) -> None:
         session.handle_deadline()
