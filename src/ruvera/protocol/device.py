@@ -650,4 +650,5 @@ class Device:
         if reason == RefusalReason.CLOSED.value:
             self._state.attempt = None  # No seat can still be counted.
         self.is_casting = False
-        return Step(encode(self._state), result=build_result(reason))
+        result = build_result(reason, is_exposed=self._state.exposure_count > 0)
+        return Step(encode(self._state), result=result)

@@ -76,9 +76,18 @@ _RESULTS = {
     ),
     "malformed_frame": (Outcome.REJECTED, "The server could not decode a frame of this client."),
 }
+_COMPANIONS_NOTICE = (
+    " An earlier ballot of yours was lost or interrupted, so a new one stays secret only among "
+    "enough members who are voting for the first time. Vote at the same time as they do, and keep "
+    "to this device."
+)
 
 
-def build_result(reason: str, receipt: Receipt | None = None) -> CastResult:
-    """Return the result for the code `reason`."""
+def build_result(
+    reason: str, receipt: Receipt | None = None, is_exposed: bool = False
+) -> CastResult:
+    """Return the result for the code `reason`. `is_exposed` is whether a set needs companions."""
     outcome, message = _RESULTS[reason]
+    if is_exposed and reason == "too_few_voters":
+        message += _COMPANIONS_NOTICE
     return CastResult(outcome, reason, message, receipt)

@@ -175,6 +175,11 @@ export class Device {
     return this.#state.cast_id;
   }
 
+  /** Whether an earlier sum may contain this voter's ballot, so that a set needs companions. */
+  get isExposed(): boolean {
+    return this.#state.exposure_count > 0;
+  }
+
   get storedReceipt(): Receipt | null {
     return this.#state.receipt;
   }

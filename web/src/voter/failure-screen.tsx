@@ -26,11 +26,12 @@ const MESSAGE_GROUPS = {
 
 interface FailureScreenProps {
   reason: PageFailure;
+  isExposed?: boolean | undefined;
   onRetry?: () => void;
   onCancel?: () => void;
 }
 
-export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps) {
+export function FailureScreen({ reason, isExposed, onRetry, onCancel }: FailureScreenProps) {
   const { period, closesAtS } = useContext(SessionContext).schedule;
   const group = MESSAGE_GROUPS[reason];
   const isVoteAgain = ["no_receipt", "too_few_voters", "exposed", "dropped"].includes(group);
@@ -49,6 +50,7 @@ export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps)
           reason,
         })}
       </p>
+      {isExposed && <p>{translate("failure.too_few_voters.companions")}</p>}
       {isOver ? (
         <a class="button primary" href={`status.html${location.search}`}>
           {translate("failure.view_status")}

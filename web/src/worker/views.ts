@@ -43,7 +43,7 @@ export type SessionView =
   | ({ kind: "casting" } & CastProgress)
   | { kind: "other_tab" }
   | OutcomeView
-  | { kind: "failure"; reason: PageFailure };
+  | { kind: "failure"; reason: PageFailure; isExposed?: boolean };
 
 /** `tag` identifies the code only to those who have it. `codeSuffix` is its checksum. */
 export interface Member {

@@ -1,7 +1,8 @@
 /** The exposure count that the page states after a replaced code and after a receipt. */
 
 import { encode } from "@msgpack/msgpack";
-import { expect, test } from "vitest";
+import type { Page } from "playwright-core";
+import { expect, onTestFinished, test } from "vitest";
 import {
   clickButton,
   joinLobby,
@@ -15,20 +16,25 @@ import { QUESTION, startSuite } from "../support/election.ts";
 
 const { browser, election } = await startSuite();
 
-test("a replaced code's exposure count applies to the new code, and to no other member", async () => {
-  const [page, voter] = [await openDevice(browser), election.allocateVoter()];
-  await reviewChoice(page, voter.link, 1);
+/** Leaves the state of `link` in `page`'s browser, with `exposureCount`. */
+async function storeExposureCount(page: Page, link: string, exposureCount: number): Promise<void> {
+  await reviewChoice(page, link, 1);
   const [state] = await readStoredStates(page);
   await page.goto("about:blank");
   await page.goto(election.siteUrl);
   await page.evaluate(`new Promise((resolve) => {
     indexedDB.open("ruvera").onsuccess = ({ target }) => {
       const transaction = target.result.transaction("devices", "readwrite");
-      const data = Uint8Array.of(${encode({ ...(state as object), exposure_count: 2 }).join()});
+      const data = Uint8Array.of(${encode({ ...(state as object), exposure_count: exposureCount }).join()});
       transaction.objectStore("devices").openCursor().onsuccess = (event) => event.target.result.update({ state: { data } });
       transaction.oncomplete = () => resolve();
     };
   })`);
+}
+
+test("a replaced code's exposure count applies to the new code, and to no other member", async () => {
+  const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+  await storeExposureCount(page, voter.link, 2);
   const code = await election.callController<string>("grant_code", "reissue", voter.index);
   for (const link of [`${election.siteUrl}#code=${code}`, election.allocateVoter().link]) {
     await reviewChoice(await page.context().newPage(), link, 1);
@@ -59,3 +65,19 @@ test("a receipt's sum counts once if the member votes again, as after a recovery
     expect(new Set(states.map((item) => item.exposure_count))).toEqual(new Set([1]));
   }
 });
+
+test.for([0, 1])(
+  "too few voters are explained as too few first-time voters only after a sum: %i",
+  async (exposureCount) => {
+    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+    await storeExposureCount(page, voter.link, exposureCount);
+    const tab = await page.context().newPage();
+    await joinLobby(tab, voter.link);
+    const waiting = ["refused", "too_few_voters", null];
+    await election.callController("replace_frames", { waiting });
+    onTestFinished(() => election.callController("replace_frames", {}));
+    await waitForHeading(tab, "Not saved: please vote again");
+    const text = await tab.locator("main").innerText();
+    expect(text.includes("voting for the first time")).toBe(exposureCount > 0);
+  },
+);
