@@ -15,3 +15,4 @@ Model testers listed these. We tried them in simulation.
 | Attack seeds 800274 and 800357 pass over timely voters | Reports kept them out of the last roster, which is [K30](k30-overstated-wait.md)'s open part. In the first seed, a malicious coordinator had invented them. |
 | Two absences keep a voter out of the only roster, with over an hour and 500 members left | Reproduced, and fixed as a part of [K110](k110-earlier-absences.md). |
 | After mass dropouts, exposed voters are refused although rosters of unexposed ones formed | No new bug. We simulated 12 elections of 450 voters, in which a quarter of the clusters lost 70% of their members, and six had an outage. No roster of only unexposed voters that we logged formed while its lobby had an exposed ticket. The 472 lost voters were all exposed: a roster's companions were used before they returned, or were too few, as in [K1](k1-exposed-voters.md). Five of the six histories in the tester's logs also show dropouts into the grace. |
+| `Certifying` cannot dissolve, so members who leave during a wait for permits cause an exposing abort | No new bug, and no change. With a live ledger the wait is short: at most 1 s in 80 honest seeds, and 4.8 s in 30 runs with crashed, paused, stalled or cut-off holders, 20% message loss or an fsync of 2.5 s. A timeout could thus only dissolve the clusters of slow disks. In an outage of 60 s, the wait lasted as long. If 8 of 20 left in it, the other 12 got receipts. If 9 left, the cluster was aborted with exposure, but a dissolve needs 12 too. An outage during the deals gave the same two results, so this is [K1](k1-exposed-voters.md). |
