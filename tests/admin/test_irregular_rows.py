@@ -1,6 +1,7 @@
 """Total rows and rows with too few cells never change the roll silently."""
 
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -98,3 +99,42 @@ def test_member_with_the_word_total_hides_no_total_row(run_command, total):
     assert (
         "line 15: [non-member]" in run_command(f"{CHECK_COMMAND} --eligible status!=left", 1).stderr
     )
+
+
+@pytest.mark.parametrize(
+    ("header", "row_format"),
+    [
+        (f"{HEADER},address,city", "{0},Ana Berg,m{0}@example.org,Main St\n{0}B,Lund"),
+        (f"{HEADER},address,city,zip,x", "{0},Ana Berg,m{0}@example.org,Main St\n{0}B,Lund,,2"),
+        (f"{HEADER},address", "{0},Ana Berg,m{0}@example.org,Main St\n{0}B"),
+        ("member_id,name,address,city", "{0},Ana Berg,Main St\n{0}B,Lund"),
+        ("member_id,name,address,email", "{0},Ana Berg,Main St\n{0}B,m{0}@example.org"),
+        (HEADER, "{0},Ana\nBerg{0},m{0}@example.org"),
+    ],
+)
+def test_unquoted_line_break_in_every_row_is_doubtful(run_command, header, row_format):
+    write_rows(header, *map(row_format.format, IDS))
+    command = f"{CHECK_COMMAND} --eligible all"
+    assert "line 3: [short] it may continue the row above" in run_command(command, 1).stderr
+    assert run_command(f"{command} --skip short").stdout.startswith("12 members")
+
+
+@pytest.mark.parametrize("other_rows", [[], [f"{item},Eva Ek" for item in SMALL_IDS]])
+def test_unquoted_line_break_just_before_the_address_is_doubtful(run_command, other_rows):
+    write_rows(HEADER, "1013,Studio\n54,studio@example.org", *other_rows, *build_rows(IDS))
+    assert "line 3: [short] it may continue the row above" in run_command(CHECK_COMMAND, 1).stderr
+
+
+@pytest.mark.parametrize("header", ["member_id,email", HEADER, f"{HEADER},note"])
+@pytest.mark.parametrize("seed", range(5))
+def test_members_without_an_address_continue_no_row(run_command, header, seed):
+    rng, name = Random(seed), ",Ana Berg" * ("name" in header)
+    rows = [f"{item}{name}" + rng.choice(["", f",m{item}@example.org"]) for item in range(100, 140)]
+    write_rows(header, *rows)
+    assert run_command(f"{CHECK_COMMAND} --eligible all").stdout.startswith("40 members")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K128: both halves are valid rows")
+def test_line_break_in_the_middle_of_every_row_without_an_address_is_doubtful(run_command):
+    write_rows(HEADER, *(f"{item},Studio\n{item}B," for item in IDS))
+    assert "line 3: [short]" in run_command(CHECK_COMMAND, 1).stderr

@@ -260,7 +260,7 @@ class _RowParser:
         self._id_totals.add_id(member.member_id, has_label=label is not None)
         if self._id_totals.may_be_total and not has_address:
             self.table.possible_total_line_numbers.add(line_number)
-        self._short_rows.add_row(line_number, len(cells), has_address)
+        self._short_rows.add_row(line_number, cells, has_address)
         for column in self._shifted_rows:
             column.add_row(line_number, len(cells), other_cells)
         if len(cells) >= len(self._header.columns):
@@ -298,8 +298,7 @@ class _RowParser:
         self.table.add_row(line_number, member, other_cells, doubts)
 
     def _report_short_rows(self) -> None:
-        description = "it has fewer cells than most rows; look for a missing cell or a line break"
-        for line_number in self._short_rows.list_line_numbers():
+        for line_number, description in self._short_rows.describe_rows():
             is_eligible = self.table.add_doubt(line_number, Doubt("short", description))
             if not (is_eligible or self._keeps_short_rows) and len(self._errors) < MAX_LISTED_ROWS:
                 self._errors.append(
