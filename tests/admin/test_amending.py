@@ -376,6 +376,35 @@ def test_addition_is_compared_by_the_name_in_the_columns(create_election, header
     assert "resembles the member 'M1'" in result.stderr
 
 
+NAME_COLUMNS_HEADER = "member_id,name,First name,Last name,email"
+
+
+@pytest.mark.parametrize("cells", ["A.,", "Annie,Berg", ",B.", "A.,B."])
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_full_name_is_similar_beside_another_first_or_last_name(
+    create_election, run_command, cells, is_reversed
+):
+    old_cells, new_cells = (cells, "Ana,Berg") if is_reversed else ("Ana,Berg", cells)
+    old_row, new_row = (
+        f"{member_id},Ana Berg,{item},ana@example.org\n"
+        for member_id, item in [("X1", old_cells), ("X2", new_cells)]
+    )
+    election = create_election(NAME_COLUMNS_HEADER, "M{0},Bo Ek,,,m{0}@example.org", old_row)
+    columns = zip(("First name", "Last name"), new_cells.split(","), strict=True)
+    options = " ".join(f"--column '{name}={value}'" for name, value in columns if value)
+    command = f"amend add X2 --name 'Ana Berg' --email ana@example.org {options}"
+    assert "resembles the member 'X1'" in election.run_command(command, 1).stderr
+    Path("members.csv").write_text(Path("members.csv").read_text() + new_row)
+    assert "line 13: [duplicate]" in run_command("roll check members.csv", 1).stderr
+
+
+def test_relatives_with_one_address_and_last_name_are_not_similar(create_election):
+    rows = "X1,van Berg,Ana,,berg@example.org\nX2,van Berg,Bo,,berg@example.org\n"
+    election = create_election(NAME_COLUMNS_HEADER, "M{0},Bo Ek,,,m{0}@example.org", rows)
+    options = "--name 'van Berg' --column 'First name=Cy' --email berg@example.org"
+    assert election.is_working(election.get_code(f"amend add X3 {options}"))
+
+
 def test_copy_doubts_the_namesake_of_a_member_whom_another_copy_reissued(create_election):
     election = create_election("member_id,name,email", "M{0},Ana Berg{0},m{0}@example.org")
     election.run_command("amend reissue M2 --email new@example.org")

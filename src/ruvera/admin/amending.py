@@ -74,7 +74,7 @@ class Amender:
                 return log.get_history(credential.voter_index)[-1]
             if not allows_similar:
                 new_member.check_no_unknown_additions(codes, log)
-                new_member.check_no_unknown_addresses(codes, log, member)
+                new_member.check_no_unknown_addresses(codes, log, member, other_cells)
             credential = self._create_first_credential(log, member.member_id)
             addition = self._sign_grant(log, AmendmentKind.ADD, credential)
             if (former_index := self._find_former_index(log, member.member_id)) is not None:

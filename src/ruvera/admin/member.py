@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from anyascii import anyascii
@@ -91,10 +91,33 @@ def split_name(name: str) -> tuple[str, ...]:
     return tuple(sorted(_WORD_PATTERN.findall(fold_text(name))))
 
 
+class PersonName(NamedTuple):
+    """The `split_name` of a stored name, and of the full names that it may contain."""
+
+    words: tuple[str, ...]
+    variants: set[tuple[str, ...]]
+
+    def is_namesake(self, other: "PersonName") -> bool:
+        """Return whether one name is a variant of the other. Relatives may share a variant."""
+        return self.words in other.variants or other.words in self.variants
+
+
+def parse_name(name: str, other_cells: Sequence[str]) -> PersonName:
+    """Return `name` with its variants, which omit a first or last name in `other_cells`.
+
+    The column "name" may hold a full name, to which an import adds another form of the first name.
+    """
+    starts = [0, *(len(cell) for cell in other_cells if name.startswith(f"{cell} "))]
+    ends = [len(name), *(-len(cell) for cell in other_cells if name.endswith(f" {cell}"))]
+    parts = (split_name(name[start:end]) for start in starts for end in ends)
+    words = next(parts)
+    return PersonName(words, {words, *(part for part in parts if len(part) > 1)})
+
+
 class IdentityRule(NamedTuple):
     """When two records may be one person. `case_sensitive_ids` is None if it was not stored.
 
-    Records are similar if they have the same ID key, or the same address key and `split_name`.
+    Records are similar if they have the same ID key, or are namesakes with the same address key.
     """
 
     case_sensitive_ids: bool | None

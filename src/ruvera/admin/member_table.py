@@ -13,10 +13,11 @@ from ruvera.admin.doubts import Decisions, Doubt, DoubtfulRow
 from ruvera.admin.member import (
     IdentityRule,
     Member,
+    PersonName,
     decode_member,
     is_email_address,
     is_rounded_id,
-    split_name,
+    parse_name,
 )
 from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
@@ -47,6 +48,7 @@ class MemberTable:
         # These hold only the rows that collide in the two dictionaries above.
         self._indexes_by_id: dict[str, int] = {}
         self._indexes_by_person: dict[Hashable, int] = {}
+        self._indexes_by_name_variant: dict[Hashable, int] = {}
         # A row is in three groups: of equal IDs, of similar IDs, and of equal persons. Each is
         # known by the index of its first row. A row that starts all its groups is omitted.
         self._groups: dict[int, tuple[int, int, int]] = {}
@@ -194,10 +196,21 @@ class MemberTable:
         first_index = self._indexes_by_address_hash.setdefault(hash(address), index)
         if first_index == index:
             return index
-        first_name = split_name(self._get_member(first_index).name)
-        self._indexes_by_person.setdefault((first_index, first_name), first_index)
-        person = (first_index, split_name(member.name))
-        equal_index = self._indexes_by_person.setdefault(person, index)
+        first_cells = self.encoded_other_cells[first_index].decode().split("\n")[1:]
+        first_name = parse_name(self._get_member(first_index).name, first_cells)
+        self._compare_name(first_index, first_name, first_index)
+        equal_index = self._compare_name(index, parse_name(member.name, other_cells), first_index)
         if equal_index == index and member.email:
             self.shared_email_line_numbers.append(self.line_numbers[index])
+        return equal_index
+
+    def _compare_name(self, index: int, name: PersonName, address_index: int) -> int:
+        """Return the index of the first namesake with the address of the row at `address_index`."""
+        equal_index = min(
+            self._indexes_by_name_variant.get((address_index, name.words), index),
+            *(self._indexes_by_person.get((address_index, item), index) for item in name.variants),
+        )
+        self._indexes_by_person.setdefault((address_index, name.words), equal_index)
+        for variant in name.variants - {name.words}:
+            self._indexes_by_name_variant.setdefault((address_index, variant), equal_index)
         return equal_index

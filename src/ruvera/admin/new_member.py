@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from ruvera.admin.codes_file import CodeRow, CodesFile
-from ruvera.admin.member import Member, fold_search_text, split_name
+from ruvera.admin.member import Member, fold_search_text, parse_name, split_name
 from ruvera.count_format import format_count
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.errors import InputError
@@ -71,7 +71,9 @@ def check_no_unknown_additions(codes: CodesFile, log: AmendmentLog) -> None:
         )
 
 
-def check_no_unknown_addresses(codes: CodesFile, log: AmendmentLog, member: Member) -> None:
+def check_no_unknown_addresses(
+    codes: CodesFile, log: AmendmentLog, member: Member, other_cells: Sequence[str]
+) -> None:
     """Raise InputError if another copy may have given the address of `member` to a namesake."""
     reissues = [item for item in log.entries if item.kind is AmendmentKind.REISSUE]
     if not member.email or not reissues:
@@ -86,9 +88,10 @@ def check_no_unknown_addresses(codes: CodesFile, log: AmendmentLog, member: Memb
         for item in reissues
         if item.public_key not in known_keys and log.is_member(item.voter_index)
     }
+    name = parse_name(member.name, other_cells)
     for row in codes.iterate_rows() if indexes else ():
         if row.find_voter_index(log) in indexes and (
-            split_name(row.member.name) == split_name(member.name)
+            name.is_namesake(parse_name(row.member.name, row.other_cells))
         ):
             raise InputError(
                 f"{member.member_id!r} may be the member {row.member.member_id!r} "
@@ -102,15 +105,16 @@ def _find_similar_rows(
     codes: CodesFile, member: Member, other_cells: Sequence[str]
 ) -> Iterator[CodeRow]:
     """Yield the latest row of each member who has, or had, the keys of `member`."""
-    rule = codes.identity_rule
+    rule, name = codes.identity_rule, parse_name(member.name, other_cells)
 
     def compute_keys(item: Member, cells: Sequence[str]) -> set[object]:
         keys: set[object] = {rule.compute_id_key(item.member_id)}
         # In a list without IDs, the import would have taken a corrected address as the ID.
         if codes.is_email_the_id and item.email:
             keys.add(rule.compute_id_key(item.email))
-        if address := rule.compute_address_key(item, cells):
-            keys.add((address, split_name(item.name)))
+        address = rule.compute_address_key(item, cells)
+        if address and name.is_namesake(parse_name(item.name, cells)):
+            keys.add(("address", address))
         return keys
 
     locations = set(codes.index.find_by_keys(member.member_id, member.email))
