@@ -230,3 +230,17 @@ def test_reissue_in_a_history_of_an_earlier_release_is_restored_after_a_second_r
     election.recover_ledger(1)
     election.run_command("amend resume --yes")
     assert election.is_working(code)
+
+
+@pytest.mark.parametrize("first_command", ["amend resume", "amend revoke A2", EXTEND_COMMAND])
+def test_missing_history_is_reported_until_voting_resumes(election, first_command):
+    warning = "amendments may be missing"
+    election.run_command("amend revoke A1")
+    election.recover_ledger(0)
+    election.run_command(first_command, None, SECOND, "n\n")
+    assert warning in election.restore_history(SECOND).stdout
+    assert warning not in election.restore_history(FIRST).stdout
+    assert warning in election.run_command("amend resume --yes", 0, SECOND).stdout
+    election.run_command("amend revoke A3", 0, SECOND)
+    election.recover_ledger(0)
+    assert warning not in election.restore_history(SECOND).stdout

@@ -27,6 +27,7 @@ class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     The ledger has `amendments`, or they are being restored. It lacks the `dropped` ones, which
     only another recovery may restore, and the `superseded` ones, which are never restored.
     `former_indexes` has, by the key of an addition, the voter index that its member had before.
+    A history `is_new` until a command has read the ledger while no recovery awaits the officer.
     """
 
     version: int = AMENDMENT_HISTORY_VERSION
@@ -36,6 +37,7 @@ class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     recovery_ids: list[Bytes32] = []
     former_indexes: dict[bytes, int] = {}
     roll_root: bytes = b""
+    is_new: bool = False
 
     def count_survivors(self, recoveries: Sequence[PastRecovery]) -> int | None:
         """Return how many amendments outlasted the new ones of `recoveries`, if any is new."""
@@ -55,7 +57,7 @@ class AmendmentHistory(StagedFile):
 
     def read_document(self) -> HistoryDocument:
         """Return the stored amendments without verifying them, or raise InputError."""
-        return _read_document(self.path) if self.path.exists() else HistoryDocument()
+        return _read_document(self.path) if self.path.exists() else HistoryDocument(is_new=True)
 
     def write_document(self, document: HistoryDocument) -> None:
         """Durably replace the stored document, and any staged one."""

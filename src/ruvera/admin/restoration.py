@@ -71,6 +71,7 @@ def compare_history(
         superseded=list(document.superseded),
         former_indexes=document.former_indexes,
         roll_root=log.manifest.roll_root,
+        is_new=document.is_new and recovery.digest is not None,
         recovery_ids=list(dict.fromkeys(document.recovery_ids + recovery_ids)),
     )
     stored = document.amendments + document.dropped

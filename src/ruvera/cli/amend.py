@@ -183,7 +183,6 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
         click.echo("No recovery awaits the officer.")
         return
     session = _create_session(manifest, officer_key_path)
-    has_history = session.history.path.exists()
     with session.open_step():
         recovery_digest = session.recovery.digest
     if recovery_digest is None:
@@ -194,8 +193,11 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
                 f"{session.history.path}; repeat those that are still needed"
             )
         return
-    if not has_history:
-        print_line(f"{session.history.path} did not exist, so amendments may be missing.")
+    if session.document.is_new:
+        print_line(
+            f"{session.history.path} did not exist before the recovery, so amendments may be "
+            "missing."
+        )
     if not is_confirmed:
         click.confirm(
             f"The ledger has {format_count(len(session.log.entries), 'amendment')}, which "
