@@ -18,6 +18,9 @@ from tests.client import test_api
 from tests.client.test_commands import run_command
 from tests.client.test_failover import MockConnection
 from tests.support.clusters import LocalVoter, create_receipt, create_welcome, grant_code
+from tests.support.elections import create_test_election
+from tests.support.ledgers import LedgerBuilder
+from tests.support.records import RecordWriter
 
 ledger, responses = test_api.ledger, test_api.responses
 
@@ -101,3 +104,18 @@ async def test_file_of_a_dropped_addition_is_not_in_the_count(
     responses += [(404, ErrorResponse("not_on_roll", ""))] * 2
     result = await run_receipt(tmp_path / "receipt.json")
     assert result.exit_code == 1 and "not in the count" in result.stderr
+
+
+def test_record_does_not_advise_voting_again(tmp_path):
+    election = create_test_election(3, 10)
+    dropped, final = LedgerBuilder(election), LedgerBuilder(election)
+    for item in (dropped, final):
+        item.open_election()
+    write_receipt(dropped, tmp_path / "receipt.json")
+    assert final.append_recovery(range(3)).is_accepted and final.resume_voting().is_accepted
+    final.close_election()
+    final.decrypt_total()
+    RecordWriter(final, {}).write_directory(tmp_path)
+    result = run_command(tmp_path, "receipt", tmp_path / "receipt.json", "--record", tmp_path)
+    assert result.exit_code == 1 and "not in the count" in result.stderr
+    assert "The count is final" in result.stderr and "Vote again" not in result.stderr

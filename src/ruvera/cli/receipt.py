@@ -185,11 +185,11 @@ def check_receipt_is_counted(
         time.sleep(BARRIER_INTERVAL_S)  # A server's denial may be that old.
         counted = fetch_counted_receipt()
     if counted is None or summarize_receipt(manifest, counted).commitment != summary.commitment:
-        advice = (
-            "Vote again while voting is open"
-            if counted is None
-            else "Another ballot of this voter counts"
-        )
+        advice = "Vote again while voting is open"
+        if counted is not None:
+            advice = "Another ballot of this voter counts"
+        elif source_name == "record":
+            advice = "The count is final; report this to the election officer"
         raise VerificationError(
             f"this ballot is not in the count: the receipt is valid, but the {source_name} lacks "
             f"its ledger entry {summary.ledger_index}, which a recovery has dropped. {advice}"
