@@ -65,10 +65,13 @@ export class VoterSession {
       this.#leaveIdleView();
       const runner = await this.#selectMember(code);
       runner.confirmedCastId = castId;
-      void this.#detectFinalCount(runner);
+      const isCountFinal = this.#detectFinalCount(runner);
       const outcome = await runner.resume();
       minimizeStates(runner.storageKey).catch(console.error);
-      await this.#showOutcome(runner, outcome);
+      // The final files have the outcome of a cast that no server has answered.
+      const isSuperseded =
+        outcome?.kind === "failure" && outcome.reason === "no_receipt" && (await isCountFinal);
+      await this.#showOutcome(runner, isSuperseded ? null : outcome);
     });
   }
 
@@ -150,10 +153,11 @@ export class VoterSession {
   }
 
   /** Ends a resumed cast if the site has its final files, since the servers may be gone. */
-  async #detectFinalCount({ client }: VoterRunner): Promise<void> {
-    if (Date.now() < 1000 * this.manifest.closesAtS) return;
+  async #detectFinalCount({ client }: VoterRunner): Promise<boolean> {
+    if (Date.now() < 1000 * this.manifest.closesAtS) return false;
     const certificate = await fetchCertificate(this.manifest, this.siteUrl).catch(() => null);
     client.device.isCountFinal = certificate !== null;
+    return client.device.isCountFinal;
   }
 
   /** Shows `outcome`, or else the ballot, for as long as the servers still allow a cast. */
@@ -226,6 +230,7 @@ export class VoterSession {
   ): Promise<void> {
     const startS = Date.now() / 1000;
     await sleep(STATUS_TIMEOUT_MS, signal);
+    if (client.device.isCountFinal) return;
     const { closesAtS } = this.#reportedSchedule ?? this.manifest;
     const graceS = startS >= closesAtS && client.device.hasBegunInTime() ? MAX_PAUSED_GRACE_S : 0;
     const isOpen = this.manifest.opensAtS <= startS && startS < closesAtS + graceS;

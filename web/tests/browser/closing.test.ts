@@ -112,8 +112,11 @@ test("an added member votes in the grace, and finds the receipt after the server
   await waitForHeading(latePage, "You have already voted");
   expect(await latePage.locator(".receipt").textContent()).toBe(facts);
   await prependWorkerSource(closedPage, `Date.now = () => ${1000 * closesAtS};`);
+  await closedPage.route("**/final/**", (route) => sleep(500).then(() => route.continue()));
   await closedPage.goto(closedLink);
-  await closedPage.getByText("No ballot has been saved with this code.").waitFor();
+  const finalText = closedPage.getByText("No ballot has been saved with this code.");
+  await finalText.or(closedPage.getByText("No receipt")).first().waitFor();
+  expect(await finalText.isVisible()).toBe(true);
   const nextElectionPage = await openTab();
   await prependWorkerSource(nextElectionPage, NEXT_ELECTION_SOURCE);
   await nextElectionPage.route("**/final/**", (route) => sleep(500).then(() => route.continue()));
