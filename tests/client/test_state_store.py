@@ -51,6 +51,18 @@ def test_failed_fsync_keeps_the_previous_state(tmp_path, monkeypatch):
         assert store.load() == b"third"
 
 
+def test_write_syncs_the_file_before_its_rename_and_the_directory_after(tmp_path, monkeypatch):
+    def record_fsync(descriptor):
+        calls.append((stat.S_ISDIR(os.fstat(descriptor).st_mode), store.load()))
+
+    calls = []
+    with open_file_store(tmp_path, MANIFEST, 0) as store:
+        store.save(b"first")
+        monkeypatch.setattr(os, "fsync", record_fsync)
+        store.save(b"second")
+    assert calls == [(False, b"first"), (True, b"second")]
+
+
 def test_damaged_copy_is_never_returned(tmp_path):
     with open_file_store(tmp_path, MANIFEST, 0) as store:
         store.save(b"state")

@@ -11,7 +11,7 @@ from pathlib import Path
 from threading import Lock
 from typing import Protocol
 
-from ruvera.election.files import sync_directory, write_new_file
+from ruvera.election.files import create_file, sync_directory
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
@@ -106,7 +106,8 @@ class FileStateStore:
                 self._new_directories.pop()
             temporary_path = self.path.with_name(_TEMPORARY_FILE)
             temporary_path.unlink(missing_ok=True)
-            write_new_file(temporary_path, 2 * (sha256(state).digest() + state), is_private=True)
+            with create_file(temporary_path, is_private=True, is_temporary=True) as stream:
+                stream.write(2 * (sha256(state).digest() + state))
             temporary_path.replace(self.path)
             os.fsync(descriptor)
         finally:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from concurrent.futures import Future, wait
+from time import monotonic
 from weakref import WeakValueDictionary
 
 from ruvera.client.state_store import MemoryStateStore, StateStore
@@ -18,9 +19,13 @@ _last_writes = WeakValueDictionary[int, Future[None]]()
 
 
 class StateWriter:
-    """Saves states to `store` in order, one at a time."""
+    """Saves states to `store` in order, one at a time.
+
+    `write_time_s` is the duration of the latest write that has succeeded.
+    """
 
     def __init__(self, store: StateStore) -> None:
+        self.write_time_s = 0.0
         self._store = store
         self._last_state = b""
         self._last_write: Future[None] | None = None
@@ -37,7 +42,9 @@ class StateWriter:
         def save_state() -> None:
             if previous_write is not None:
                 wait([previous_write])
+            start_s = monotonic()
             self._store.save(state)
+            self.write_time_s = monotonic() - start_s
 
         self._last_write = start_daemon_thread(WRITER_THREAD_NAME, save_state)
         _last_writes[id(self._store)] = self._last_write

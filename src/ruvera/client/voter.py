@@ -33,6 +33,8 @@ DEAL_COMPUTE_TIME_S = 0.02
 IDLE_TIMEOUT_S = 1800.0
 # An earlier receipt needs f further servers. The surplus covers a failed region.
 LOOK_UP_FACTOR = 1.5
+# A cluster waits at most this long for a deal, which follows one write.
+MAX_WRITE_TIME_S = 10.0
 # For the servers' confirmation of a stored receipt.
 RECEIPT_CHECK_TIMEOUT_S = 30.0
 # With CAST_TIMEOUT_S, this stays under 5 minutes.
@@ -204,14 +206,11 @@ class VoterClient:
         """Use `gateway` until `link` leaves it. Return whether the client is done."""
         device, loop = self.device, asyncio.get_running_loop()
         device.gateway_name = gateway.server.name
-        response_time_ms = round(1000 * (gateway.round_trip_s + DEAL_COMPUTE_TIME_S))
         await self._writer.wait_until_durable()
         has_sent_hello, has_answered = device.can_build_hello, False
         link.record_progress()
         link.expect_frame(device.start_hello_timer(is_after_open=False))
-        await link.send(
-            device.build_hello(response_time_ms) if has_sent_hello else device.build_open()
-        )
+        await link.send(self._build_hello(gateway) if has_sent_hello else device.build_open())
         while link.gateway is gateway:
             await self._writer.wait_until_durable()
             if device.status and not device.is_casting and loop.time() > idle_deadline_s:
@@ -220,12 +219,25 @@ class VoterClient:
                 has_sent_hello = True
                 link.record_progress()
                 link.expect_frame(device.start_hello_timer(is_after_open=True))
-                await link.send(device.build_hello(response_time_ms))
+                await link.send(self._build_hello(gateway))
             elif (frame := await link.receive()) is not None:
                 has_answered = True
                 if await self._handle_frame(link, gateway, frame):
                     return True
         return False
+
+    def _build_hello(self, gateway: Gateway) -> bytes:
+        """Return a Hello that states the time of a deal, including the write that precedes it."""
+        write_time_s = self._writer.write_time_s
+        if write_time_s >= MAX_WRITE_TIME_S:
+            logger.warning(
+                "a write of the device state took %.0f s, but a cluster waits only %.0f s; "
+                "if this ballot is not saved, vote again on a faster disk or device",
+                write_time_s,
+                MAX_WRITE_TIME_S,
+            )
+        response_time_s = gateway.round_trip_s + DEAL_COMPUTE_TIME_S + write_time_s
+        return self.device.build_hello(round(1000 * response_time_s))
 
     async def _handle_frame(self, link: GatewayLink, gateway: Gateway, frame: bytes) -> bool:
         """Perform the device's reaction to `frame`. Return whether it has a result."""

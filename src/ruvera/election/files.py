@@ -57,8 +57,13 @@ def decode_versioned_json(
 
 
 @contextmanager
-def create_file(path: Path, *, is_private: bool = False) -> Iterator[BinaryIO]:
-    """Open the new file `path`; fsync it on success, and delete it on failure."""
+def create_file(
+    path: Path, *, is_private: bool = False, is_temporary: bool = False
+) -> Iterator[BinaryIO]:
+    """Open the new file `path`; fsync it on success, and delete it on failure.
+
+    With `is_temporary`, the caller renames the file and then syncs its directory.
+    """
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if is_private else 0o666)
     try:
         with open(descriptor, "wb") as stream:
@@ -68,7 +73,8 @@ def create_file(path: Path, *, is_private: bool = False) -> Iterator[BinaryIO]:
     except BaseException:
         path.unlink()
         raise
-    sync_directory(path.parent)
+    if not is_temporary:
+        sync_directory(path.parent)
 
 
 def write_new_file(path: Path, data: bytes, *, is_private: bool = False) -> None:

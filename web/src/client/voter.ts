@@ -56,6 +56,7 @@ export class VoterClient {
   #lastOperation: Promise<unknown> = Promise.resolve();
   readonly #invalidFrameServers = new Set<string>();
   #dealTimeMs = DEFAULT_DEAL_TIME_MS;
+  #writeTimeMs = 0;
   #castController = new AbortController();
   #onStatus: ((status: BallotStatus) => void) | undefined;
   #onQueued: (() => void) | undefined;
@@ -125,7 +126,11 @@ export class VoterClient {
   /** Durably stores the state of `step`, and returns `step`. */
   async persistStep<T extends Step>(step: T): Promise<T> {
     if (!this.#store) throw new Error("the device state has not been loaded");
-    if (step.state) await this.#store.save(step.state);
+    if (step.state) {
+      const startMs = performance.now();
+      await this.#store.save(step.state);
+      this.#writeTimeMs = performance.now() - startMs;
+    }
     return step;
   }
 
@@ -224,7 +229,9 @@ export class VoterClient {
 
   async #sendHello(connection: Connection): Promise<boolean> {
     if (!this.device.canBuildHello) return false;
-    const responseTimeMs = Math.round(connection.roundTripMs + this.#dealTimeMs);
+    // A deal follows a write, which `#dealTimeMs` includes only if `cast` has created the join.
+    const dealTimeMs = Math.max(this.#dealTimeMs, this.#writeTimeMs);
+    const responseTimeMs = Math.round(connection.roundTripMs + dealTimeMs);
     this.device.gatewayName = connection.server.name;
     connection.send(encodeDeviceFrame(await this.device.buildHello(responseTimeMs)));
     this.#reportProgress(true);

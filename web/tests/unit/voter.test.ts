@@ -18,6 +18,7 @@ const WELCOME = getDeviceVector("welcome").frame;
 const VOTER_KEY_INDEX = 4;
 const OPENING_ENTRY_INDEX = 8;
 const RECEIPT_INDEX = 10;
+const RESPONSE_TIME_INDEX = 5;
 const REFUSAL = getDeviceVector("too few voters after the grace").frame;
 const options = { signal: new AbortController().signal, onProgress: () => undefined };
 const setRealTimeout = setTimeout;
@@ -207,6 +208,16 @@ test("keeps its join after one server's invalid frame, but not after a second on
   const joins = sockets.map((socket) => socket.sent.at(-1)?.[3]);
   expect(joins[1]).toEqual(joins[0]);
   expect(joins[2]).not.toEqual(joins[0]);
+});
+
+test.each(["cast", "resume"])("the Hello of a %s states the time of a slow write", async (kind) => {
+  const state = kind === "resume" ? getDeviceVector("roster of nine").state : null;
+  await loadClient(state, state && base64.decode(vectors.electionKey));
+  const save = () => new Promise<void>((resolve) => setTimeout(resolve, 6000));
+  await waitForResult(client.load({ save }, state), 100);
+  await waitForResult(state ? client.resume(options) : client.cast(1, options), 100);
+  const hello = sockets.flatMap((socket) => socket.sent).find((frame) => frame[0] === "hello");
+  expect(hello?.[RESPONSE_TIME_INDEX]).toBeGreaterThanOrEqual(6000);
 });
 
 test("a reloaded page also replaces its join after two servers' invalid frames", async () => {

@@ -1,0 +1,19 @@
+# K244: a device with slow storage misses every deal timeout
+
+A model tester saw it once, and a model repeated it on real processes at 240 ballots a minute. With an fsync of 1, 2 and 3 s, `ruvera vote` needed
+4 clusters and 79 s, needed 5 clusters and 202 s, and was refused as `too_few_voters` after 285 s.
+
+**Cause.** A deal follows a durable write, but the response time in the `Hello` omitted that write. The first cluster waited 0.4 s, and the timeout
+grew more slowly than the voter's backoff. Each write also synced its directory twice. The page included a write only if the click had created the join.
+
+**Fix.** Both clients state the duration of their latest write. The file store syncs the directory only after the rename. The servers are unchanged.
+The same commands now need one cluster and 20, 32 and 48 s, and 68 s with an fsync of 4.5 s.
+
+**Tests.** `tests/simulation/test_slow_device_storage.py`, `test_write_syncs_the_file_before_its_rename_and_the_directory_after`, and
+"the Hello of a cast states the time of a slow write" in `web/tests/unit/voter.test.ts`.
+
+**Cost.** The cluster of such a device waits for its write, at most 10 s.
+
+**Remainder.** A write of over 10 s exceeds the longest deal timeout, as any timeout omits [some device](k3-slow-device.md). A deal before its write
+could be repeated in a second roster after a crash, and an atomic replacement needs both fsyncs. The command names the cause, and
+`test_device_whose_write_takes_twelve_seconds_is_counted` is expected to fail.

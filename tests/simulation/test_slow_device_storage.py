@@ -1,0 +1,64 @@
+"""A device sends its deal only after a durable write, so its cluster must wait for that write."""
+
+from concurrent.futures import Future
+
+import pytest
+
+from ruvera.client import state_writer
+from ruvera.client.state_store import MemoryStateStore
+from tests.simulation.event_loop import VirtualEventLoop
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.test_lobby_rules import add_steady_traffic
+
+
+class SlowStore(MemoryStateStore):
+    """Each write takes `write_time_s` of virtual time. It replaces the writer's threads."""
+
+    def __init__(self, world, monkeypatch, write_time_s):
+        super().__init__()
+        self._world, self._write_time_s = world, write_time_s
+        self._last_end_s = self._busy_time_s = 0.0
+        monkeypatch.setattr(state_writer, "start_daemon_thread", self._start_write)
+        monkeypatch.setattr(state_writer, "monotonic", lambda: self._busy_time_s)
+        monkeypatch.setattr(VirtualEventLoop, "call_soon_threadsafe", VirtualEventLoop.call_soon)
+        monkeypatch.setattr(VirtualEventLoop, "is_closed", lambda _: False)
+
+    def save(self, state):
+        self._busy_time_s += self._write_time_s
+        super().save(state)
+
+    def _start_write(self, _name, function):
+        future = Future()
+        future.set_running_or_notify_cancel()
+        self._last_end_s = max(self._last_end_s, self._world.now_s) + self._write_time_s
+        self._world.schedule_at(self._last_end_s, lambda: future.set_result(function()))
+        return future
+
+
+def cast_in_steady_traffic(election, monkeypatch, write_time_s, duration_s, interval_s):
+    """Return a device with slow storage, after `duration_s` of other casts."""
+    [device] = election.add_devices(1, rtt_ms=70)
+    device.store = SlowStore(election.world, monkeypatch, write_time_s)
+    add_steady_traffic(election, round(duration_s / interval_s), interval_s)
+    return device
+
+
+@pytest.mark.parametrize("write_time_s", [1, 6, 9])
+def test_device_with_slow_storage_is_counted_in_its_first_cluster(
+    election, monkeypatch, write_time_s
+):
+    device = cast_in_steady_traffic(election, monkeypatch, write_time_s, 25, interval_s=0.25)
+    wait_for_receipts(election, election.devices)
+    assert len(device.commitment_digests) == 1
+
+
+def test_write_above_the_longest_deal_timeout_is_reported(election, monkeypatch, caplog):
+    cast_in_steady_traffic(election, monkeypatch, 12, 20, interval_s=20)
+    assert "a write of the device state took 12 s" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K244: a deal has at most 10 s")
+def test_device_whose_write_takes_twelve_seconds_is_counted(election, monkeypatch):
+    device = cast_in_steady_traffic(election, monkeypatch, 12, 300, interval_s=2)
+    election.wait_for_devices([device])
+    assert device.has_receipt
