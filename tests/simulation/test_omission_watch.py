@@ -3,6 +3,8 @@
 import pytest
 
 from ruvera.crypto.hashing import hash_fields
+from ruvera.node.liveness import Pong
+from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import ROOT_TURN_S
 from tests.simulation.test_malicious_servers import FIRST_LEADER, create_election
@@ -128,3 +130,20 @@ def test_last_root_of_the_grace_waits_for_every_ticket(election, monkeypatch, is
     if is_attacked:
         election.world.hosts[4].program.lobby._pool.add_ticket = lambda *_: None
     assert list_uncounted_voters(election, add_voters(election, 25, spread_s=3)) == []
+
+
+@pytest.mark.parametrize("grace_s", [30, 60])
+def test_root_that_ignores_pings_does_not_get_the_voters_of_other_gateways(election, monkeypatch):
+    def select_root(placement, _turn, _servers):
+        return 2 if placement._clock.get_time_until_close_s() > -15 else 0
+
+    monkeypatch.setattr(Placement, "select_root", select_root)
+    monkeypatch.setattr(Placement, "get_turn", lambda placement: select_root(placement, 0, ()))
+    election.world.hosts[2].program.lobby._pool.add_ticket = lambda *_: None
+    election.world.message_filters.append(
+        lambda sender, _, message: sender != 2 or not isinstance(message, Pong | SubmitTickets)
+    )
+    election.schedule_close(5)
+    devices = add_voters(election, 15, region=3)
+    assert list_uncounted_voters(election, devices) == []
+    assert 2 not in {socket.host.index for socket in election.sockets}
