@@ -155,3 +155,17 @@ def test_only_clusters_that_open_after_the_first_proof_need_one(ledger, proofs, 
     for cluster_id in cluster_ids:
         abort_cluster(ledger, cluster_id)
     assert list_exposed_voters(ledger, [20, 21]) == ([20, 21] if is_recovered else [20])
+
+
+@pytest.mark.parametrize("is_proved", [False, True])
+def test_second_exposure_needs_a_proof_within_the_budget(ledger, proofs, monkeypatch, is_proved):
+    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
+    ledger.state.has_exposure_proofs = True
+    abort_cluster(ledger, ledger.open_cluster([0]))
+    cluster_id = ledger.open_cluster(VOTERS, proofs[0].cluster_id)
+    if is_proved:
+        assert ledger.append_entry(proofs[0]).is_accepted
+    assert ledger.state.is_exposure_covered(cluster_id) == is_proved
+    abort_cluster(ledger, cluster_id)
+    counts = [ledger.state.get_exposure_count(voter, 0) for voter in (0, 1)]
+    assert counts == ([2, 1] if is_proved else [1, 0])

@@ -132,3 +132,17 @@ def test_voters_of_a_cluster_that_is_invented_in_the_grace_are_counted(election)
     election.world.run_for(6)
     election.crash_server(election.find_leader())
     assert list_uncounted_voters(election, devices) == []
+
+
+@pytest.mark.parametrize("server_count", [9])
+def test_voters_of_two_invented_clusters_need_four_companions_each(election, monkeypatch):
+    monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
+    wait_for_receipts(election, election.add_devices(12, rtt_ms=70))
+    for server in (0, 2):
+        opening = ClusterOpened(election.rng.randbytes(32), server, (12, 13, 14), ())
+        payload = encode_entry(add_signature(election.configuration, opening, server))
+        election.world.hosts[server].program.context.replica.submit(payload)
+        election.world.run_for(23)
+    assert election.get_state().abort_count == 2
+    election.schedule_close(5)
+    assert list_uncounted_voters(election, add_voters(election, 17)) == []

@@ -225,12 +225,16 @@ class ElectionState:
         """Whether the grace and every cluster have ended, so that no subtotal can follow."""
         return self.grace_ended_index is not None and not self.open_clusters
 
-    @property
-    def needs_roster_proofs(self) -> bool:
-        """Whether a cluster that opens now can release a sum only after its ExposureProved."""
+    def needs_roster_proof(self, voters: Iterable[int]) -> bool:
+        """Return whether a new cluster of `voters` can release a sum only after its ExposureProved.
+
+        An invented cluster must not add a second exposure, which needs 20 companions.
+        """
         is_grace = self.grace_started_index is not None
         ballot_count = self.grace_ballot_count if is_grace else self.ballot_count
-        return self.has_exposure_proofs and ballot_count < PROVED_BALLOT_COUNT
+        has_exposed_voter = not self.exposures.counts.keys().isdisjoint(voters)
+        is_early = ballot_count < PROVED_BALLOT_COUNT
+        return self.has_exposure_proofs and (is_early or has_exposed_voter)
 
     def compute_grace_end_s(self, unreported_outages: Iterable[Outage] = ()) -> float:
         """Return the Unix time at which the grace ends, unless it is paused or extended again."""
@@ -443,7 +447,7 @@ class ElectionState:
             self.size,
             len(self.amendments.entries),
             predates_proofs=not self.has_exposure_proofs,
-            needs_proof=self.needs_roster_proofs,
+            needs_proof=self.needs_roster_proof(voters),
         )
         if self.grace_started_index is not None:
             self._grace_clusters.add(entry.cluster_id)

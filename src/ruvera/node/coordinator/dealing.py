@@ -82,7 +82,7 @@ class CollectingDeals(RoundStage):
         self.opening = encode_entry(sign_entry(context, entry))
         self._submitter = RetryingSubmitter(context)
         self._proof: ExposureProved | None = None
-        if context.state.needs_roster_proofs:
+        if context.state.needs_roster_proof(voters):
             members = tuple(header.voter_index for header in deals.headers)
             self._proof = ExposureProved(entry.cluster_id, members, cluster_round.roster, b"")
 
