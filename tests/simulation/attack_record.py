@@ -58,6 +58,8 @@ class AttackRecord:
         admitting_count = sum(
             node.context.is_voting_live and not node.clock.has_grace_expired() for node in nodes
         )
-        is_admitting = admitting_count >= election.manifest.majority
+        # A quorum that includes the malicious servers can have fewer honest ones than a majority.
+        honest_quorum = election.manifest.quorum - len(election.malicious_servers)
+        is_admitting = admitting_count >= min(election.manifest.majority, honest_quorum)
         self.samples.append(Sample(election.world.now_s, is_admitting, is_attacked))
         election.world.schedule(SAMPLE_INTERVAL_S, self._record_sample)

@@ -125,3 +125,17 @@ def test_unseated_voters_are_excused_only_if_malicious_roles_used_up_the_grace(
         election.schedule_close(5)
         assert list_uncounted_voters(election, add_voters(election, 12))
         assert set(classify_timely_voters(election).values()) == {expected_cause}
+
+
+@pytest.mark.parametrize(("stopped_count", "is_admitting"), [(3, True), (4, False)])
+def test_record_shows_no_outage_while_malicious_servers_complete_the_quorum(
+    grace_s, stopped_count, is_admitting
+):
+    with MaliciousElection(0, 9, [0, 1], [], grace_s) as election:
+        election.wait_until_open()
+        for index in range(9 - stopped_count, 9):
+            election.crash_server(index)
+        devices = election.add_devices(12, rtt_ms=70, region=2)
+        election.world.run_for(40)
+        assert all(device.has_receipt for device in devices) == is_admitting
+        assert election.attack_record.samples[-1].is_admitting == is_admitting
