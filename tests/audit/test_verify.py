@@ -193,3 +193,32 @@ def test_missing_receipt_names_the_recorded_recovery(tmp_path):
     receipt = Receipt(RECEIPT_VERSION, ledger.manifest.digest, 3, proven_entry)
     with pytest.raises(VerificationError, match="recovery may have dropped"):
         verify_record(tmp_path, receipts=[receipt])
+
+
+@pytest.mark.parametrize(
+    ("case", "message"),
+    [
+        ("counted", "no faulty item was found"),
+        ("forged", "receipt of voter 20: "),
+        ("dropped", "recovery may have dropped"),
+        ("later", "the record ends before it"),
+    ],
+)
+def test_receipts_are_checked_in_a_record_without_a_result(tmp_path, case, message):
+    election = create_test_election(3, 30)
+    source, ledger = LedgerBuilder(election), LedgerBuilder(election)
+    for item in (source, ledger):
+        item.open_election()
+    key, votes = ledger.state.election_key, [(item, 0) for item in election.credentials[:10]]
+    subtotal, evidence = create_evidence(election.manifest, election.roll, key, votes, ledger.rng)
+    if case in ("counted", "forged"):
+        source = ledger
+    commit_subtotal(source, subtotal, evidence)
+    proven_entry = source.prove_entry(len(source.log) - 1)
+    if case == "dropped":
+        assert ledger.append_recovery(range(3)).is_accepted and ledger.resume_voting().is_accepted
+    RecordWriter(ledger, {subtotal.cluster_id: evidence}).write_directory(tmp_path)
+    voter_index = 20 if case == "forged" else 3
+    receipt = Receipt(RECEIPT_VERSION, ledger.manifest.digest, voter_index, proven_entry)
+    with pytest.raises(VerificationError, match=message):
+        verify_record(tmp_path, receipts=[receipt])

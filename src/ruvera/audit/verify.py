@@ -67,9 +67,7 @@ def verify_record(
     names the first faulty item found. With `allows_lost_evidence`, a subtotal with empty evidence
     is no fault, and the caller must report the certificate's `unverified_subtotals`.
     """
-    with open_verified_record(path, on_progress, expected_manifest_digest) as record:
-        for receipt in receipts:
-            _verify_receipt_is_counted(record.state, record.tree, receipt)
+    with open_verified_record(path, on_progress, expected_manifest_digest, receipts) as record:
         subtotals = record.report.certificate.unverified_subtotals
         if subtotals and not allows_lost_evidence:
             raise VerificationError(f"evidence of ledger entry {subtotals[0].ledger_index} is lost")
@@ -78,7 +76,10 @@ def verify_record(
 
 @contextmanager
 def open_verified_record(
-    path: Path, on_progress: ProgressCallback | None, expected_manifest_digest: bytes | None
+    path: Path,
+    on_progress: ProgressCallback | None,
+    expected_manifest_digest: bytes | None,
+    receipts: Sequence[Receipt] = (),
 ) -> Iterator[VerifiedRecord]:
     """Verify the record, allowing lost evidence, and keep its files open for the context."""
     with open_record(path) as reader:
@@ -96,6 +97,9 @@ def open_verified_record(
             verified_ballot_count += batch_ballot_count
             if on_progress is not None:
                 on_progress(verified_ballot_count, ballot_count)
+        # A record without a result fails below, with a message that denies any other fault.
+        for receipt in receipts:
+            _verify_receipt_is_counted(state, replay.tree, receipt)
         result = _verify_result(reader.result, state)
         certificate = build_certificate(replay, result)
         subtotal_count = len(state.subtotal_indexes)
@@ -202,6 +206,8 @@ def _verify_receipt_is_counted(state: ElectionState, tree: MerkleTree, receipt: 
         verify_inclusion(leaf_hash, index, size, proof, tree.get_root(size))
     except (IndexError, VerificationError) as error:
         cause = "servers signed two different ledgers"
+        if state.counts is None and index >= size:
+            cause = "the record ends before it, so export it again"
         if state.recoveries:
             cause = f"a recorded recovery may have dropped it; otherwise {cause}"
         raise VerificationError(
