@@ -138,3 +138,13 @@ def test_members_without_an_address_continue_no_row(run_command, header, seed):
 def test_line_break_in_the_middle_of_every_row_without_an_address_is_doubtful(run_command):
     write_rows(HEADER, *(f"{item},Studio\n{item}B," for item in IDS))
     assert "line 3: [short]" in run_command(CHECK_COMMAND, 1).stderr
+
+
+@pytest.mark.parametrize("name", ["Eva Ek", "Total Care AB"])
+@pytest.mark.parametrize("total", [len(IDS) + 1, sum(IDS) + 5])
+def test_member_whose_id_is_a_count_hides_no_total_row(run_command, name, total):
+    write_rows(
+        HEADER, *build_rows(IDS[:5]), f"5,{name},", *build_rows(IDS[5:]), f"{total},Members,"
+    )
+    assert "line 15: [non-member]" in run_command(f"{CHECK_COMMAND} --keep 7", 1).stderr
+    assert run_command(f"{CHECK_COMMAND} --keep 7 --skip 15").stdout.startswith("13 members")

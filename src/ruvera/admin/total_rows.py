@@ -20,7 +20,7 @@ class IdTotals:
 
     def __init__(self) -> None:
         self.is_total = self.may_be_total = False
-        self._count = self._sum = self._labelled_sum = self._totaled_count = 0
+        self._count = self._sum = self._doubtful_sum = self._totaled_count = 0
         # Rows without a valid ID, which a spreadsheet may count: all, and since the last total.
         self._invalid_count = self._recent_invalid_count = 0
         self._min_number: float = inf
@@ -45,16 +45,16 @@ class IdTotals:
         is_sum = (
             self._count >= _MIN_ROW_COUNT
             and number > 0
-            and number - self._sum in (0, self._labelled_sum)
+            and 0 <= number - self._sum <= self._doubtful_sum
         )
         self.is_total = has_label or (is_count and 2 * number < self._min_number)
         self.may_be_total = (is_count or is_sum) and number - 1 != self._latest_number
         self._latest_number = number
-        if has_label and not is_count:  # It may be a member, whom a later total includes.
+        if self.is_total:  # It may still be a member, whom a later total includes.
             self.add_invalid_row()
-            self._labelled_sum += number
-        elif self.is_total:
-            self._totaled_count, self._recent_invalid_count = self._count, 0
+            self._doubtful_sum += number
+            if is_count:
+                self._totaled_count, self._recent_invalid_count = self._count, 0
         else:
             self._count, self._sum = self._count + 1, self._sum + number
             self._min_number = min(self._min_number, number or inf)
