@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from ruvera.cli.main import main
 from ruvera.client.api import ApiClient
-from ruvera.client.state_store import MemoryStateStore, open_file_store
+from ruvera.client.state_store import FileStateStore, MemoryStateStore, open_file_store
 from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import Credential, format_code
 from ruvera.election.receipt import encode_receipt
@@ -26,6 +26,7 @@ from ruvera.election.roll import Roll
 from ruvera.protocol.frames import Counted
 from ruvera.server.api_types import Condition
 from ruvera.simulator.local_cluster import LocalCluster
+from tests.client.test_failover import MockConnection, RecentDealer
 from tests.support.clusters import LocalVoter, create_open_ledger, create_receipt
 from tests.support.elections import HOST
 
@@ -344,3 +345,39 @@ async def test_library_cast_ends_while_a_write_of_its_state_stalls(ledger, monke
     state = store.state
     has_ended.set()
     assert state is None
+
+
+@pytest.mark.parametrize("failing_output", ["file", "stdout"])
+def test_failed_output_does_not_hide_a_saved_ballot(ledger, tmp_path, monkeypatch, failing_output):
+    async def open_connection(_server):
+        return MockConnection([Counted(receipt)], 0)
+
+    receipt, path = create_receipt(ledger, 0), tmp_path / "out.json"
+    target = {"file": "receipt.write_new_file", "stdout": "vote.print_json"}[failing_output]
+    monkeypatch.setattr(f"ruvera.cli.{target}", Mock(side_effect=OSError("No space left")))
+    monkeypatch.setitem(VoterClient.__init__.__kwdefaults__, "connector", open_connection)
+    monkeypatch.setitem(VoterClient.__init__.__kwdefaults__, "device_class", RecentDealer)
+    options = ["--code", format_code(ledger.election.credentials[0]), "--choice", "option 1"]
+    result = run_command(tmp_path, "vote", *options, "--json", "--output", path)
+    assert "No space left" in result.stderr
+    if failing_output == "file":
+        assert result.exit_code == 0
+        assert json.loads(result.stdout)["receipt"] and "`ruvera receipt --output" in result.stderr
+    else:
+        assert path.read_bytes() == encode_receipt(receipt) and "saved and counts" in result.stderr
+
+
+@pytest.mark.parametrize("method", ["__init__", "load"])
+def test_vote_ends_while_a_read_of_its_state_stalls(ledger, tmp_path, monkeypatch, method):
+    def stall_call(*_arguments):
+        has_ended.wait(20)
+        raise OSError("the stall has ended")
+
+    has_ended = threading.Event()
+    monkeypatch.setattr(FileStateStore, method, stall_call)
+    # The other call must not time out on a busy machine.
+    timeout_s = {"__init__": 0.1, "load": 3}[method]
+    monkeypatch.setattr("ruvera.client.state_store.READ_TIMEOUT_S", timeout_s)
+    result = run_command(tmp_path, "vote", "--code", UNKNOWN_CODE, "--choice", "option 1")
+    has_ended.set()
+    assert result.exit_code == 1 and "cannot read the device state" in result.stderr

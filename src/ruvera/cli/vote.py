@@ -122,10 +122,26 @@ def cast_vote(
         with suppress(UnreachableError):
             result = _check_stored_receipt(manifest, credential, receipt)
             receipt = result.receipt
-    _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
-    if receipt is not None and output_path is not None:
-        save_receipt(receipt, output_path)
+    try:
+        _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
+    except OSError as error:
+        raise RuveraError(f"the output failed: {error}. {result.message}") from error
+    finally:
+        if receipt is not None and output_path is not None:
+            _try_save_receipt(receipt, output_path)
     raise click.exceptions.Exit(EXIT_CODES[result.outcome])
+
+
+def _try_save_receipt(receipt: Receipt, output_path: Path) -> None:
+    """Report a failed write without an exception, since the exit status is the outcome's."""
+    try:
+        save_receipt(receipt, output_path)
+    except OSError as error:
+        print_line(
+            f"Cannot write {output_path}: {error}. This does not affect the ballot, and "
+            "`ruvera receipt --output FILE` fetches its receipt.",
+            err=True,
+        )
 
 
 def _report_failure(error: KeyboardInterrupt | RuveraError, is_choice_stored: bool) -> RuveraError:

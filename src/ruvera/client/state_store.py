@@ -3,20 +3,25 @@
 import fcntl
 import logging
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import wait
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
 from threading import Lock
-from typing import Protocol
+from typing import Protocol, TypeVar
 
+from ruvera.daemon_thread import start_daemon_thread
 from ruvera.election.files import create_file, sync_directory
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InputError
+from ruvera.errors import InputError, RuveraError
 
 logger = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
+READ_TIMEOUT_S = 30.0
 _STATE_FILE = "state.bin"
 _TEMPORARY_FILE = "state.new"
 _CHECKSUM_SIZE = 32
@@ -25,7 +30,10 @@ _UNFRAMED_STATE_KEY = b"\xa7version"
 
 
 class StateStore(Protocol):
-    """The state of one voter on one device. At most one client may use a store at a time."""
+    """The state of one voter on one device. At most one client may use a store at a time.
+
+    A client calls the methods from other threads.
+    """
 
     def load(self) -> bytes | None:
         """Return the last saved state, or None."""
@@ -33,7 +41,7 @@ class StateStore(Protocol):
     def save(self, state: bytes) -> None:
         """Replace the state atomically, and return only once it is durable.
 
-        A client calls this from other threads, one call at a time.
+        A client makes one call at a time.
         """
 
 
@@ -114,6 +122,22 @@ class FileStateStore:
             os.close(descriptor)
 
 
+def load_state(store: StateStore) -> bytes | None:
+    """Return `store.load()`, or raise RuveraError if it takes over READ_TIMEOUT_S."""
+    if type(store) is MemoryStateStore:  # Unlike a subclass, it cannot block.
+        return store.load()
+    return _read_with_timeout(store.load)
+
+
+def _read_with_timeout(read: Callable[[], T]) -> T:
+    future = start_daemon_thread("read device state", read)
+    if not wait([future], READ_TIMEOUT_S).done:
+        raise RuveraError(
+            f"cannot read the device state: its storage has not answered in {READ_TIMEOUT_S:g} s"
+        )
+    return future.result()
+
+
 @contextmanager
 def open_file_store(
     state_directory: Path, manifest: Manifest, voter_index: int
@@ -123,6 +147,6 @@ def open_file_store(
     Two processes with one state could be made to accept two rosters or to confirm two sets.
     """
     directory = state_directory / f"{manifest.digest.hex()[:16]}-voter-{voter_index}"
-    with closing(FileStateStore(directory)) as store:
+    with closing(_read_with_timeout(lambda: FileStateStore(directory))) as store:
         store.lock_directory()
         yield store

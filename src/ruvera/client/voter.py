@@ -14,7 +14,7 @@ from typing import Self
 from ruvera.client.failover import HEDGE_DELAY_S, cancel_tasks, iterate_servers
 from ruvera.client.fan_out import iterate_replies
 from ruvera.client.gateway_link import Gateway, GatewayLink
-from ruvera.client.state_store import StateStore
+from ruvera.client.state_store import StateStore, load_state
 from ruvera.client.state_writer import StateWriter
 from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connector, open_websocket
 from ruvera.crypto.group import Point
@@ -87,7 +87,7 @@ class VoterClient:
         self._status_event = asyncio.Event()
         self._invalid_frame_servers: set[str] = set()
         self._cast_lock = asyncio.Lock()
-        self.device = device_class(manifest, election_key, credential, store.load(), self._rng)
+        self.device = device_class(manifest, election_key, credential, load_state(store), self._rng)
         self.device.wall_clock = wall_clock
 
     async def __aenter__(self) -> Self:
