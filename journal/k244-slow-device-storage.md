@@ -1,6 +1,6 @@
 # K244: a device with slow storage misses every deal timeout
 
-A model tester saw it once, and a model repeated it on real processes at 240 ballots a minute. With an fsync of 1, 2 and 3 s, `ruvera vote` needed
+Two model testers found it on real processes at 240 ballots a minute, on 0.4.0 too. With an fsync of 1, 2 and 3 s, `ruvera vote` needed
 4 clusters and 79 s, needed 5 clusters and 202 s, and was refused as `too_few_voters` after 285 s.
 
 **Cause.** A deal follows a durable write, but the response time in the `Hello` omitted that write. The first cluster waited 0.4 s, and the timeout
@@ -15,5 +15,8 @@ The same commands now need one cluster and 20, 32 and 48 s, and 68 s with an fsy
 **Cost.** The cluster of such a device waits for its write, at most 10 s.
 
 **Remainder.** A write of over 10 s exceeds the longest deal timeout, as any timeout omits [some device](k3-slow-device.md). A deal before its write
-could be repeated in a second roster after a crash, and an atomic replacement needs both fsyncs. The command names the cause, and
+could be repeated in a second roster after a crash, and an atomic replacement needs both fsyncs. The command names the cause instead of too few members, and
 `test_device_whose_write_takes_twelve_seconds_is_counted` is expected to fail.
+
+Chromium reopens its database after a pause, so one write of the page takes about eight fsyncs. With an fsync of 1 s the page was counted, before the fix too.
+With 1.5, 3 and 6 s it said that the browser cannot store data. We did not keep a connection open, since the first access takes as many fsyncs.

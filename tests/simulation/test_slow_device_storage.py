@@ -57,6 +57,18 @@ def test_write_above_the_longest_deal_timeout_is_reported(election, monkeypatch,
     assert "a write of the device state took 12 s" in caplog.text
 
 
+@pytest.mark.parametrize(
+    ("duration_s", "expected_text"), [(40, "storage is too slow"), (2, "too few members")]
+)
+def test_refusal_names_the_storage_if_it_has_cost_a_seat(
+    election, monkeypatch, duration_s, expected_text
+):
+    device = cast_in_steady_traffic(election, monkeypatch, 12, duration_s, interval_s=0.5)
+    election.wait_for_devices([device], timeout_s=310)
+    assert device.result.reason == "too_few_voters"
+    assert expected_text in device.result.message
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K244: a deal has at most 10 s")
 def test_device_whose_write_takes_twelve_seconds_is_counted(election, monkeypatch):
     device = cast_in_steady_traffic(election, monkeypatch, 12, 300, interval_s=2)

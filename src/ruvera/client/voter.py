@@ -5,7 +5,7 @@ import logging
 import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
 from math import ceil
 from random import Random, SystemRandom
@@ -23,7 +23,7 @@ from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.protocol.device import CAST_TIMEOUT_S, Device, Stage, Step
 from ruvera.protocol.frames import WaitReason
-from ruvera.protocol.outcome import CastResult, build_result
+from ruvera.protocol.outcome import SLOW_STORAGE_MESSAGE, CastResult, build_result
 from ruvera.protocol.welcome import BallotStatus
 
 logger = logging.getLogger(__name__)
@@ -154,7 +154,7 @@ class VoterClient:
                         while self._result is None:
                             await self._start_task()
                 # The deadline may pass while the connection closes, after the result.
-                return self._result or self._finish_cast()
+                return self._name_slow_storage(self._result or self._finish_cast())
             finally:
                 await self.close()
 
@@ -297,6 +297,17 @@ class VoterClient:
 
     def _finish_cast(self) -> CastResult:
         return self._apply_step(self.device.give_up()).result or build_result("no_receipt")
+
+    def _name_slow_storage(self, result: CastResult) -> CastResult:
+        """A gateway refuses every expired cast as too_few_voters, even one that missed rosters."""
+        is_slow = self._writer.write_time_s >= MAX_WRITE_TIME_S
+        if (
+            result.reason == "too_few_voters"
+            and is_slow
+            and len(self.device.commitment_digests) > 1
+        ):
+            return replace(result, message=SLOW_STORAGE_MESSAGE)
+        return result
 
     def _apply_step(self, step: Step) -> Step:
         """Start to persist the state of `step`. Await the write before sending any frame."""

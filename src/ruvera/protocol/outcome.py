@@ -76,6 +76,10 @@ _RESULTS = {
     ),
     "malformed_frame": (Outcome.REJECTED, "The server could not decode a frame of this client."),
 }
+SLOW_STORAGE_MESSAGE = (
+    "Your ballot is not saved: this device's storage is too slow to answer a cluster in time. "
+    "Vote again on a faster disk or device while voting is open."
+)
 _COMPANIONS_NOTICE = (
     " An earlier ballot of yours was lost or interrupted, so a new one stays secret only among "
     "enough members who are voting for the first time. Vote at the same time as they do, and keep "
