@@ -73,6 +73,7 @@ def test_slow_members_join_the_replacement_of_a_dissolved_remainder(
     finish_election(election)
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 def test_survivors_of_a_stalled_cluster_join_the_last_one(election: SimulatedElection) -> None:
     election.add_devices(9, vanish_at=6 / 8, rtt_ms=70)  # They never release.
     survivors = election.add_devices(11, rtt_ms=70)

@@ -23,6 +23,8 @@ from ruvera.serialization import encode
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.observers import list_entries, record_frames, record_messages
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 BEFORE_DEAL, BEFORE_CONFIRM, BEFORE_RELEASE = 2 / 8, 3 / 8, 5 / 8
 
 

@@ -22,7 +22,10 @@ from ruvera.serialization import encode
 from tests.simulation.observers import list_entries, record_messages
 from tests.simulation.test_coordinator_rules import BEFORE_CONFIRM, BEFORE_DEAL, wait_for_cluster
 
-pytestmark = pytest.mark.parametrize("server_count", [8])
+pytestmark = [
+    pytest.mark.parametrize("server_count", [8]),
+    pytest.mark.usefixtures("proved_ballot_count"),
+]
 
 
 @pytest.fixture

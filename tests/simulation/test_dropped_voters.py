@@ -7,6 +7,8 @@ from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.test_dropped_receipts import recover_from_backups
 from tests.simulation.test_unavoidable_losses import expect_loss
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 TOO_FEW_COMPANIONS = expect_loss("K221: a dropped ballot's second sum needs four companions")
 
 

@@ -14,6 +14,8 @@ from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import record_frames, record_messages
 from tests.simulation.test_coordinator_rules import deliver_only_some_certificates, wait_for_cluster
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 
 def crash_coordinator_and_forge(election, voters, member_count, has_released):
     cluster_id, coordinator = wait_for_cluster(election)

@@ -481,6 +481,7 @@ def test_gateway_without_any_route_to_the_lobby_sends_its_voters_elsewhere(elect
     wait_for_receipts(election, devices, timeout_s=40)
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewhere(
     election, monkeypatch, fault_hold_s
 ):
@@ -498,6 +499,7 @@ def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewher
     assert election.list_exposed_voters() == []
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("server_count", [6])
 def test_gateways_isolated_for_minutes_do_not_dissolve_a_healthy_cluster(election):
     election.world.isolate_servers([2, 3])
@@ -516,6 +518,7 @@ def test_gateways_isolated_for_minutes_do_not_dissolve_a_healthy_cluster(electio
     assert (dissolves, election.list_exposed_voters()) == ([], [])
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 def test_cluster_that_a_long_outage_interrupts_is_dissolved_without_its_devices(election):
     deals, devices = record_frames(election, frames.Deal), election.add_devices(20, rtt_ms=70)
     election.world.run_until(lambda: deals, 30, poll_interval_s=0.001)

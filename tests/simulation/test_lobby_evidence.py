@@ -243,6 +243,7 @@ def test_seat_does_not_return_with_its_failed_coordinator(election, monkeypatch)
     assert not clusters.find_seat(7)
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("server_count", [8])
 def test_exposed_voters_in_the_root_get_companions_from_a_regional_lobby(election, monkeypatch):
     monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)

@@ -12,7 +12,10 @@ from tests.simulation.observers import list_entries, record_frames, record_messa
 from tests.simulation.test_recovery_scenarios import recover_quorum
 from tests.support.ledgers import create_resumption
 
-pytestmark = pytest.mark.parametrize("server_count", [8])
+pytestmark = [
+    pytest.mark.parametrize("server_count", [8]),
+    pytest.mark.usefixtures("proved_ballot_count"),
+]
 
 
 def recover_with_open_cluster(election, frame_type):

@@ -19,6 +19,8 @@ from tests.simulation.test_malicious_servers import FIRST_LEADER
 from tests.simulation.test_scripted_attacks import ScriptedElection
 from tests.support.malicious_archive import CertifiedBranch
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 
 def test_former_leader_cannot_use_up_the_lock_transfers_of_an_honest_server():
     with ScriptedElection() as election:

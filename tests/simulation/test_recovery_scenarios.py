@@ -15,6 +15,8 @@ from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.observers import list_entries
 from tests.support.ledgers import create_resumption
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 QUORUM = 5
 
 

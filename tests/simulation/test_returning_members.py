@@ -21,6 +21,8 @@ from tests.simulation.observers import (
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.violations import ViolationError
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 EXPECT_LATER_ABORT = pytest.mark.xfail(
     strict=True, raises=ViolationError, reason="K1: an abort after 30 s strands returning members"
 )

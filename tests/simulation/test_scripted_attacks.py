@@ -27,6 +27,8 @@ from tests.simulation.violations import ViolationError
 from tests.support.ledgers import corrupt_key_share
 from tests.support.malicious_branches import MALFORMED_VERDICT
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 ACCEPTED_VERDICT = entries.encode_verdict(entries.Verdict())
 RESULT_TIMEOUT_S = 300
 

@@ -19,6 +19,8 @@ from tests.simulation.test_malicious_servers import FOLLOWER, create_election
 from tests.simulation.violations import ViolationError
 from tests.support.malicious_server import ServerAttack
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 
 def add_second_devices(election, voters, **columns):
     return [election.add_devices(1, voter_index=voter, **columns)[0] for voter in sorted(voters)]
@@ -103,7 +105,7 @@ def test_new_device_after_two_sums_gets_twenty_companions():
         assert len(voters) > 20
 
 
-@patch("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
+@pytest.mark.parametrize("proved_ballot_count", [0], indirect=True)
 def test_new_devices_get_companions_after_aborts_beyond_the_coordinators_budget(election):
     record_messages(election, EvidenceStored, lambda item: item.is_complete)
     with patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER):
@@ -119,7 +121,7 @@ def test_new_devices_get_companions_after_aborts_beyond_the_coordinators_budget(
     assert list_summed_sets(election) == summed_sets
 
 
-@patch("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
+@pytest.mark.parametrize("proved_ballot_count", [0], indirect=True)
 def test_no_sum_is_released_beyond_the_budget_until_its_roster_is_committed(election):
     record_messages(election, EvidenceStored, lambda item: item.is_complete)
     with (

@@ -11,6 +11,8 @@ from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import list_roster_sizes, record_frames
 from tests.simulation.test_unavoidable_losses import add_waiting_voters, expect_loss
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 
 @pytest.mark.parametrize(("version", "expected_count"), [(frames.PROTOCOL_VERSION, 12), (4, 0)])
 def test_one_server_gets_at_most_one_decline_from_a_device(

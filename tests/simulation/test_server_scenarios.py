@@ -70,6 +70,7 @@ def inject_fault_at_step(
     return fault[0]
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("step", STEPS, ids=str)
 @pytest.mark.parametrize("action", ["kill", "pause"])
 def test_thirty_voters_get_receipts_unexposed_when_their_coordinator_fails(
@@ -103,6 +104,7 @@ def test_devices_that_fail_over_are_back_within_nine_seconds_and_share_a_roster(
     finish_election(election)
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("is_opened", [True, False])
 def test_thirty_voters_get_receipts_when_only_one_gateway_got_their_roster(
     election: SimulatedElection, is_opened: bool
@@ -142,6 +144,7 @@ def test_stalled_cluster_is_aborted_early_while_other_voters_arrive(
     finish_election(election)
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("step", [("roster", 1), ("confirm", 21), ("certificate", 1)], ids=str)
 def test_receipts_resume_within_thirty_seconds_of_a_cold_start(
     election: SimulatedElection, step: tuple[str, int]
@@ -182,6 +185,7 @@ def test_voters_are_told_to_vote_again_during_six_minutes_without_a_majority(
     assert election.get_state().ballot_count == 60
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("step", [("deal", 15), ("deal", 25), ("certificate", 1)], ids=str)
 @pytest.mark.parametrize("server_count", [9])
 def test_voters_fail_over_when_the_region_of_the_leader_is_partitioned(

@@ -29,6 +29,8 @@ from tests.simulation.test_second_devices import (
 )
 from tests.support.malicious_server import ServerAttack
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 
 def send_certificate(stage):
     """Send the certificate with the holders' permits or, after a timeout, without them."""
@@ -105,7 +107,7 @@ EVASIONS = [
 
 
 @pytest.mark.parametrize(("sign_opening", "certify_set"), EVASIONS)
-@patch("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
+@pytest.mark.parametrize("proved_ballot_count", [0], indirect=True)
 def test_second_devices_enter_no_overlapping_sum(sign_opening, certify_set):
     with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
         with attack_cluster(election, sign_opening, certify_set) as devices:

@@ -22,7 +22,10 @@ from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.observers import list_entries, record_frames, record_messages
 from tests.simulation.test_coordinator_rules import BEFORE_DEAL, wait_for_cluster
 
-pytestmark = pytest.mark.parametrize("server_count", [8])
+pytestmark = [
+    pytest.mark.parametrize("server_count", [8]),
+    pytest.mark.usefixtures("proved_ballot_count"),
+]
 
 
 def drop_until_reassignment(election, message_type):

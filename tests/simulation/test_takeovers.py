@@ -17,6 +17,8 @@ from tests.simulation.test_malicious_servers import FIRST_LEADER
 from tests.simulation.test_scripted_attacks import ScriptedElection
 from tests.support.ledgers import add_signature, create_dissolve_proof
 
+pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+
 
 @pytest.fixture
 def election():

@@ -41,6 +41,7 @@ def send_roster(election, coordinator, tickets):
     election.world.hosts[0].runtime.send(coordinator, message)
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("delay_s", [0, 0.3, 1], ids=["locked", "seated", "counted"])
 def test_roster_that_overlaps_another_by_half_exposes_nobody(election, delay_s):
     tickets = add_waiting_voters(election, 30)
@@ -68,6 +69,7 @@ def always_claim(monkeypatch):
     monkeypatch.setattr(RosterSender, "_needs_claim", lambda *_: True)
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.usefixtures("always_claim")
 @pytest.mark.parametrize("server_count", [8])
 @pytest.mark.parametrize("is_coordinator_alive", [True, False])

@@ -95,6 +95,7 @@ def test_voter_on_a_hundred_devices_is_counted_once(election: SimulatedElection)
     assert election.get_state().ballot_count == 25
 
 
+@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("behavior", ["invalid_ballot", "bad_shares", "bad_partial_sum"])
 def test_malicious_devices_neither_block_nor_expose_honest_voters(
     election: SimulatedElection, behavior: str
