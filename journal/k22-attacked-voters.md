@@ -65,3 +65,11 @@ An earlier run found 108 unseated voters at cd32b01, against 55 at 2123dab, each
 | 510029 | 15, and 35 exposed | 26 | An honest root had no tickets; later, it waited for stalled clusters |
 
 The same seeds fail, and such a root loses whoever waits at the close. That number changes with every shift of the events.
+
+## The fix hid the budget rule from the tests
+
+No scenario reaches 1,000 ballots, so most ran only the rule with proofs. We ran `tests/simulation` and `tests/privacy` once with `PROVED_BALLOT_COUNT` at 0: 1,036 passed and 3 failed.
+The 41 tests of the TypeScript device were skipped there. All three failures are this bug's open part, an invented cluster's first mark: the two tests of its fix, and
+`test_every_message_and_entry_type_is_forged`, in which a forged opening marked three voters and one stayed uncounted. No monitor of secrecy or of the count fired.
+
+The fixture `proved_ballot_count` now runs 258 cases under both rules, which adds about 10 CPU-minutes.
