@@ -1,0 +1,29 @@
+"""A grace that has little or no time for a second roster."""
+
+import pytest
+
+from ruvera.node.lobby.messages import StartCluster
+from tests.simulation.observers import record_messages
+from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
+
+
+def wait_for_roster(election):
+    """Run until a lobby sends the next roster, and return its coordinator."""
+    rosters = record_messages(election, StartCluster)
+    election.world.run_until(lambda: rosters, 300, poll_interval_s=0.001)
+    _, coordinator, _ = rosters[0]
+    return coordinator
+
+
+@pytest.mark.parametrize(
+    "grace_s",
+    [300, 30, pytest.param(12, marks=expect_loss("K253: no time is left for a second roster"))],
+)
+def test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one(election):
+    election.schedule_close(5)
+    devices = add_voters(election, 15)
+    election.world.run_for(2)
+    seated_devices = add_voters(election, 1, voter_index=0)
+    wait_for_roster(election)
+    election.silence_devices(seated_devices)
+    assert list_uncounted_voters(election, devices) == []
