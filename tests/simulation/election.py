@@ -89,6 +89,14 @@ def step_wall_clocks(world: World[TallyNode], step_s: float) -> None:
     world.wall_time_origin_s += step_s
     # A server reads one peer's clock a second, so its earlier readings need the same step.
     for time in (host.program.clock._time for host in world.hosts if host.program):
+        for server, median in time._last_medians.items():
+            time._last_medians[server] = median._replace(
+                offset_s=median.offset_s + step_s, reading_offset_s=median.reading_offset_s + step_s
+            )
+        for server in time._silent_offsets_s:
+            time._silent_offsets_s[server] += step_s
+        if time._confirmed_offset_s is not None:
+            time._confirmed_offset_s += step_s
         for server, readings in time._readings.items():
             for _ in range(len(readings)):
                 item = readings.popleft()

@@ -115,3 +115,13 @@ def test_clock_offset_changes_only_the_wall_clock() -> None:
     world.run_for(2)
     assert program.runtime.get_wall_time_s() == START_WALL_TIME_S - 98
     assert program.runtime.get_monotonic_s() - start_s == pytest.approx(2)
+
+
+@pytest.mark.parametrize("server_count", [6])
+def test_partition_that_begins_with_the_step_to_the_close_leaves_every_server_the_time(election):
+    election.world.run_for(10)
+    election.schedule_close(5)
+    election.world.isolate_servers([0, 1, 2])
+    election.world.run_for(20)
+    for node in election.list_honest_nodes():
+        assert node.clock.get_time_until_close_s() == pytest.approx(-15, abs=1)
