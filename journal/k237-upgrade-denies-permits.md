@@ -20,4 +20,4 @@ A second model tester upgraded after the members had released. They could not di
   `test_false_claims_of_releases_yield_no_first_release` guards the rule.
 - **Cost.** None. No frame changes.
 - **No fix** if the upgrade falls between the releases, so that `t - 3` to `t - 1` members have released. Too few are left to dissolve, and finishing needs a first release of a forbidden set.
-  `test_successor_obtains_no_further_release_of_an_unbalanced_set` requires that abort.
+  `test_successor_obtains_no_further_release_of_an_unbalanced_set` requires that abort, so the first test is expected to fail with 7 releases of 11.

@@ -214,8 +214,13 @@ def upgrade_after_releases(election, monkeypatch, release_count):
     assert len(released_voters) == release_count
 
 
+SPLIT_CLUSTER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K237: 7 releases neither finish nor dissolve"
+)
+
+
 @pytest.mark.usefixtures("wire_version")
-@pytest.mark.parametrize("release_count", [11, 8])
+@pytest.mark.parametrize("release_count", [11, 8, pytest.param(7, marks=SPLIT_CLUSTER)])
 def test_successor_finishes_an_unbalanced_set_that_was_already_released(
     old_election, monkeypatch, release_count
 ):
