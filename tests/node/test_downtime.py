@@ -613,12 +613,7 @@ def test_restored_key_directories_do_not_report_the_time_between_two_outages():
     assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in expected_outages]
 
 
-EXPECT_LOST_OUTAGES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K243: peers repeat only their last four reports"
-)
-
-
-@pytest.mark.parametrize("restored_count", [0, pytest.param(3, marks=EXPECT_LOST_OUTAGES)])
+@pytest.mark.parametrize("restored_count", [0, 3])
 def test_recovery_with_restored_key_directories_keeps_six_outages(restored_count):
     ceremony = Ceremony(5, close_s=1000)
     ceremony.run_until_time(20)
@@ -634,4 +629,6 @@ def test_recovery_with_restored_key_directories_keeps_six_outages(restored_count
         host.restore_disk(backup)
     ceremony.closing_stores[:restored_count] = key_backups
     recover_hosts(ceremony, ceremony.hosts)
-    assert len(list_outages(ceremony)) == 7
+    expected_outages = [(start_s, start_s + 11) for start_s in range(30, 210, 30)]
+    expected_outages.append((220, ceremony.world.now_s - 10))
+    assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in expected_outages]

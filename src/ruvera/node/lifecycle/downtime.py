@@ -26,6 +26,7 @@ from ruvera.node.lifecycle.live_time import LiveTimeStore
 from ruvera.node.lifecycle.majority_time import MAX_UNIX_TIME_S, MajorityTime
 from ruvera.node.lifecycle.witnesses import (
     MAX_DOWNTIME_COUNT,
+    MAX_REPLY_LENGTH,
     Witness,
     WitnessQuery,
     find_downtime_start_s,
@@ -146,6 +147,8 @@ class DowntimeReporter:
         if not self._store.time_s:
             return Witness(None, has_data_record=False)
         downtimes = self._store.list_reported_downtimes() + self._list_ended_downtimes()
+        # After a recovery, servers with old key directories must report these too.
+        downtimes += self._store.list_dropped_downtimes()
         recent_downtime = self.get_recent_downtime()
         if not self._is_absence_resolved:  # Its clock may be too slow to show the absence.
             recent_downtime = Outage(self._store.time_s, MAX_UNIX_TIME_S)
@@ -155,7 +158,7 @@ class DowntimeReporter:
         downtimes = merge_periods(
             Outage(start_s, end_s if self._time.has_passed(end_s) else MAX_UNIX_TIME_S)
             for start_s, end_s in downtimes
-        )[-MAX_DOWNTIME_COUNT:]
+        )[-MAX_REPLY_LENGTH:]
         return Witness(downtimes, self._store.is_in_data_directory)
 
     def _resolve_absence(self) -> None:

@@ -49,6 +49,11 @@ class LiveTimeStore:
         downtimes = [*self._get_ledger_downtimes(), *self.list_missing_downtimes()]
         return downtimes[-RETAINED_REPORT_COUNT:]
 
+    def list_dropped_downtimes(self) -> list[Outage]:
+        """Return the downtimes of the key directory and of `add_downtime` without an outage."""
+        outages = self._context.state.outages
+        return [item for item in self._recorded_downtimes if not any(map(item.intersects, outages))]
+
     def store_time(self, time_s: float) -> None:
         """Store the Unix time `time_s`, without waiting for either write."""
         if int(time_s) != self.time_s:

@@ -9,6 +9,7 @@ import msgspec
 from ruvera.ledger.outages import Outage, find_overlaps, merge_periods
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.live_time import MAX_STORED_OUTAGE_COUNT
 from ruvera.node.lifecycle.majority_time import MAX_UNIX_TIME_S, MajorityTime, UnixSeconds
 from ruvera.serialization import Record
 
@@ -16,6 +17,8 @@ from ruvera.serialization import Record
 REPLY_TIMEOUT_S = 3 * timing.PEER_TIMEOUT_S
 # More downtimes do not fit into the time for which a report can wait for the clocks.
 MAX_DOWNTIME_COUNT = 64
+# After a recovery, a reply also lists the dropped outages.
+MAX_REPLY_LENGTH = MAX_DOWNTIME_COUNT + MAX_STORED_OUTAGE_COUNT
 
 
 class DowntimeRequest(Record, frozen=True, tag="downtime_request"):
@@ -35,7 +38,7 @@ class DowntimeReply(Record, frozen=True, tag="downtime_reply"):
     """The sender's latest downtimes, reported or not. None if it has no record of that time."""
 
     request_id: int
-    downtimes: Annotated[tuple[Downtime, ...], msgspec.Meta(max_length=MAX_DOWNTIME_COUNT)] | None
+    downtimes: Annotated[tuple[Downtime, ...], msgspec.Meta(max_length=MAX_REPLY_LENGTH)] | None
     has_data_record: bool = True
 
 
