@@ -12,4 +12,4 @@ The 2 s are a constant, so a malicious leader cannot choose them. A stalled lead
 `test_slow_disks_that_complete_their_writes_are_no_outage` (fsync of 1.7 to 3 s) and `test_stall_of_a_disk_that_the_quorum_does_not_need_is_no_outage` guard against false outages.
 
 **Cost.** `/readyz` and `has_quorum` notice a hung disk after 3.5 s; 0.4.0 took 1.5 s. Each round has one more byte.
-A transaction with an SQLite checkpoint takes several fsyncs. On a needed slow disk it can exceed 3.5 s and then counts as a stall, since nothing commits meanwhile.
+A transaction with an SQLite checkpoint takes several fsyncs. On a needed slow disk it can exceed 3.5 s and then counts as a stall, since nothing commits meanwhile. [K255](k255-wal-checkpoints.md) makes that rare.

@@ -27,3 +27,7 @@ Model testers listed these. "Simulated" and "real" say where we tried each, once
 | Voters who began just after the close were counted | [K200](k200-delayed-welcome.md) |
 | A version 4 payload in a log of 0.4.0 | [K201](k201-old-verdicts.md) |
 | A quorum lacks evidence after a region's return | [K202](k202-archives-of-a-lost-region.md) |
+| With a 2.5 s fsync, leaders step down and status shows none | [K255](k255-wal-checkpoints.md) |
+| With a 2.5 s fsync, 197 of 597 casts were pending | Real, and no bug: a cast takes about 48 s, so at 240 a minute about 190 are under way. All got receipts. |
+| A healthy leader was deposed 5 s after two of five servers resumed | Not reproduced in 8 real pauses of 4 to 70 s under load, nor in 19 simulated ones. A leader steps down 2.5 s into the pause, and the next stays. |
+| Status blames the clocks just after an upgrade across the closing time | Simulated after any restart across it, for under 0.4 s: the grace's start is then overdue, and the message names the clocks only "if this lasts". Two real upgrades from 0.4.0 did not show it. Unchanged. |

@@ -3,6 +3,7 @@ import sqlite3
 import threading
 from contextlib import closing
 from functools import partial
+from itertools import count
 from random import Random
 
 import pytest
@@ -53,6 +54,38 @@ def test_random_operations_match_a_dictionary_after_reopening(tmp_path, database
             rows = sorted(values.items())
             assert reopened.scan(table, b"", 1000) == rows
             assert reopened.scan(table, rows[1][0], 2) == rows[1:3]
+
+
+def set_commit_duration(monkeypatch, duration_s):
+    monkeypatch.setattr("ruvera.server.database.monotonic", count(0, duration_s).__next__)
+
+
+def commit_megabytes(database, keys):
+    for key in keys:
+        commit_operations(database, Put(Table.LOG, bytes([key]), bytes(2**20)))
+
+
+def get_checkpointed_megabytes(data_directory):
+    return (data_directory / DATABASE_FILE_NAME).stat().st_size // 2**20
+
+
+def test_slow_disk_defers_wal_checkpoints_until_it_is_fast(tmp_path, database, monkeypatch):
+    for key in range(10):
+        set_commit_duration(monkeypatch, 2.5)
+        commit_megabytes(database, [key])
+        set_commit_duration(monkeypatch, 0)
+        commit_operations(database, DeleteRange(Table.METADATA, b"absent", b"absent"))
+    assert get_checkpointed_megabytes(tmp_path) == 0
+    assert len(database.scan(Table.LOG, b"", 100)) == 10
+    commit_megabytes(database, [10, 11])
+    assert get_checkpointed_megabytes(tmp_path) == 12
+
+
+def test_wal_of_a_slow_disk_is_bounded(tmp_path, database, monkeypatch):
+    monkeypatch.setattr("ruvera.server.database.SLOW_DISK_WAL_PAGE_LIMIT", 2000)
+    set_commit_duration(monkeypatch, 2.5)
+    commit_megabytes(database, range(10))
+    assert get_checkpointed_megabytes(tmp_path) == 8
 
 
 def test_commits_use_full_synchronization_and_the_write_ahead_log(database):

@@ -9,6 +9,7 @@ from contextlib import ExitStack, closing, contextmanager
 from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
+from time import monotonic
 
 from ruvera.election.files import create_directory
 from ruvera.errors import InputError, RuveraError
@@ -19,6 +20,11 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION = 1
 DATABASE_FILE_NAME = "tally.sqlite"
 LOCK_FILE_NAME = "lock"
+# A WAL checkpoint takes three more fsyncs, which the ledger takes for a stall on a slow disk. After
+# a slow commit, the WAL therefore grows to 256 MiB instead of SQLite's default of 4 MB.
+SLOW_COMMIT_S = 0.75
+WAL_PAGE_LIMIT = 1000
+SLOW_DISK_WAL_PAGE_LIMIT = 65_536
 
 _get_statement_key = attrgetter("__class__", "table")
 
@@ -36,6 +42,7 @@ class Database:
 
     def __init__(self, data_directory: Path, manifest_digest: bytes) -> None:
         self._directory = data_directory
+        self._change_count, self._wal_page_limit = 0, WAL_PAGE_LIMIT
         create_directory(data_directory, mode=0o700)
         with ExitStack() as resources, self._translate_errors():
             self._acquire_lock(resources)
@@ -72,7 +79,18 @@ class Database:
     def commit(self) -> None:
         """Write and fsync the staged transaction. Any one thread may call this."""
         with self._translate_errors():
+            started_s = monotonic()
             self._writer.commit()
+            # A transaction without changes takes no fsync.
+            if self._writer.total_changes != self._change_count:
+                self._change_count = self._writer.total_changes
+                self._update_wal_page_limit(monotonic() - started_s)
+
+    def _update_wal_page_limit(self, commit_duration_s: float) -> None:
+        limit = SLOW_DISK_WAL_PAGE_LIMIT if commit_duration_s > SLOW_COMMIT_S else WAL_PAGE_LIMIT
+        if limit != self._wal_page_limit:
+            self._wal_page_limit = limit
+            self._writer.execute(f"PRAGMA wal_autocheckpoint = {limit}").fetchall()
 
     def _acquire_lock(self, resources: ExitStack) -> None:
         lock_file = resources.enter_context((self._directory / LOCK_FILE_NAME).open("ab"))
