@@ -222,3 +222,14 @@ def test_receipts_are_checked_in_a_record_without_a_result(tmp_path, case, messa
     receipt = Receipt(RECEIPT_VERSION, ledger.manifest.digest, voter_index, proven_entry)
     with pytest.raises(VerificationError, match=message):
         verify_record(tmp_path, receipts=[receipt])
+
+
+def test_decrypted_record_without_its_result_names_the_remedy(tmp_path):
+    ledger = LedgerBuilder(create_test_election(3, 10))
+    ledger.open_election()
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {}).write_directory(tmp_path)
+    (tmp_path / "result.json").unlink()
+    with pytest.raises(VerificationError, match=r"no faulty item was found.*omit --without-result"):
+        verify_record(tmp_path)

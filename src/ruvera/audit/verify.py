@@ -170,7 +170,10 @@ def _verify_result(result: ElectionResult | None, state: ElectionState) -> Elect
         cause = state.decryption_error or f"it ends in the phase {state.phase.value!r}"
         raise VerificationError(f"no faulty item was found, but the ledger has no result: {cause}")
     if result is None:
-        raise VerificationError(f"record is missing {RESULT_FILE}")
+        raise VerificationError(
+            f"no faulty item was found, but the record is missing {RESULT_FILE}. Its ledger has a "
+            "result, so export it again, and omit --without-result"
+        )
     expected = build_result(state.manifest, state.counts, state.amendments.member_count)
     if len(result.counts) == len(expected.counts):
         for index, option in enumerate(expected.options):
