@@ -44,6 +44,7 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
   const [isOwnerConfirmed, setIsOwnerConfirmed] = useState(!isRestored);
   // A running cast keeps its tab although another member's code has been opened.
   const isSuperseded = isTabSuperseded();
+  const isOwnerUnknown = !isOwnerConfirmed || isSuperseded;
   const requireOwnerConfirmation = () => {
     if (member ?? content) setIsOwnerConfirmed(false);
   };
@@ -102,7 +103,7 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
   const renderScreen = () => {
     if (!isSupported) return <FailureScreen reason="unsupported" />;
     // A cast continues without the answer, since its cluster cannot wait for one.
-    if ((!isOwnerConfirmed || isSuperseded) && member && !PROGRESS_VIEWS.includes(view.kind)) {
+    if (isOwnerUnknown && member && !PROGRESS_VIEWS.includes(view.kind)) {
       return (
         <OwnerScreen
           codeSuffix={member.codeSuffix}
@@ -152,6 +153,12 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
         );
     }
   };
-  const context = { ...state, isScheduleShown: isScheduleShown(view), ...publicSchedule };
+  const context = {
+    ...state,
+    // The code's suffix is the answer to the question of `OwnerScreen`.
+    member: isOwnerUnknown ? null : member,
+    isScheduleShown: isScheduleShown(view),
+    ...publicSchedule,
+  };
   return <SessionContext.Provider value={context}>{renderScreen()}</SessionContext.Provider>;
 }

@@ -1,7 +1,7 @@
-import { useContext, useRef, useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { listCodeTokens } from "../election/credentials.ts";
 import { translate } from "../ui/translation.ts";
-import { Screen, SessionContext } from "./screen.tsx";
+import { Screen } from "./screen.tsx";
 
 interface OwnerScreenProps {
   codeSuffix: string;
@@ -9,9 +9,8 @@ interface OwnerScreenProps {
   onDeny: () => void;
 }
 
-/** Asks whose code the page holds. It hides `codeSuffix`, so that nobody confirms by mistake. */
+/** Asks whose code the page holds. `codeSuffix` is hidden, so that nobody confirms by mistake. */
 export function OwnerScreen({ codeSuffix, onConfirm, onDeny }: OwnerScreenProps) {
-  const context = useContext(SessionContext);
   const input = useRef<HTMLInputElement>(null);
   const [isMismatch, setIsMismatch] = useState(false);
   const submitSuffix = (event: Event) => {
@@ -21,32 +20,30 @@ export function OwnerScreen({ codeSuffix, onConfirm, onDeny }: OwnerScreenProps)
     else setIsMismatch(true);
   };
   return (
-    <SessionContext.Provider value={{ ...context, member: null }}>
-      <Screen badge={{ tone: "neutral", icon: "lock" }} title={translate("owner.title")}>
-        <p>{translate("owner.prompt")}</p>
-        <form onSubmit={submitSuffix}>
-          <div class="field">
-            <label for="suffix">{translate("owner.label")}</label>
-            <input
-              id="suffix"
-              ref={input}
-              type="text"
-              dir="ltr"
-              autocomplete="off"
-              autocorrect="off"
-              autocapitalize="characters"
-              spellcheck={false}
-              aria-describedby="suffix-error"
-              aria-invalid={isMismatch}
-            />
-            <p id="suffix-error" class="error" role="alert">
-              {isMismatch && translate("owner.error")}
-            </p>
-          </div>
-          <button class="primary">{translate("owner.submit")}</button>
-        </form>
-        <button onClick={onDeny}>{translate("owner.deny")}</button>
-      </Screen>
-    </SessionContext.Provider>
+    <Screen badge={{ tone: "neutral", icon: "lock" }} title={translate("owner.title")}>
+      <p>{translate("owner.prompt")}</p>
+      <form onSubmit={submitSuffix}>
+        <div class="field">
+          <label for="suffix">{translate("owner.label")}</label>
+          <input
+            id="suffix"
+            ref={input}
+            type="text"
+            dir="ltr"
+            autocomplete="off"
+            autocorrect="off"
+            autocapitalize="characters"
+            spellcheck={false}
+            aria-describedby="suffix-error"
+            aria-invalid={isMismatch}
+          />
+          <p id="suffix-error" class="error" role="alert">
+            {isMismatch && translate("owner.error")}
+          </p>
+        </div>
+        <button class="primary">{translate("owner.submit")}</button>
+      </form>
+      <button onClick={onDeny}>{translate("owner.deny")}</button>
+    </Screen>
   );
 }

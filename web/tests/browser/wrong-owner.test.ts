@@ -4,9 +4,11 @@ import { expect, test } from "vitest";
 import {
   clickButton,
   confirmOwner,
+  joinLobby,
   openDevice,
   reviewChoice,
   waitForHeading,
+  waitForPhase,
 } from "../support/browser.ts";
 import { startSuite } from "../support/election.ts";
 
@@ -26,4 +28,18 @@ test("only a member who knows the stored code's suffix opens its ballot", async 
   await page.getByLabel("Last four characters").fill(` ${owner.code.toLowerCase()} `);
   await clickButton(page, "Yes");
   await page.getByRole("radio").first().waitFor();
+});
+
+test.each(["reload", "next link"])("a running cast hides the suffix after a %s", async (action) => {
+  const [page, { url }] = await Promise.all([openDevice(browser), election.publishSite()]);
+  const owner = election.allocateVoter(url);
+  await joinLobby(page, owner.link);
+  await waitForPhase(page, "Waiting for other voters");
+  const suffix = page.getByText(`Code ending in ${owner.code.slice(-4)}`);
+  expect(await suffix.count()).toBe(1);
+  if (action === "reload") await page.reload();
+  else await (await page.context().newPage()).goto(election.allocateVoter(url).link);
+  await waitForPhase(page, "Waiting for other voters");
+  await expect.poll(() => suffix.count(), { timeout: 20_000 }).toBe(0);
+  expect(await page.locator("h1").textContent()).toBe("Your ballot is not saved yet");
 });
