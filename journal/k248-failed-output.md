@@ -2,6 +2,6 @@
 
 - **Found by** a model tester. On a full disk, `ruvera vote --output` printed the receipt and exited with the status of a refusal.
 - **Cause.** The write's error replaced the outcome's status. Likewise, an error on standard output skipped the receipt file, and named no outcome.
-- **Fix.** A failed write of the file is reported with its remedy, and the status is the outcome's. After an error on standard output the file is still written, and the error states the outcome.
+- **Fix.** A failed write of the file is reported with its remedy, and the status is the outcome's. [K261](k261-unwritable-streams.md) covers the streams.
 - **Test.** `tests/client/test_commands.py::test_failed_output_does_not_hide_a_saved_ballot` failed before.
-- **Cost.** Exit status 0 no longer implies that the file exists. A failed standard output still exits with 1, since the caller has no result to read.
+- **Cost.** Exit status 0 no longer implies that the file exists.

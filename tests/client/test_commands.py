@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 from unittest.mock import Mock
 
 import click
@@ -26,8 +27,13 @@ from ruvera.election.roll import Roll
 from ruvera.protocol.frames import Counted
 from ruvera.server.api_types import Condition
 from ruvera.simulator.local_cluster import LocalCluster
-from tests.client.test_failover import MockConnection, RecentDealer
-from tests.support.clusters import LocalVoter, create_open_ledger, create_receipt
+from tests.support.clusters import (
+    LocalVoter,
+    ScriptedCluster,
+    create_open_ledger,
+    create_receipt,
+    start_voters,
+)
 from tests.support.elections import HOST
 
 UNKNOWN_CODE = format_code(Credential(0, bytes(12)))
@@ -347,24 +353,54 @@ async def test_library_cast_ends_while_a_write_of_its_state_stalls(ledger, monke
     assert state is None
 
 
-@pytest.mark.parametrize("failing_output", ["file", "stdout"])
-def test_failed_output_does_not_hide_a_saved_ballot(ledger, tmp_path, monkeypatch, failing_output):
-    async def open_connection(_server):
-        return MockConnection([Counted(receipt)], 0)
+@pytest.mark.parametrize("failing_outputs", ["file", "stdout", "stderr", "stdout stderr"])
+def test_failed_output_does_not_hide_a_saved_ballot(ledger, tmp_path, failing_outputs):
+    script = f"""
+from pathlib import Path
+from unittest.mock import Mock
+from ruvera.cli import main, receipt
+from ruvera.client.voter import VoterClient
+from ruvera.protocol.frames import Counted
+from tests.client.test_failover import MockConnection, RecentDealer
 
-    receipt, path = create_receipt(ledger, 0), tmp_path / "out.json"
-    target = {"file": "receipt.write_new_file", "stdout": "vote.print_json"}[failing_output]
-    monkeypatch.setattr(f"ruvera.cli.{target}", Mock(side_effect=OSError("No space left")))
-    monkeypatch.setitem(VoterClient.__init__.__kwdefaults__, "connector", open_connection)
-    monkeypatch.setitem(VoterClient.__init__.__kwdefaults__, "device_class", RecentDealer)
-    options = ["--code", format_code(ledger.election.credentials[0]), "--choice", "option 1"]
-    result = run_command(tmp_path, "vote", *options, "--json", "--output", path)
-    assert "No space left" in result.stderr
-    if failing_output == "file":
-        assert result.exit_code == 0
-        assert json.loads(result.stdout)["receipt"] and "`ruvera receipt --output" in result.stderr
+async def open_connection(_server):
+    return MockConnection([Counted(receipt.load_receipt(Path("{tmp_path}/receipt.json")))], 0)
+
+VoterClient.__init__.__kwdefaults__.update(connector=open_connection, device_class=RecentDealer)
+if "file" == {failing_outputs!r}:
+    receipt.write_new_file = Mock(side_effect=OSError("No space left"))
+main.main()
+"""
+    content, path = encode_receipt(create_receipt(ledger, 0)), tmp_path / "out.json"
+    (tmp_path / "receipt.json").write_bytes(content)
+    options = ["--election", tmp_path, "--state", tmp_path, "--output", path, "--json"]
+    options += ["--code", format_code(ledger.election.credentials[0]), "--choice", "option 1"]
+    with Path("/dev/full").open("wb") as full_device:
+        streams = {
+            name: full_device if name in failing_outputs else subprocess.PIPE
+            for name in ("stdout", "stderr")
+        }
+        command, root = [sys.executable, "-c", script, "vote", *options], Path(__file__).parents[2]
+        result = subprocess.run(command, cwd=root, timeout=60, check=False, text=True, **streams)
+    assert result.returncode == 0
+    assert result.stdout is None or json.loads(result.stdout)["receipt"]
+    assert result.stderr is None or "No space left" in result.stderr
+    if failing_outputs == "file":
+        assert "`ruvera receipt --output" in result.stderr
     else:
-        assert path.read_bytes() == encode_receipt(receipt) and "saved and counts" in result.stderr
+        assert path.read_bytes() == content
+    assert failing_outputs != "stdout" or "saved and counts" in result.stderr
+
+
+def test_prompt_says_that_a_dealt_ballot_may_still_count(ledger, tmp_path):
+    cluster = ScriptedCluster(start_voters(ledger, range(10, 20)))
+    cluster.collect_deals()
+    with open_file_store(tmp_path / "config/ruvera", ledger.manifest, 10) as store:
+        store.save(cluster.members[1].state)
+    code = format_code(ledger.election.credentials[10])
+    for _ in range(2):
+        output = run_command(tmp_path, "vote", "--code", code, stdin="").stderr
+        assert "may still be counted" in output and "erased" not in output
 
 
 @pytest.mark.parametrize("method", ["__init__", "load"])

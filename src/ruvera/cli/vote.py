@@ -1,8 +1,10 @@
 """`ruvera vote`: cast one ballot."""
 
 import asyncio
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from io import StringIO
 from pathlib import Path
 from threading import Event, Thread
 
@@ -46,6 +48,10 @@ EXIT_CODES = {
 _ERASED_CHOICE_NOTICE = (
     "The choice of your interrupted vote is erased, so choose again. If that ballot was already "
     "counted, it stands, and you will get its receipt."
+)
+_DEALT_BALLOT_NOTICE = (
+    "Your earlier ballot is already with its cluster. It is counted, or may still be counted, and "
+    "you will then get its receipt. The choice that you type now counts only if that ballot fails."
 )
 _STAGE_DESCRIPTIONS = {
     Stage.JOINED: f"waiting for other voters; a cluster needs {MIN_SET_SIZE}",
@@ -106,7 +112,10 @@ def cast_vote(
         with _start_event_loop(client) as loop:
             if option_index is None and not resume:
                 # If the new choice cannot be stored, --resume must not send the earlier one.
-                if asyncio.run_coroutine_threadsafe(client.discard_choice(), loop).result():
+                is_erased = asyncio.run_coroutine_threadsafe(client.discard_choice(), loop).result()
+                if client.device.stage in (Stage.DEALT, Stage.CONFIRMED, Stage.RELEASED):
+                    print_line(_DEALT_BALLOT_NOTICE, err=True)
+                elif is_erased:
                     print_line(_ERASED_CHOICE_NOTICE, err=True)
                 asyncio.run_coroutine_threadsafe(client.open(), loop)
                 option_index = _prompt_choice(manifest)
@@ -125,10 +134,10 @@ def cast_vote(
     try:
         _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
     except OSError as error:
-        raise RuveraError(f"the output failed: {error}. {result.message}") from error
-    finally:
-        if receipt is not None and output_path is not None:
-            _try_save_receipt(receipt, output_path)
+        sys.stdout = StringIO()  # A failed flush at the exit would replace the exit status.
+        _print_notice(f"The output failed: {error}. {result.message}")
+    if receipt is not None and output_path is not None:
+        _try_save_receipt(receipt, output_path)
     raise click.exceptions.Exit(EXIT_CODES[result.outcome])
 
 
@@ -137,11 +146,18 @@ def _try_save_receipt(receipt: Receipt, output_path: Path) -> None:
     try:
         save_receipt(receipt, output_path)
     except OSError as error:
-        print_line(
+        _print_notice(
             f"Cannot write {output_path}: {error}. This does not affect the ballot, and "
-            "`ruvera receipt --output FILE` fetches its receipt.",
-            err=True,
+            "`ruvera receipt --output FILE` fetches its receipt."
         )
+
+
+def _print_notice(text: str) -> None:
+    """Print `text` on stderr, whose failure must neither end a cast nor change its exit status."""
+    try:
+        print_line(text, err=True)
+    except OSError:
+        sys.stderr = StringIO()
 
 
 def _report_failure(error: KeyboardInterrupt | RuveraError, is_choice_stored: bool) -> RuveraError:
@@ -224,7 +240,7 @@ def _print_progress(progress: CastProgress) -> None:
         activity = "connecting; this retries for up to 5 minutes"
     else:
         activity = f"{_STAGE_DESCRIPTIONS[progress.stage]} (through {progress.server.name})"
-    print_line(f"Not saved yet: {activity}", err=True)
+    _print_notice(f"Not saved yet: {activity}")
 
 
 def _print_result(
