@@ -11,7 +11,13 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_confirmation_quorum
 from ruvera.errors import InvariantError
 from ruvera.node.coordinator.dealing import trim_set
 from ruvera.node.lobby.messages import Ticket
-from ruvera.node.lobby.seating import SeatingPolicy, WaitingVoter, batch_slow_voters, select_rosters
+from ruvera.node.lobby.seating import (
+    SeatingPolicy,
+    WaitingVoter,
+    add_remaining_exposed_voters,
+    batch_slow_voters,
+    select_rosters,
+)
 from ruvera.node.timing import verify_ascending
 from tests.support.elections import create_test_election
 
@@ -172,3 +178,24 @@ def test_slow_voters_wait_until_they_fill_a_roster_or_are_due(
 ):
     voters = create_voters(30) + create_voters(slow_count, response_time_ms=response_time_ms)
     assert len(batch_slow_voters(voters, wait_s, is_surging)) == expected_count
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(
+    st.integers(10, 70),
+    st.lists(st.tuples(st.integers(0, 12), *[st.sampled_from([0, 0, 1, 2])] * 3), max_size=4),
+)
+def test_added_exposed_voters_displace_no_member_of_a_last_roster(unexposed_count, groups):
+    voters = [voter for group in groups for voter in create_voters(*group)]
+    voters += create_voters(unexposed_count)
+    rosters = list_rosters(voters, min_size=10, seats_everyone=True, max_reported_count=50)
+    sizes = list(map(len, rosters))
+    add_remaining_exposed_voters(MANIFEST, rosters, voters)
+    members = [voter for roster in rosters for voter in roster]
+    assert len(set(members)) == len(members)
+    for roster, size in zip(rosters, sizes, strict=True):
+        counts = {i: voter.exposure_count for i, voter in enumerate(roster) if voter.is_reliable}
+        assert len(roster) <= MAX_CLUSTER_SIZE
+        assert len(counts) >= compute_confirmation_quorum(MANIFEST, len(roster))
+        assert is_balanced(voter.exposure_count for voter in roster)
+        assert set(trim_set(counts)) >= {index for index in counts if index < size}

@@ -15,6 +15,7 @@ from ruvera.node.lobby.seating import (
     MAX_ABSENCE_COUNT,
     SeatingPolicy,
     WaitingVoter,
+    add_remaining_exposed_voters,
     batch_slow_voters,
     select_rosters,
 )
@@ -133,6 +134,7 @@ class RosterBuilder:
     ) -> None:
         rosters = list(select_rosters(self._manifest, candidates, policy))
         if rosters and policy.seats_everyone:
+            add_remaining_exposed_voters(self._manifest, rosters, candidates)
             # The wait of a voter who has missed these rosters would suggest slow traffic.
             self._pool.forget_departed_voters()
         for roster in rosters:

@@ -8,6 +8,7 @@ from ruvera.election.exposure import (
     UNEXPOSED_PER_SECOND_SUM,
     compute_exposure_weight,
     compute_required_unexposed,
+    is_balanced,
 )
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.election.manifest import Manifest
@@ -114,6 +115,35 @@ def select_rosters(
         members = set(roster)
         for group in (unexposed, exposed, unreliable):
             group[:] = [voter for voter in group if voter not in members]
+
+
+def add_remaining_exposed_voters(
+    manifest: Manifest, rosters: list[list[WaitingVoter]], voters: list[WaitingVoter]
+) -> None:
+    """Add to the last `rosters` the once exposed `voters` whom unreliable members can balance.
+
+    If such a companion does not deal, `trim_set` removes the added voter before any other member.
+    """
+    members = {voter for roster in rosters for voter in roster}
+    remaining = [
+        voter
+        for voter in voters
+        if voter.exposure_count == 1 and voter.is_reliable and voter not in members
+    ]
+    for roster in rosters:
+        while remaining and _has_room(manifest, roster, remaining[0]):
+            roster.append(remaining.pop(0))
+
+
+def _has_room(manifest: Manifest, roster: list[WaitingVoter], voter: WaitingVoter) -> bool:
+    extended = [*roster, voter]
+    return (
+        len(extended) <= MAX_CLUSTER_SIZE
+        and all(member.exposure_count <= voter.exposure_count for member in roster)
+        and is_balanced(member.exposure_count for member in extended)
+        and sum(member.is_reliable for member in extended)
+        >= compute_confirmation_quorum(manifest, len(extended))
+    )
 
 
 def _compute_priority_s(ticket: Ticket) -> float:
