@@ -138,6 +138,8 @@ class Excuses:
                 for item, count in counts.items()
             )
             has_room = _is_balanced([exposure_count, *map(counts.get, subtotal.voter_indexes)])
+            # A member who misses the set leaves room only after the lobby has formed the roster.
+            has_room &= voter in counts or _is_balanced([exposure_count, *counts.values()])
             if has_room and start_s + JOIN_TIMEOUT_S < time_s and not is_in_reserve:
                 yield subtotal.cluster_id
 

@@ -5,9 +5,11 @@ from unittest.mock import patch
 import pytest
 
 from ruvera.node.lobby.lobby import Lobby
-from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.roster_builder import RosterBuilder
 from ruvera.protocol.frames import Release
+from tests.simulation import misbehaviors
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.final_checks import (
     classify_timely_voters,
@@ -16,6 +18,7 @@ from tests.simulation.final_checks import (
     wait_for_receipts,
 )
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.observers import record_messages
 from tests.simulation.operators import Operators
 from tests.simulation.test_unavoidable_losses import add_voters, list_uncounted_voters
 from tests.simulation.violations import ViolationError
@@ -139,3 +142,33 @@ def test_record_shows_no_outage_while_malicious_servers_complete_the_quorum(
         election.world.run_for(40)
         assert all(device.has_receipt for device in devices) == is_admitting
         assert election.attack_record.samples[-1].is_admitting == is_admitting
+
+
+@pytest.mark.parametrize(
+    ("companion_count", "expected_cause"), [(12, "exposure"), (16, "passed_over")]
+)
+def test_room_that_a_seated_member_leaves_is_no_room_for_a_waiting_voter(
+    election, monkeypatch, companion_count, expected_cause
+):
+    misbehaviors.abort_released_cluster(election)
+    exposed_devices = add_voters(election, 12)
+    election.wait_until(lambda: election.get_state().abort_count, 60, "abort")
+    election.world.run_for(20)
+    # The lobby seats three exposed voters, although 16 companions would suffice for four.
+    list_candidates = RosterBuilder._list_candidates
+
+    def list_fewer_candidates(*arguments, **options):
+        voters = list_candidates(*arguments, **options)
+        return [voter for voter in voters if voter.ticket.voter_index >= 9]
+
+    monkeypatch.setattr(RosterBuilder, "_list_candidates", list_fewer_candidates)
+    election.schedule_close(5)
+    rosters = record_messages(election, StartCluster)
+    add_voters(election, companion_count)
+    election.world.run_until(lambda: rosters, 60, poll_interval_s=0.001)
+    seated_voters = {ticket.voter_index for ticket in rosters[0][2].tickets}
+    seated_devices = [item for item in exposed_devices if item.row.voter_index in seated_voters]
+    assert len(seated_devices) == 3
+    election.silence_devices(seated_devices[:1])
+    finish_election(election)
+    assert set(classify_timely_voters(election).values()) == {"counted", expected_cause}
