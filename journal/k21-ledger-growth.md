@@ -11,4 +11,12 @@
   The check needs no state, and no honest server submits such a payload. `test_ledger_does_not_grow_with_one_servers_malformed_entries` failed before.
 - **Open: well-formed entries.** The fix does not stop a server that adapts. A quota on rejected entries would not either: at least half of one follower's 1,000 downtime reports were accepted within 3 s.
   `test_ledger_does_not_grow_with_one_servers_valid_entries` in `tests/simulation/test_open_attacks.py` is expected to fail.
+- **Tried and undone: a byte quota for each sender** in the leader's queue. One follower sent two well-formed entries of 256 KB a second for 60 s, with five simulated servers (one run each).
+
+  | Quota | Submitted directly | Sent to its peers as ignored entries |
+  | --- | --- | --- |
+  | None, or 1 MB/s | 31.5 MB | 35.4 MB |
+  | 10 KB/s | 1.1 MB | 4.8 MB, and three changes of leader |
+
+  A quota that binds is thus passed on to honest servers, which then depose honest leaders. It is also below an honest coordinator's rate in a burst, since one proved roster has up to 25 KB.
 - **Cost.** A malformed submission is no longer in the ledger, so the record does not show it.

@@ -8,11 +8,9 @@ from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, li
 
 
 def wait_for_roster(election):
-    """Run until a lobby sends the next roster, and return its coordinator."""
+    """Run until a lobby sends the next roster."""
     rosters = record_messages(election, StartCluster)
     election.world.run_until(lambda: rosters, 300, poll_interval_s=0.001)
-    _, coordinator, _ = rosters[0]
-    return coordinator
 
 
 @pytest.mark.parametrize(
@@ -27,3 +25,19 @@ def test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one(electio
     wait_for_roster(election)
     election.silence_devices(seated_devices)
     assert list_uncounted_voters(election, devices) == []
+
+
+@pytest.mark.parametrize(
+    ("grace_s", "dealer_count"),
+    [(300, 1), (30, 0), pytest.param(30, 1, marks=expect_loss("K263: no second roster fits"))],
+)
+def test_invalid_dealer_and_a_dropout_in_a_late_roster_strand_nobody(election, dealer_count):
+    election.schedule_close(5)
+    devices = add_voters(election, 9 - dealer_count)
+    add_voters(election, dealer_count, behavior="bad_shares")
+    election.world.run_for(21)
+    # These began in time, but could reach no server until now.
+    devices += add_voters(election, 5, clock_offset_s=-60)
+    add_voters(election, 1, clock_offset_s=-60, vanish_at=2 / 8)
+    election.wait_for_devices(devices)
+    assert all(device.has_receipt for device in devices)
