@@ -148,3 +148,22 @@ def test_member_whose_id_is_a_count_hides_no_total_row(run_command, name, total)
     )
     assert "line 15: [non-member]" in run_command(f"{CHECK_COMMAND} --keep 7", 1).stderr
     assert run_command(f"{CHECK_COMMAND} --keep 7 --skip 15").stdout.startswith("13 members")
+
+
+@pytest.mark.parametrize("member_id", [35, 36])
+def test_member_who_is_doubted_as_a_total_hides_no_subtotal(run_command, member_id):
+    ids = [*range(1001, 1036), member_id, *range(1037, 1041)]
+    groups = [[*build_rows(ids[start : start + 10]), "10,Summe,"] for start in range(0, 40, 10)]
+    write_rows(HEADER, *(row for group in groups for row in group))
+    output = run_command(f"{CHECK_COMMAND} --skip 12,23,34", 1).stderr
+    assert "line 45: [non-member]" in output
+
+
+def test_only_columns_of_names_make_relatives_similar(run_command):
+    rows = ["1,John Smith,smith@example.org,", "2,John Smith Jr,smith@example.org,Jr"]
+    write_rows(f"{HEADER},suffix", *rows, *build_rows(IDS, ","))
+    assert run_command(f"{CHECK_COMMAND} --eligible all").stdout.startswith("14 members")
+    rows = ["1,Maria Berg,berg@example.org,Maria", "2,Ana Maria Berg,berg@example.org,Ana"]
+    write_rows(f"{HEADER},First name", *rows, *build_rows(IDS, ",Ana"))
+    output = run_command(CHECK_COMMAND, 1).stderr
+    assert "'Ana Maria Berg' resembles 'Maria Berg' on line 2" in output and "equal" not in output

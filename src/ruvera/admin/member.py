@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from anyascii import anyascii
@@ -102,15 +102,14 @@ class PersonName(NamedTuple):
         return self.words in other.variants or other.words in self.variants
 
 
-def parse_name(name: str, other_cells: Sequence[str]) -> PersonName:
-    """Return `name` with its variants, which omit a first or last name in `other_cells`.
+def parse_name(name: str, first_name: str, last_name: str) -> PersonName:
+    """Return `name` with its variants, which omit `first_name`, `last_name` or both.
 
     The column "name" may hold a full name, to which an import adds another form of the first name.
     """
-    starts = [0, *(len(cell) for cell in other_cells if name.startswith(f"{cell} "))]
-    ends = [len(name), *(-len(cell) for cell in other_cells if name.endswith(f" {cell}"))]
-    parts = (split_name(name[start:end]) for start in starts for end in ends)
-    words = next(parts)
+    short_name, suffix = name.removeprefix(f"{first_name} "), f" {last_name}"
+    variants = {short_name, name.removesuffix(suffix), short_name.removesuffix(suffix)} - {name}
+    words, parts = split_name(name), map(split_name, variants)
     return PersonName(words, {words, *(part for part in parts if len(part) > 1)})
 
 

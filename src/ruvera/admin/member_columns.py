@@ -1,10 +1,17 @@
 """The columns of a member list, and the spellings of those that identify a member."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import chain, islice
 
-from ruvera.admin.member import Member, is_email_address, normalize_text, split_name
+from ruvera.admin.member import (
+    Member,
+    PersonName,
+    is_email_address,
+    normalize_text,
+    parse_name,
+    split_name,
+)
 from ruvera.csv_input import (
     MAX_HEADER_LINE_NUMBER,
     Header,
@@ -66,13 +73,27 @@ class MemberColumns:
         )
 
 
-def complete_name(name: str, other_names: list[str], other_cells: list[str]) -> str:
-    """Return `name` with the first and last name in `other_cells`, as an import would store it."""
-    first_name, last_name = (
-        next((other_cells[index] for index in find_cells(other_names, _SPELLINGS[field_name])), "")
-        for field_name in ("first_name", "last_name")
-    )
-    return _join_name(name, first_name, last_name)
+class NameColumns:
+    """The columns of the first and the last name, if they are among `other_names`."""
+
+    def __init__(self, other_names: list[str]) -> None:
+        self._indexes = [
+            next(iter(find_cells(other_names, _SPELLINGS[field_name])), None)
+            for field_name in ("first_name", "last_name")
+        ]
+
+    def complete_name(self, name: str, other_cells: Sequence[str]) -> str:
+        """Return `name` with the first and last name in `other_cells`, as an import stores it."""
+        return _join_name(name, *self._get_cells(other_cells))
+
+    def parse_name(self, name: str, other_cells: Sequence[str]) -> PersonName:
+        """Return the stored `name` of a row with `other_cells`, for a comparison."""
+        return parse_name(name, *self._get_cells(other_cells))
+
+    def _get_cells(self, cells: Sequence[str]) -> list[str]:
+        return [
+            "" if index is None or index >= len(cells) else cells[index] for index in self._indexes
+        ]
 
 
 def read_columns(

@@ -13,7 +13,7 @@ from pathlib import Path
 from ruvera.admin.doubts import MAX_LISTED_ROWS, Decisions, Doubt, UndecidedRowsError
 from ruvera.admin.eligibility import EligibilityFilter, ValueCounts
 from ruvera.admin.member import Member, is_email_address, is_rounded_id, validate_member
-from ruvera.admin.member_columns import MemberColumns, read_columns
+from ruvera.admin.member_columns import MemberColumns, NameColumns, read_columns
 from ruvera.admin.member_table import MemberTable
 from ruvera.admin.shifted_rows import ShiftedRows
 from ruvera.admin.short_rows import ShortRows
@@ -127,7 +127,9 @@ class _RowParser:
 
     def __init__(self, columns: MemberColumns, options: ReadOptions, keeps_decimals: bool) -> None:
         self._keeps_decimals = keeps_decimals
-        self.table = MemberTable(case_sensitive_ids=options.case_sensitive_ids)
+        self.table = MemberTable(
+            NameColumns(columns.other_names), case_sensitive_ids=options.case_sensitive_ids
+        )
         self._columns = columns
         self._header = columns.header
         self._header_member = columns.split_row(columns.header.cells)[0]

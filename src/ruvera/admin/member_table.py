@@ -17,8 +17,9 @@ from ruvera.admin.member import (
     decode_member,
     is_email_address,
     is_rounded_id,
-    parse_name,
+    split_name,
 )
+from ruvera.admin.member_columns import NameColumns
 from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
 from ruvera.serialization import encode
@@ -33,7 +34,8 @@ _match_date = re.compile(r"\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4}").fullmatch
 class MemberTable:
     """Rows in file order. They are encoded, because 2,000,000 rows must fit in memory."""
 
-    def __init__(self, *, case_sensitive_ids: bool) -> None:
+    def __init__(self, name_columns: NameColumns, *, case_sensitive_ids: bool) -> None:
+        self._name_columns = name_columns
         self.encoded_members: list[bytes] = []
         self.encoded_other_cells: list[bytes] = []
         self.line_numbers = array("Q")
@@ -131,7 +133,11 @@ class MemberTable:
             description = f"resembles {similar_id!r} on line {self.line_numbers[similar_index]}"
             doubts.append(Doubt(kind, f"member_id {member_id!r} {description}"))
         if person_index is not None and (person_index != equal_index or kind != "duplicate"):
-            description = f"name and address equal those on line {self.line_numbers[person_index]}"
+            name, other_name = (self._get_member(item).name for item in (index, person_index))
+            line = f"line {self.line_numbers[person_index]}"
+            description = f"name and address equal those on {line}"
+            if split_name(name) != split_name(other_name):
+                description = f"{name!r} resembles {other_name!r} on {line}, at the same address"
             doubts.append(Doubt("duplicate", description))
         return doubts
 
@@ -196,6 +202,7 @@ class MemberTable:
         first_index = self._indexes_by_address_hash.setdefault(hash(address), index)
         if first_index == index:
             return index
+        parse_name = self._name_columns.parse_name
         first_cells = self.encoded_other_cells[first_index].decode().split("\n")[1:]
         first_name = parse_name(self._get_member(first_index).name, first_cells)
         self._compare_name(first_index, first_name, first_index)

@@ -4,8 +4,9 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from ruvera.admin.codes_file import CodeRow, CodesFile
-from ruvera.admin.member import Member, fold_search_text, parse_name, split_name
+from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile
+from ruvera.admin.member import Member, fold_search_text, split_name
+from ruvera.admin.member_columns import NameColumns
 from ruvera.count_format import format_count
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.errors import InputError
@@ -88,6 +89,7 @@ def check_no_unknown_addresses(
         for item in reissues
         if item.public_key not in known_keys and log.is_member(item.voter_index)
     }
+    parse_name = NameColumns(codes.columns[len(FIXED_COLUMNS) :]).parse_name
     name = parse_name(member.name, other_cells)
     for row in codes.iterate_rows() if indexes else ():
         if row.find_voter_index(log) in indexes and (
@@ -105,6 +107,7 @@ def _find_similar_rows(
     codes: CodesFile, member: Member, other_cells: Sequence[str]
 ) -> Iterator[CodeRow]:
     """Yield the latest row of each member who has, or had, the keys of `member`."""
+    parse_name = NameColumns(codes.columns[len(FIXED_COLUMNS) :]).parse_name
     rule, name = codes.identity_rule, parse_name(member.name, other_cells)
 
     def compute_keys(item: Member, cells: Sequence[str]) -> set[object]:

@@ -14,7 +14,7 @@ from ruvera.admin.amendment_session import DROPPED_CAUSE, SUPERSEDED_CAUSE, Amen
 from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile
 from ruvera.admin.helpdesk import find_amended_members
 from ruvera.admin.member import Member, is_email_address, normalize_text, validate_member
-from ruvera.admin.member_columns import complete_name
+from ruvera.admin.member_columns import NameColumns
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.audit.certificate import describe_amendment
 from ruvera.cli import officer_support
@@ -161,7 +161,7 @@ def add_member(
     other_columns = codes.columns[len(FIXED_COLUMNS) :]
     values = officer_support.parse_assignments(column, other_columns)
     other_cells = [normalize_text(values.get(item, "")) for item in other_columns]
-    name = complete_name(normalize_text(name), other_columns, other_cells)
+    name = NameColumns(other_columns).complete_name(normalize_text(name), other_cells)
     member = Member(normalize_text(member_id), name, normalize_text(email))
     validate_member(member, "".join(other_cells))
     _validate_email(member.email)
