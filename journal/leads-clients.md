@@ -52,5 +52,8 @@ Model testers listed these without a script. A bug id links the lead to its file
 | With one server left, the status page says "Loading" for up to 24 s | Intended | It waits for `f + 1` equal results, and claims nothing meanwhile |
 | After K71's fix, `cast(None)` raises the error of an earlier cast's write | Fixed: the write is repeated | `test_resume_repeats_a_failed_last_write` |
 | Cancelled name look-ups leave their threads running | No harm, by reading | Each ends at the resolver's timeout, and none delays the exit |
+| The WebSocket's 101 lacks `Ruvera-Manifest` | The guide now says so | The protocol's frames are bound to the manifest themselves |
+| After the close, `vote --resume` for a dropped receipt says `closed` | Unchanged | "This ballot is not saved" is true, and `receipt FILE` names the recovery |
+| With an fsync of 1 to 5 s, a new Chromium profile first says that it cannot store data | Unchanged, not rerun | Storage times out after 10 s, and nothing is sent. The tester's retries worked up to 3 s. |
 
 The leads about `_serve_queued_cast`, a dead device's ticket and exports on slow links concern servers and the audit.

@@ -445,6 +445,22 @@ def test_resumed_cast_keeps_its_deadline(network):
     assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
 
 
+def test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway(network):
+    def create_client():
+        client = network.create_client(lambda _: MockConnection([], NEVER_S), store)
+        client.device.wall_clock = lambda: network.clock.now_s - 3600 * (network.clock.now_s > 60)
+        return client
+
+    async def cast_with_restart():
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(create_client().cast(0), 200)
+        return await create_client().cast(None)
+
+    store = MemoryStateStore()
+    assert network.run_coroutine(cast_with_restart()).reason == "no_receipt"
+    assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
+
+
 def test_slow_frames_get_a_growing_slack(network):
     class NarrowConnection(MockConnection):
         async def receive(self):

@@ -156,6 +156,8 @@ class VoterClient:
                 # The deadline may pass while the connection closes, after the result.
                 return self._name_slow_storage(self._result or self._finish_cast())
             finally:
+                # Without a gateway, no heartbeat has recorded a step of the wall clock.
+                self._apply_step(Step(self.device.update_cast_time()))
                 await self.close()
 
     async def close(self) -> None:

@@ -290,7 +290,7 @@ class Device:
                 self._default_next_frame_s = frame.default_next_frame_ms / 1000
                 slack_s = QUEUED_SLACK_S if frame.reason is WaitReason.QUEUED else 0.0
                 return Step(
-                    self._update_cast_time(),
+                    self.update_cast_time(),
                     frames=(encode(frames.Present()),) if frame.is_reply_required else (),
                     next_frame_s=frame.next_frame_ms / 1000 + slack_s,
                     wait_reason=frame.reason,
@@ -360,7 +360,7 @@ class Device:
         data = self._state.encrypted_choice
         return self._cipher.decrypt(data)[0] if data else None
 
-    def _update_cast_time(self) -> bytes | None:
+    def update_cast_time(self) -> bytes | None:
         """Return the state to persist if the wall clock has stepped during the cast."""
         cast_at_s, duration_s = self._state.cast_at_s, self.get_cast_duration_s()
         if cast_at_s is None or not self.is_casting or duration_s >= CAST_TIMEOUT_S:

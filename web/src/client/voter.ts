@@ -168,6 +168,8 @@ export class VoterClient {
     while (!signal.aborted && !this.device.hasCastExpired) {
       const remainingMs = CAST_TIMEOUT_MS - this.device.getCastDurationMs();
       await sleep(Math.min(remainingMs, DEADLINE_CHECK_INTERVAL_MS), signal);
+      // Without a gateway, no heartbeat records a step of the wall clock.
+      this.#serialize(() => this.persistStep(this.device.updateCastTime())).catch(console.error);
     }
     return "deadline";
   }

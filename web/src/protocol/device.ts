@@ -331,7 +331,7 @@ export class Device {
         if (this.#isOpeningOverdue()) return { retryAfterMs: 0 };
         this.#defaultNextFrameMs = frame.defaultNextFrameMs;
         return {
-          ...this.#updateCastTime(),
+          ...this.updateCastTime(),
           frame: frame.isReplyRequired ? { tag: "present" } : null,
           nextFrameMs: frame.nextFrameMs + (frame.reason === "queued" ? QUEUED_SLACK_MS : 0),
           waitReason: frame.reason,
@@ -423,7 +423,7 @@ export class Device {
   }
 
   /** Returns the state to persist if the wall clock has stepped during the cast. */
-  #updateCastTime(): Step {
+  updateCastTime(): Step {
     const state = this.#state;
     if (state.cast_at_s === null || !this.isActive || this.hasCastExpired) return {};
     const castAtMs = Date.now() - this.getCastDurationMs();

@@ -40,6 +40,7 @@ export function FailureScreen({ reason, isExposed, onRetry, onCancel }: FailureS
   const time = formatDateTime(group === "not_open" ? manifest.opensAtS : closesAtS);
   const title = translate(`failure.${isOver ? "closed" : group}.title`);
   const isLate = group === "too_few_voters" && (period === "grace" || period === "closed");
+  const isFinal = group === "revoked" || (group === "dropped" && period === "closed");
   const textKey =
     group === "storage" ? "failure.storage.unknown" : (`failure.${group}.text` as const);
   return (
@@ -57,7 +58,7 @@ export function FailureScreen({ reason, isExposed, onRetry, onCancel }: FailureS
         </a>
       ) : (
         onRetry &&
-        group !== "revoked" && (
+        !isFinal && (
           <button class="primary" onClick={onRetry}>
             {translate(isVoteAgain ? "failure.vote_again" : "failure.retry")}
           </button>

@@ -36,7 +36,11 @@ export function usePublicSchedule(
     // A server that has not caught up knows no extension.
     if (schedule?.period && !isOutdated) onSchedule(schedule);
   }, [snapshot]);
-  const isGrace = status?.period === "grace" && state.schedule.period === "grace";
+  const isGrace =
+    status?.period === "grace" &&
+    state.schedule.period === "grace" &&
+    // The snapshot may be from the grace before an extension.
+    status.closes_at_s >= state.schedule.closesAtS;
   const graceEndS = isGrace && !isOutdated ? getGraceEndS(status) : null;
   return { graceEndS, isCloseUnconfirmed };
 }

@@ -5,11 +5,16 @@ import { ExposureHistory, minimizeState } from "../client/exposure-history.ts";
 import type { Lookup } from "../client/lookup.ts";
 import { listStateKeys, StateStore, SupersededError } from "../client/state-store.ts";
 import { LockTimeoutError, TabLock } from "../client/tab-lock.ts";
+import { sleep } from "../client/timers.ts";
 import { type CastOptions, VoterClient } from "../client/voter.ts";
 import type { Credential } from "../election/credentials.ts";
 import type { Receipt } from "../election/receipt.ts";
+import { decodeDeviceState } from "../protocol/device-state.ts";
 import { CAST_TIMEOUT_MS, type CastResult } from "../protocol/device.ts";
 import { describeResult, type SessionView } from "./views.ts";
+
+// A running tab has its outcome by then. With the last look-up, this stays under 5 minutes.
+const TAKEOVER_AGE_MS = CAST_TIMEOUT_MS + 6000;
 
 type Task = (options: CastOptions) => Promise<CastResult | null>;
 
@@ -77,10 +82,11 @@ export class VoterRunner {
         },
       });
     };
-    const wait = { hasStarted: false };
+    const wait = { hasStarted: false, controller: new AbortController() };
     const showWait = () => {
       wait.hasStarted = true;
       this.showProgress({ kind: "other_tab" });
+      this.#takeOverExpiredCast(wait.controller.signal).catch(console.error);
     };
     const noReceipt = { kind: "failure", reason: "no_receipt" } as const;
     try {
@@ -101,7 +107,24 @@ export class VoterRunner {
       if (error instanceof LockTimeoutError) return noReceipt;
       if (!(error instanceof SupersededError)) throw error;
       return (await this.resume(null, startMs)) ?? noReceipt;
+    } finally {
+      wait.controller.abort();
     }
+  }
+
+  /** Takes the lock if its holder, which may be suspended, misses the deadline of its cast. */
+  async #takeOverExpiredCast(signal: AbortSignal): Promise<void> {
+    const readCastTimeS = async () => {
+      const data = await new StateStore(this.storageKey).read();
+      return data && decodeDeviceState(data).cast_at_s;
+    };
+    const castAtS = await readCastTimeS();
+    const delayMs = 1000 * (castAtS ?? -Infinity) + TAKEOVER_AGE_MS - Date.now();
+    // The holder of an older cast may be resolving it, and two tabs must not take turns forever.
+    if (delayMs <= 0) return;
+    await sleep(delayMs, signal);
+    const isUnchanged = !signal.aborted && (await readCastTimeS()) === castAtS;
+    if (isUnchanged) this.lock.takeOver();
   }
 }
 

@@ -326,6 +326,28 @@ describe("voter page", () => {
     await waitForHeading(page, QUESTION);
   });
 
+  test("a dropped ballot offers no new vote after the close", async () => {
+    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+    await joinLobby(page, voter.link);
+    await election.castPythonBallots();
+    await waitForHeading(page, "Your ballot is saved");
+    await page.context().route("**/v1/receipts/*", async (route) => {
+      const json = { error: "no_receipt", message: "" };
+      await route.fulfill({ response: await route.fetch(), status: 404, json });
+    });
+    await page.reload();
+    await confirmOwner(page, voter.code);
+    const button = page.getByRole("button", { name: "Vote again" });
+    await button.waitFor();
+    await page.route("**/v1/status", async (route) => {
+      const status = (await (await route.fetch()).json()) as object;
+      await route.fulfill({ json: { ...status, period: "closed" } });
+    });
+    await button.waitFor({ state: "detached" });
+    await waitForHeading(page, "This ballot is not in the count");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
   test("a reloaded receipt and a receipt file are compared with the ledger", async () => {
     const [page, voter] = [await openDevice(browser), election.allocateVoter()];
     await joinLobby(page, voter.link);

@@ -9,6 +9,8 @@ import {
   dropConnections,
   joinLobby,
   openDevice,
+  prependWorkerSource,
+  readStoredStates,
   reviewChoice,
   trackConnections,
   waitForGateway,
@@ -86,6 +88,16 @@ test("a second tab says to vote again once the first tab's cast has failed in an
   await secondTab.getByText("Waiting for the other tab").waitFor();
   await election.callController("replace_frames", { welcome: null });
   await page.workers()[0]?.evaluate("void (performance.now = () => 1e9)");
+  await waitForHeading(secondTab, "No receipt: please vote again");
+});
+
+test("a second tab takes over once the first tab has missed the cast's deadline", async () => {
+  const { page, voter } = await startCast();
+  await waitForPhase(page, "Waiting for other voters");
+  const [state] = (await readStoredStates(page)) as [{ cast_at_s: number }];
+  const secondTab = await page.context().newPage();
+  await prependWorkerSource(secondTab, `Date.now = () => ${1000 * (state.cast_at_s + 287)};`);
+  await secondTab.goto(voter.link);
   await waitForHeading(secondTab, "No receipt: please vote again");
 });
 

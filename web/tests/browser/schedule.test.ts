@@ -2,6 +2,7 @@
 
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
+import { sleep } from "../../src/client/timers.ts";
 import {
   checkScreen,
   joinLobby,
@@ -120,6 +121,26 @@ test("a verified extension replaces the unconfirmed close of servers without a q
   await waitForHeading(page, QUESTION);
   expect(await page.locator("main").innerText()).not.toContain("cannot be confirmed");
   await waitForClosingTime(page, closesAtS);
+});
+
+test("the grace after an extension does not show the end of the first one", async () => {
+  const page = await openDevice(browser);
+  const shortElection = await startElection({ durationS: DURATION_S });
+  onTestFinished(shortElection.stop);
+  const { closesAtS } = shortElection;
+  await shortElection.callController("commit_amendment", "extend", { closes_at_s: closesAtS + 1 });
+  await page.route("**/v1/status", async (route) => {
+    const status = (await (await route.fetch()).json()) as object;
+    const firstGrace = { period: "grace", closes_at_s: closesAtS, remaining_grace_s: 30 };
+    await route.fulfill({ json: { ...status, ...firstGrace } });
+  });
+  await reviewChoice(page, shortElection.allocateVoter().link, 1);
+  await page.getByText("You began in time").waitFor();
+  await page.waitForResponse("**/v1/status");
+  await sleep(3000); // One poll asks several servers.
+  await page.waitForResponse("**/v1/status");
+  expect(await page.getByText("Grace period: until").count()).toBe(0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("one server's false status changes nothing for a member with a verified one", async () => {

@@ -8,6 +8,7 @@ import { bytesToHex } from "../../src/bytes.ts";
 import { MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
 import { Lookup } from "../../src/client/lookup.ts";
 import { StorageError } from "../../src/client/state-store.ts";
+import { sleep } from "../../src/client/timers.ts";
 import { VoterClient } from "../../src/client/voter.ts";
 import { verifySignature } from "../../src/crypto/signing.ts";
 import { decryptSecrets, minimizeDeviceState } from "../../src/protocol/device-state.ts";
@@ -405,6 +406,21 @@ test.for([-60_000, 600_000])(
     expect(reloadedDevice.getCastDurationMs()).toBe(120_000);
   },
 );
+
+test("a cast without a connection stores its time again after a clock step", async () => {
+  isReachable = () => false;
+  await loadClient();
+  const controller = new AbortController();
+  const result = client.cast(1, { ...options, signal: controller.signal });
+  await waitForResult(sleep(60_000), 1000);
+  vi.setSystemTime(Date.now() - 3_600_000);
+  await waitForResult(sleep(40_000), 1000);
+  const durationMs = client.device.getCastDurationMs();
+  controller.abort();
+  await expect(result).rejects.toThrow();
+  await loadClient(savedState);
+  expect(client.device.getCastDurationMs()).toBe(durationMs);
+});
 
 test("the wait for another tab counts toward the deadline", async () => {
   isReachable = () => false;
