@@ -94,6 +94,46 @@ def test_quorum_with_slow_disks_elects_a_leader(fsync_s, slow_count, restarted_c
     cluster.commit_payloads(timeout_s=4 * fsync_s + 1)
 
 
+@pytest.mark.parametrize("fsync_s", [1.0, 2.0])
+def test_new_leader_keeps_its_role_on_equally_slow_disks(fsync_s):
+    cluster = start_cluster(12)
+    for index in range(12):
+        slow_down_directories(cluster, index, fsync_s, fsync_s)
+    cluster.world.run_for(10)
+    for _ in range(4):
+        old_leader = cluster.find_leader()
+        cluster.crash_servers([old_leader])
+        cluster.world.run_until(lambda: cluster.find_leader() is not None, 30)
+        cluster.start_servers([old_leader])
+        leader = cluster.get_replica(cluster.find_leader())
+        for _ in range(30):
+            leader.submit(cluster.create_payload())
+            cluster.world.run_for(1)
+            assert leader.is_leader
+        assert leader.is_live
+
+
+def test_slow_leader_stays_live_until_the_quorum_is_fast_or_its_disk_stalls():
+    cluster = start_cluster(8)
+    for host in cluster.hosts:
+        host.extra_fsync_s = 0.9
+    cluster.commit_payloads()
+    for leader_fsync_s, follower_fsync_s in [(1000, 0.9), (2.5, 0.0)]:
+        index = cluster.find_leader()
+        leader, cluster.hosts[index].extra_fsync_s = cluster.get_replica(index), 2.5
+        for _ in range(20):
+            leader.submit(cluster.create_payload())
+            cluster.world.run_for(1)
+            assert leader.is_leader and leader.is_live
+        for host in cluster.hosts:
+            host.extra_fsync_s = leader_fsync_s if host.index == index else follower_fsync_s
+        for _ in range(7):
+            leader.submit(cluster.create_payload())
+            cluster.world.run_for(1)
+        assert not leader.is_leader
+        cluster.world.run_for(20)
+
+
 @pytest.mark.parametrize("is_leader_slow", [False, True])
 @pytest.mark.parametrize("fsync_s", [1.0, 1.45, 1.8, 3.0])
 def test_ledger_stays_live_without_interruption_on_a_slow_disk(fsync_s, is_leader_slow):

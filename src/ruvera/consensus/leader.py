@@ -65,6 +65,7 @@ class _PendingRound:
     statement: Checkpoint
     digest: bytes
     sent_at_s: float
+    has_entries: bool
     signatures: dict[int, bytes] = field(default_factory=dict)
     is_previewed: bool = False
 
@@ -261,6 +262,8 @@ class Leader:
         self._rounds = {key: item for key, item in self._rounds.items() if key > round_number}
         now_s = context.clock.get_time_s()
         self._round_duration_s = now_s - pending.sent_at_s
+        if pending.has_entries:  # Another round may take no fsync.
+            self._detector.record_certified_batch(self._round_duration_s)
         self._certificate_deadline_s = now_s + CERTIFICATE_TIMEOUT_S if self._rounds else inf
         first_index = max(log.committed_size, self._mandate.view.base.size)
         records = log.read_records(first_index, certificate.size)
@@ -356,7 +359,9 @@ class Leader:
             prefix = Prefix(log.size, log.get_root(log.size))
             statement = build_statement(self._mandate.view, prefix, append.certificate)
             digest = compute_checkpoint_digest(context.manifest.digest, statement)
-            self._rounds[append.round_number] = _PendingRound(statement, digest, append.sent_at_s)
+            self._rounds[append.round_number] = _PendingRound(
+                statement, digest, append.sent_at_s, has_entries=bool(records)
+            )
             deadline_s = append.sent_at_s + CERTIFICATE_TIMEOUT_S
             self._certificate_deadline_s = min(self._certificate_deadline_s, deadline_s)
         context.acknowledge_append(context.server_index, append)

@@ -5,6 +5,7 @@ from heapq import nsmallest
 from math import ceil, inf
 
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.links import LinkMonitor
 from ruvera.consensus.messages import Acknowledgement
 
@@ -17,6 +18,9 @@ MAX_LAG_S = 3.0
 MAX_WRITE_WAIT_S = 8.0
 # Above any round trip between regions. Later acknowledgements have waited in a queue.
 CONGESTED_LAG_S = 0.7
+# A slow leader hands over only to a quorum that stores entries this fast. Equally slow disks differ
+# in `has_slow_disk`, and an election on them costs more than it gains.
+FAST_BATCH_S = SLOW_WRITE_S / 2
 # How long a report of a slow disk is listed without a further acknowledgement.
 SLOW_DISK_TIMEOUT_S = 30.0
 # After this time without an acknowledgement, a server is also sent heartbeats directly.
@@ -53,6 +57,7 @@ class FailureDetector:
         # The expiry of each server's last announcement of a pending write, and its `is_ready`.
         self._pending_writes: dict[int, tuple[float, bool]] = {}
         self._acknowledging_servers: set[int] = set()
+        self._is_quorum_fast = False
         for server in context.live_servers:
             timeout_s = LIVE_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
             self._live_until_s[server] = now_s + timeout_s
@@ -74,6 +79,10 @@ class FailureDetector:
         if item.is_ready and now_s - item.sent_at_s < MAX_LAG_S:
             self._live_until_s[item.server] = now_s + LIVE_TIMEOUT_S
 
+    def record_certified_batch(self, duration_s: float) -> None:
+        """Record that a quorum has stored and signed a round's entries in `duration_s`."""
+        self._is_quorum_fast = duration_s < FAST_BATCH_S
+
     def record_pending_write(self, server: int, is_ready: bool, now_s: float) -> None:
         """Record that `server` waits for an fsync at `now_s`."""
         expiry_s = min(now_s + LIVE_TIMEOUT_S, self._last_round_s[server] + MAX_WRITE_WAIT_S)
@@ -92,15 +101,17 @@ class FailureDetector:
         """Return the members that are caught up and acknowledged recently, in order.
 
         Those with a slow disk or no direct link would delay the clusters that they serve, and are
-        omitted unless the quorum needs them.
+        omitted unless the quorum needs them. A leader that keeps its role must stay live.
         """
         servers = [index for index, end_s in enumerate(self._live_until_s) if now_s < end_s]
         omitted_servers = self._slow_disk_servers | self._links.list_unlinked_servers(now_s)
         fast_servers = [index for index in servers if index not in omitted_servers]
-        if len(fast_servers) >= self._context.manifest.quorum:
-            return tuple(fast_servers)
         servers += [i for i in self.list_writing_servers(now_s) if self._pending_writes[i][1]]
-        return tuple(sorted(set(servers)))
+        if len(fast_servers) < self._context.manifest.quorum:
+            return tuple(sorted(set(servers)))
+        if self._context.server_index in servers and not self._is_quorum_fast:
+            return tuple(sorted({*fast_servers, self._context.server_index}))
+        return tuple(fast_servers)
 
     def is_quorum_stalled(self, live_servers: Collection[int], now_s: float) -> bool:
         """Return whether `live_servers` are a quorum only with others that wait for an fsync."""
@@ -148,8 +159,10 @@ class FailureDetector:
         # A server that is live only by its pending write may have stalled together with this one.
         live_servers = self._context.live_servers
         responsive_count = sum(now_s < self._live_until_s[server] for server in live_servers)
+        disk_monitor = self._context.disk_monitor
         if (
-            self._context.disk_monitor.is_slow
+            disk_monitor.is_slow
+            and (self._is_quorum_fast or disk_monitor.is_stalled)
             and self._context.server_index not in live_servers
             and responsive_count >= self._context.manifest.quorum
         ):
