@@ -48,8 +48,8 @@ _RESULTS = {
     ),
     "too_few_voters": (
         Outcome.VOTE_AGAIN,
-        "Your ballot is not saved: too few members were voting to keep it secret. "
-        "Vote again while voting is open.",
+        "Your ballot is not saved: too few members were voting to keep it secret, or this device "
+        "repeatedly missed its cluster. Vote again while voting is open.",
     ),
     "exposed": (
         Outcome.VOTE_AGAIN,
