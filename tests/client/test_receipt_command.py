@@ -119,3 +119,20 @@ def test_record_does_not_advise_voting_again(tmp_path):
     result = run_command(tmp_path, "receipt", tmp_path / "receipt.json", "--record", tmp_path)
     assert result.exit_code == 1 and "not in the count" in result.stderr
     assert "The count is final" in result.stderr and "Vote again" not in result.stderr
+
+
+@pytest.mark.parametrize("is_decrypted", [False, True])
+def test_record_without_a_result_does_not_vouch_for_an_unchecked_receipt(tmp_path, is_decrypted):
+    election = create_test_election(3, 10)
+    dropped, final = LedgerBuilder(election), LedgerBuilder(election)
+    for item in (dropped, final):
+        item.open_election()
+    write_receipt(dropped, tmp_path / "receipt.json")
+    if is_decrypted:
+        final.close_election()
+        final.decrypt_total()
+    RecordWriter(final, {}).write_directory(tmp_path)
+    (tmp_path / "result.json").unlink(missing_ok=True)
+    result = run_command(tmp_path, "receipt", tmp_path / "receipt.json", "--record", tmp_path)
+    assert result.exit_code == 1 and "no faulty item" not in result.stderr
+    assert ("missing result.json" if is_decrypted else "has no result") in result.stderr

@@ -100,7 +100,7 @@ def open_verified_record(
         # A record without a result fails below, with a message that denies any other fault.
         for receipt in receipts:
             _verify_receipt_is_counted(state, replay.tree, receipt)
-        result = _verify_result(reader.result, state)
+        result = _verify_result(reader.result, state, "no faulty item was found, but ")
         certificate = build_certificate(replay, result)
         subtotal_count = len(state.subtotal_indexes)
         report = VerificationReport(manifest, result, state.size, subtotal_count, certificate)
@@ -165,13 +165,16 @@ def _open_verified_roll(manifest: Manifest, roll_path: Path) -> Roll:
     return roll
 
 
-def _verify_result(result: ElectionResult | None, state: ElectionState) -> ElectionResult:
+def _verify_result(
+    result: ElectionResult | None, state: ElectionState, message_prefix: str = ""
+) -> ElectionResult:
+    """Return the verified `result`. `message_prefix` starts the error for a missing one."""
     if state.counts is None:
         cause = state.decryption_error or f"it ends in the phase {state.phase.value!r}"
-        raise VerificationError(f"no faulty item was found, but the ledger has no result: {cause}")
+        raise VerificationError(f"{message_prefix}the ledger has no result: {cause}")
     if result is None:
         raise VerificationError(
-            f"no faulty item was found, but the record is missing {RESULT_FILE}. Its ledger has a "
+            f"{message_prefix}the record is missing {RESULT_FILE}. Its ledger has a "
             "result, so export it again, and omit --without-result"
         )
     expected = build_result(state.manifest, state.counts, state.amendments.member_count)
