@@ -1,9 +1,10 @@
-# K253: a short grace left out a member who waited on a second device
+# K253: a short grace leaves out a member who waits on a second device
 
 - **Found by** a model, in seed 2000069 at e7a1833, with honest servers. The member cast on two devices. The seated one vanished at the last roster, and the other stayed alone.
-- **Cause.** [K95's](k95-barred-coordinator.md) second roster for such a member needed 60 s of the grace. With less, the wait for the late deal also used up the time for one.
-- **Fix.** With under 60 s left, the roster dissolves after 2.5 s, as long as over 10 s remain and a confirmation quorum has dealt. A barred dealer's second roster no longer waits for late deals either.
-  The seed then counts every voter.
-- **Test.** `test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one` in `tests/simulation/test_short_grace.py`. With a grace of 30 s, 6 of 6 runs lost the member before, and none after, also with an invalid dealer.
-- **Cost.** About 6 s of the grace for each dissolve, at most two for a voter. An accomplice, or a gateway that withholds a deal, can cause them, and the next roster may meet a malicious coordinator.
-- **No fix** with under about 13 s left at the roster, since a dissolve would then risk all other members. That case is an expected failure.
+- **Cause.** [K95's](k95-barred-coordinator.md) second roster for such a member needs 60 s of the grace.
+- **Tried and undone** (3a40c0f). With less time, the roster dissolved after 2.5 s, as long as over 10 s remained and a confirmation quorum had dealt. The seed then counted every voter.
+  A model tester showed on real processes that this lost members with [slow storage](k244-slow-device-storage.md), who need two more writes before their next ticket. With writes of 5 s, two of 19 were lost.
+  With 8 s, all 11 were, instead of one. A margin from the dealers' response times would miss a slow member who has not dealt yet, so we undid it.
+- **Open.** A dissolve for one member risks all the others. K95's dissolve for a barred dealer has the same margin of 10 s, and by reading the same risk.
+- **Tests**, in `tests/simulation/test_short_grace.py`. `test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one` passes with a grace of 300 s, and is expected to fail with 30 s.
+  `test_second_device_does_not_cost_a_member_with_slow_storage_the_vote` fails with the undone change.

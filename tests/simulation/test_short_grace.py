@@ -4,6 +4,7 @@ import pytest
 
 from ruvera.node.lobby.messages import StartCluster
 from tests.simulation.observers import record_messages
+from tests.simulation.test_slow_device_storage import SlowStore
 from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
 
 
@@ -15,7 +16,7 @@ def wait_for_roster(election):
 
 @pytest.mark.parametrize(
     "grace_s",
-    [300, 30, pytest.param(12, marks=expect_loss("K253: no time is left for a second roster"))],
+    [300, pytest.param(30, marks=expect_loss("K253: a second roster would risk the others"))],
 )
 def test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one(election):
     election.schedule_close(5)
@@ -41,3 +42,16 @@ def test_invalid_dealer_and_a_dropout_in_a_late_roster_strand_nobody(election, d
     add_voters(election, 1, clock_offset_s=-60, vanish_at=2 / 8)
     election.wait_for_devices(devices)
     assert all(device.has_receipt for device in devices)
+
+
+@pytest.mark.parametrize("grace_s", [30])
+def test_second_device_does_not_cost_a_member_with_slow_storage_the_vote(election, monkeypatch):
+    election.schedule_close(15)
+    devices = add_voters(election, 11)
+    devices[-1].store = SlowStore(election.world, monkeypatch, 8)
+    election.world.run_for(2)
+    seated_devices = add_voters(election, 1, voter_index=0)
+    wait_for_roster(election)
+    election.silence_devices(seated_devices)
+    election.wait_for_devices(devices)
+    assert all(device.has_receipt for device in devices[1:])

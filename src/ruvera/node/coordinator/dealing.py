@@ -155,10 +155,9 @@ class CollectingDeals(RoundStage):
         barred_dealers = state.failed_reservations.list_barred_voters(
             context.runtime.server_index, self._tickets.keys() - absent_voters
         )
-        invalid_dealers = absent_voters - self._pending_tickets.keys() if self._may_retry else set()
-        present_voters = (
-            self.round.rejoined_voters | invalid_dealers if self._late_deal_timeout_s else set()
-        )
+        may_await_rejoin = self._may_retry and self._late_deal_timeout_s
+        invalid_dealers = absent_voters - self._pending_tickets.keys()
+        present_voters = self.round.rejoined_voters | invalid_dealers if may_await_rejoin else set()
         return any(map(state.is_free, barred_dealers)) or any(
             state.get_absence_count(voter) < MAX_ABSENCE_COUNT
             for voter in absent_voters & present_voters
@@ -188,8 +187,7 @@ class CollectingDeals(RoundStage):
         # No further cluster may form, so a member has time to fail over to another gateway.
         return (
             age_s < max(timeout_s, ROSTER_TIMEOUT_S)
-            # Without `_may_retry`, this wait would use up the time for a retry that is due.
-            or (age_s < self._late_deal_timeout_s and (self._may_retry or not self._should_retry()))
+            or age_s < self._late_deal_timeout_s
             or not all(context.liveness.is_responsive(ticket.gateway) for ticket in tickets)
         )
 
