@@ -2,9 +2,10 @@
 
 import pytest
 
+from ruvera.node.evidence import fetcher
 from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S
 from ruvera.node.evidence.holders import HolderDirectory
-from ruvera.node.evidence.messages import EvidenceResponse
+from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
 from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
 from ruvera.node.lobby import placement
 from ruvera.node.timing import TICK_INTERVAL_S
@@ -171,6 +172,58 @@ def test_repair_over_slow_links_fetches_each_copy_once():
         repair = restart_without_evidence(election, index)
         election.wait_until(lambda: repair.is_restored, 120, "restored evidence")
         assert len(copy_ids) == len(set(copy_ids)) > 10
+
+
+def delete_other_copies(election, entry):
+    """Leave the copy of one holder that is not the leader. Return it and another holder."""
+    source, holder = [item for item in entry.holders if item != election.find_leader()][:2]
+    for host in election.world.hosts:
+        if host.index != source:
+            host.disk.write([DELETE_ALL_EVIDENCE])
+    return election.world.hosts[source], election.world.hosts[holder]
+
+
+def test_evidence_is_missing_only_once_its_silent_source_is_down(election):
+    entry = commit_subtotal(election)
+    source, holder = delete_other_copies(election, entry)
+    requests = []
+
+    def drop_response(sender, _receiver, message):
+        if isinstance(message, EvidenceRequest):
+            requests.append(message)
+        return sender != source.index or not isinstance(message, EvidenceResponse)
+
+    election.world.message_filters.append(drop_response)
+    repair = restart_without_evidence(election, holder.index)
+    election.world.run_for(REPAIR_TIME_S)
+    assert not repair.missing_clusters
+    # Holders that ask each other must not start a search with each request.
+    assert len(requests) < 5 * election.manifest.server_count**2
+    source.crash()
+    election.wait_until(lambda: repair.missing_clusters, REPAIR_TIME_S, "missing evidence")
+
+
+def test_evidence_is_not_missing_while_its_source_answers_too_late_to_be_live(election):
+    entry = commit_subtotal(election)
+    source, holder = delete_other_copies(election, entry)
+    world, end_s = election.world, election.world.now_s + 2 * REPAIR_TIME_S
+    source.uplink_bytes_per_s, source.uplink_free_s = 10**9, world.now_s + 10
+    holder.crash()
+    holder.start()
+    while world.now_s < end_s:
+        source.uplink_free_s = world.now_s + 10
+        world.run_for(0.5)
+    repair = holder.program.evidence_repair
+    assert source.index not in holder.program.context.replica.live_servers
+    assert not has_valid_copy(holder, entry)
+    assert not repair.missing_clusters and not repair.is_restored
+
+
+def test_evidence_is_not_missing_if_the_search_limit_prevents_its_search(election, monkeypatch):
+    entry = commit_subtotal(election)
+    monkeypatch.setattr(fetcher, "MAX_SEARCH_COUNT", 0)
+    repair = restart_without_evidence(election, entry.holders[0])
+    assert not repair.missing_clusters and not repair.is_restored
 
 
 def test_holder_in_a_crash_loop_gets_a_substitute(election):

@@ -11,7 +11,9 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
+from ruvera.client.api import UnreachableError
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.consensus.replica import Replica
@@ -20,7 +22,9 @@ from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import decode_receipt, verify_election_key, verify_receipt
 from ruvera.election.roll import verify_membership
+from ruvera.node.evidence import store
 from ruvera.node.evidence.fetcher import EvidenceFetcher
+from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.repair import EvidenceRepair
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.server import views
@@ -165,9 +169,12 @@ async def test_election_from_cast_to_verified_record(deployment, tmp_path, monke
         lines = archive.read("evidence.jsonl").splitlines()
         return [msgspec.json.decode(line)["evidence"] for line in lines]
 
-    def fail_first_fetch(_fetcher, _entry, callback):
+    def read_no_evidence(_storage, cluster_id, *_digests):
+        return EvidenceResponse(cluster_id, None, None)
+
+    def fail_first_fetch(fetcher, entry, callback):
         monkeypatch.setattr(EvidenceFetcher, "fetch", fetch_evidence)
-        callback(None)
+        return fetch_evidence(fetcher, entry, lambda _: callback(None))
 
     expected_evidence, fetch_evidence = await download_evidence(), EvidenceFetcher.fetch
     assert expected_evidence
@@ -175,13 +182,38 @@ async def test_election_from_cast_to_verified_record(deployment, tmp_path, monke
     monkeypatch.setattr(EvidenceFetcher, "fetch", fail_first_fetch)
     assert await download_evidence() == expected_evidence
 
-    monkeypatch.setattr(EvidenceFetcher, "fetch", lambda _, entry, callback: callback(None))
+    monkeypatch.setattr(store, "read_evidence", read_no_evidence)
     monkeypatch.setattr("ruvera.election.record.MISSING_EVIDENCE_WAIT_S", 0.1)
     assert (await deployment.send_request(evidence_path)).error == (503, "evidence_unreachable")
     assert await download_evidence() == [""] * len(expected_evidence)
     monkeypatch.setattr(Replica, "is_live", False)
     with pytest.raises(aiohttp.ClientError):
         await deployment.send_request("/v1/record")
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_record_marks_no_evidence_as_lost_while_its_holders_time_out(
+    deployment, monkeypatch, tmp_path
+):
+    await cast_ballots(deployment)
+    closes_at_s = deployment.manifest.closes_at_s
+    monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
+    for index in range(3):
+        await deployment.wait_for_status("/v1/result", index)
+    subtotal = (await deployment.send_request("/v1/subtotals")).document["subtotals"][0]
+    with monkeypatch.context() as patch:
+        patch.setattr("ruvera.node.evidence.fetcher.REQUEST_TIMEOUT_S", 0.05)
+        patch.setattr("ruvera.election.record.MISSING_EVIDENCE_WAIT_S", 0)
+        patch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0.5,) * 5)
+        # The store sends what it reads, and the fetcher ignores another cluster's response.
+        patch.setattr(store, "read_evidence", lambda *_: EvidenceResponse(bytes(32), None, None))
+        with pytest.raises(UnreachableError, match=r"evidence of cluster .* timed out on"):
+            await export_record(deployment.manifest, tmp_path / "record")
+        with pytest.raises(aiohttp.ClientError):
+            await deployment.send_request("/v1/record")
+        response = await deployment.send_request(f"/v1/evidence/{subtotal['cluster_id']}")
+        assert response.error == (503, "busy")
+    assert await export_record(deployment.manifest, tmp_path / "record") == []
 
 
 @pytest.mark.parametrize("server_count", [3])

@@ -8,6 +8,7 @@ from aiohttp import web
 
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.record import MissingEvidenceTimeout
+from ruvera.node.evidence.fetcher import Search
 from ruvera.node.node import TallyNode
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.server.fatal import call_or_abort
@@ -17,6 +18,8 @@ logger = logging.getLogger(__name__)
 
 MAX_EVIDENCE_FETCHES = 512
 CHUNK_BYTES = 256 * 2**10
+# Clients mark evidence as lost after this error code, so a timeout must not have it.
+_MISSING_EVIDENCE_CODE = "evidence_unreachable"
 
 
 class EvidenceReader:
@@ -26,7 +29,7 @@ class EvidenceReader:
         self._node = node
         self._fetch_slots = asyncio.Semaphore(MAX_EVIDENCE_FETCHES)
         # Requests for one cluster share a search, which may ask every server.
-        self._searches: dict[bytes, asyncio.Future[bytes | None]] = {}
+        self._searches: dict[bytes, tuple[Search, asyncio.Future[bytes | None]]] = {}
 
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
         """Return the evidence of `entry` from this server or a holder, or raise ApiError."""
@@ -35,20 +38,30 @@ class EvidenceReader:
         def handle_result(evidence: bytes | None) -> None:
             # A search outlives a request that is cancelled, and keeps its slot.
             self._fetch_slots.release()
-            self._searches.pop(cluster_id).set_result(evidence)
+            self._searches.pop(cluster_id)[1].set_result(evidence)
 
         await self._fetch_slots.acquire()
-        if search := self._searches.get(cluster_id):
+        if cluster_id in self._searches:
             self._fetch_slots.release()
         else:
-            search = self._searches[cluster_id] = asyncio.get_running_loop().create_future()
-            call_or_abort(self._node.evidence.fetch, entry, handle_result)
-        evidence = await asyncio.shield(search)
+            search = call_or_abort(self._node.evidence.fetch, entry, handle_result)
+            self._searches[cluster_id] = search, asyncio.get_running_loop().create_future()
+        search, result = self._searches[cluster_id]
+        evidence = await asyncio.shield(result)
         if evidence is None:
-            message = f"no holder of cluster {cluster_id.hex()} is reachable"
-            logger.warning("%s", message)
-            raise ApiError(503, "evidence_unreachable", message)
+            error = self._build_search_error(search)
+            logger.warning("%s", error)
+            raise error
         return evidence
+
+    def _build_search_error(self, search: Search) -> ApiError:
+        cluster_id, servers = search.cluster_id.hex(), self._node.context.manifest.servers
+        if silent_servers := self._node.evidence.list_silent_servers(search):
+            names = ", ".join(servers[index].name for index in silent_servers)
+            message = f"the request for the evidence of cluster {cluster_id} timed out on {names}"
+            return ApiError(503, "busy", message)
+        message = f"no holder of cluster {cluster_id} is reachable"
+        return ApiError(503, _MISSING_EVIDENCE_CODE, message)
 
 
 class NodeRecordSource:
@@ -68,11 +81,13 @@ class NodeRecordSource:
         while True:
             try:
                 return await self._evidence_reader.fetch_evidence(entry)
-            except ApiError:
+            except ApiError as error:
                 # Without a quorum, this server may be the one that is partitioned.
                 if not self._replica.is_live:
                     raise
                 if not self._evidence_timeout.should_retry(entry.subtotal.cluster_id):
+                    if error.code != _MISSING_EVIDENCE_CODE:
+                        raise
                     return b""
             await asyncio.sleep(PEER_TIMEOUT_S)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from math import inf
 
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.errors import VerificationError
@@ -15,6 +16,9 @@ from ruvera.protocol.evidence import encode_evidence
 
 REQUEST_TIMEOUT_S = 2 * PEER_TIMEOUT_S
 MAX_SEARCH_COUNT = 4096
+# A server on a congested link leaves the live servers at intervals. It counts as down only after
+# this time without being live and without an answer, however late.
+CONTACT_TIMEOUT_S = 30.0
 
 
 @dataclass(slots=True, eq=False)
@@ -45,10 +49,15 @@ class EvidenceFetcher:
         self._searches: dict[bytes, list[Search]] = {}
         self._search_count = 0
         self._holders = HolderDirectory(context.manifest)
+        self._contact_times_s = [-inf] * context.manifest.server_count
         context.runtime.subscribe(EvidenceResponse, self._handle_response)
+        context.liveness.subscribe_pongs(self._record_contact)
 
     def fetch(self, entry: SubtotalCommitted, callback: Callable[[bytes | None], None]) -> Search:
-        """Call `callback` with the evidence of `entry`, or with None if no copy is reachable."""
+        """Call `callback` with the evidence of `entry`, or with None if no server sent it in time.
+
+        None means that no running server has a copy only if `list_silent_servers` is then empty.
+        """
         context, subtotal = self._context, entry.subtotal
 
         def accept_response(response: EvidenceResponse) -> bool:
@@ -93,6 +102,21 @@ class EvidenceFetcher:
         self._search_count += 1
         self._ask_next_candidate(search)
 
+    def list_silent_servers(self, search: Search) -> list[int]:
+        """Return the running servers that have not answered `search`, and so may have a copy."""
+        context = self._context
+        self._record_contact(context.runtime.server_index)
+        if context.replica.is_live:
+            for server in (*context.replica.live_servers, *context.replica.lagging_servers):
+                self._record_contact(server)
+        oldest_s = context.runtime.get_monotonic_s() - CONTACT_TIMEOUT_S
+        # A search that exceeded MAX_SEARCH_COUNT has asked no server.
+        servers = search.pending_servers.union(search.candidates, search.fallback_servers)
+        return sorted(server for server in servers if self._contact_times_s[server] > oldest_s)
+
+    def _record_contact(self, server: int) -> None:
+        self._contact_times_s[server] = self._context.runtime.get_monotonic_s()
+
     def _is_evidence_of(self, entry: SubtotalCommitted, draft: bytes, completion: bytes) -> bool:
         if not has_committed_digests(entry, draft, completion):
             return False
@@ -128,6 +152,7 @@ class EvidenceFetcher:
         self._context.runtime.call_later(REQUEST_TIMEOUT_S, handle_timeout)
 
     def _handle_response(self, sender: int, response: EvidenceResponse) -> None:
+        self._record_contact(sender)
         for search in list(self._searches.get(response.cluster_id, ())):
             if sender not in search.pending_servers:
                 continue

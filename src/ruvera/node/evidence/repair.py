@@ -6,7 +6,7 @@ from ruvera.concurrency_limit import ConcurrencyLimit
 from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
-from ruvera.node.evidence.fetcher import EvidenceFetcher
+from ruvera.node.evidence.fetcher import EvidenceFetcher, Search
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.live_clock import LiveClock
@@ -32,7 +32,8 @@ class EvidenceRepair:
     """Scans the subtotals after each start, a server's loss, and a failed or skipped fetch.
 
     `is_restored` becomes true once a scan has fetched each of this server's copies that a live
-    server has. `missing_clusters` are those that none had; later scans try them again.
+    server has. `missing_clusters` are those that every running server has answered that it lacks.
+    Later scans try them again.
     """
 
     def __init__(self, context: NodeContext, fetcher: EvidenceFetcher) -> None:
@@ -53,6 +54,8 @@ class EvidenceRepair:
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
         self._fetching_clusters: set[bytes] = set()
+        # The missing clusters, and those whose last fetch timed out. Only scans retry them.
+        self._failed_clusters: set[bytes] = set()
         self._fetch_limit = ConcurrencyLimit(MAX_CONCURRENT_FETCH_COUNT)
         self._is_scan_successful = False
         # On the runtime's clock, and None while the ledger is live.
@@ -128,7 +131,7 @@ class EvidenceRepair:
         if (
             sender != context.runtime.server_index
             or index is None
-            or message.cluster_id in self.missing_clusters
+            or message.cluster_id in self._failed_clusters
         ):
             return
         if len(self._fetching_clusters) < MAX_CONCURRENT_FETCH_COUNT:
@@ -154,7 +157,7 @@ class EvidenceRepair:
                 lost_servers.add(server)
         if lost_servers - self._lost_servers:
             self._schedule_scan(now_s)
-        if self.missing_clusters and self._lost_servers - lost_servers:
+        if self._failed_clusters and self._lost_servers - lost_servers:
             # The server that has returned may have the last copy.
             self.is_restored = self._is_scan_successful = False
             self._scan_times_s = [now_s, *self._scan_times_s[-1:]]
@@ -179,7 +182,7 @@ class EvidenceRepair:
         if not isinstance(entry, SubtotalCommitted):
             return
         if not self._is_holder(index, entry):
-            self.missing_clusters.discard(entry.subtotal.cluster_id)
+            self._clear_failure(entry.subtotal.cluster_id)
             return
         subtotal = entry.subtotal
         stored = read_evidence(
@@ -194,14 +197,13 @@ class EvidenceRepair:
 
         def store_copy(evidence: bytes | None) -> None:
             if evidence is None:
-                silent_servers = search.pending_servers
                 self._fetch_limit.record_download(
-                    silent_servers.isdisjoint(context.replica.live_servers)
+                    search.pending_servers.isdisjoint(context.replica.live_servers)
                 )
-                self._record_failure(cluster_id, silent_servers)
+                self._record_failure(search)
                 return
             self._fetch_limit.record_download(context.runtime.get_monotonic_s() <= due_s)
-            self.missing_clusters.discard(cluster_id)
+            self._clear_failure(cluster_id)
             parts = decode_evidence(evidence)
             writes = build_evidence_writes(cluster_id, parts.draft, parts.completion)
             context.storage.write(writes, lambda: self._fetching_clusters.remove(cluster_id))
@@ -209,11 +211,21 @@ class EvidenceRepair:
         self._fetching_clusters.add(cluster_id)
         search = self._fetcher.fetch(entry, store_copy)
 
-    def _record_failure(self, cluster_id: bytes, silent_servers: set[int]) -> None:
-        if cluster_id not in self.missing_clusters:
+    def _clear_failure(self, cluster_id: bytes) -> None:
+        self._failed_clusters.discard(cluster_id)
+        self.missing_clusters.discard(cluster_id)
+
+    def _record_failure(self, search: Search) -> None:
+        cluster_id = search.cluster_id
+        if cluster_id not in self._failed_clusters:
             logger.warning("no server sent the evidence of cluster %s", cluster_id.hex())
-        self.missing_clusters.add(cluster_id)
+        self._failed_clusters.add(cluster_id)
+        if silent_servers := self._fetcher.list_silent_servers(search):
+            self.missing_clusters.discard(cluster_id)
+        else:
+            self.missing_clusters.add(cluster_id)
         self._fetching_clusters.remove(cluster_id)
         # A silent server may have the last copy, so its disk must not be replaced.
-        self._is_scan_successful &= silent_servers <= self._lost_servers
+        if silent_servers or not search.pending_servers <= self._lost_servers:
+            self._is_scan_successful = False
         self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
