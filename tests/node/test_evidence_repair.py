@@ -174,6 +174,40 @@ def test_repair_over_slow_links_fetches_each_copy_once():
         assert len(copy_ids) == len(set(copy_ids)) > 10
 
 
+@pytest.mark.parametrize(
+    "uplink_bytes_per_s",
+    [
+        125_000,
+        pytest.param(
+            50_000,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="K271: a source does not limit the evidence that it sends",
+            ),
+        ),
+    ],
+)
+def test_repair_from_one_source_leaves_a_bare_quorum_live(election, uplink_bytes_per_s):
+    for _ in range(30):
+        commit_subtotal(election)
+    world, quorum = election.world, election.manifest.quorum
+    world.run_for(RESCAN_DELAY_S + 10)
+    for host in world.hosts[quorum:]:
+        host.crash()
+    world.run_for(20)
+    source, *empty_hosts = world.hosts[:quorum]
+    for host in empty_hosts:
+        host.disk.write([DELETE_ALL_EVIDENCE])
+    source.uplink_bytes_per_s, outage_s = uplink_bytes_per_s, 0
+    for _ in range(round(REPAIR_TIME_S)):
+        world.run_for(1)
+        outage_s += not any(host.program.context.replica.is_live for host in empty_hosts)
+    assert all(host.disk.list_values(Table.EVIDENCE) for host in empty_hosts)
+    if outage_s > 5:
+        pytest.fail(f"the repair stopped the ledger for {outage_s} s")
+
+
 def delete_other_copies(election, entry):
     """Leave the copy of one holder that is not the leader. Return it and another holder."""
     source, holder = [item for item in entry.holders if item != election.find_leader()][:2]
