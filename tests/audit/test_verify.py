@@ -231,5 +231,6 @@ def test_decrypted_record_without_its_result_names_the_remedy(tmp_path):
     ledger.decrypt_total()
     RecordWriter(ledger, {}).write_directory(tmp_path)
     (tmp_path / "result.json").unlink()
-    with pytest.raises(VerificationError, match=r"no faulty item was found.*omit --without-result"):
-        verify_record(tmp_path)
+    result = CliRunner().invoke(main, ["verify", str(tmp_path)])
+    assert result.exit_code == 1 and "no faulty item was found" in result.stderr
+    assert "omit --without-result" in result.stderr

@@ -31,6 +31,10 @@ ProgressCallback = Callable[[int, int], None]
 _MIN_BALLOTS_PER_PROCESS = 500
 
 
+class MissingResultFileError(VerificationError):
+    """The ledger has a result that the record omits. Every other check has passed."""
+
+
 @dataclass(frozen=True, slots=True)
 class VerificationReport:
     """What a verified record contains."""
@@ -168,15 +172,12 @@ def _open_verified_roll(manifest: Manifest, roll_path: Path) -> Roll:
 def _verify_result(
     result: ElectionResult | None, state: ElectionState, message_prefix: str = ""
 ) -> ElectionResult:
-    """Return the verified `result`. `message_prefix` starts the error for a missing one."""
+    """Return the verified `result`. `message_prefix` starts the error if the ledger has none."""
     if state.counts is None:
         cause = state.decryption_error or f"it ends in the phase {state.phase.value!r}"
         raise VerificationError(f"{message_prefix}the ledger has no result: {cause}")
     if result is None:
-        raise VerificationError(
-            f"{message_prefix}the record is missing {RESULT_FILE}. Its ledger has a "
-            "result, so export it again, and omit --without-result"
-        )
+        raise MissingResultFileError(f"record is missing {RESULT_FILE}")
     expected = build_result(state.manifest, state.counts, state.amendments.member_count)
     if len(result.counts) == len(expected.counts):
         for index, option in enumerate(expected.options):

@@ -7,11 +7,17 @@ from pathlib import Path
 import click
 
 from ruvera.audit.certificate import describe_amendment
-from ruvera.audit.verify import ProgressCallback, VerificationReport, verify_record
+from ruvera.audit.verify import (
+    MissingResultFileError,
+    ProgressCallback,
+    VerificationReport,
+    verify_record,
+)
 from ruvera.cli.client_support import print_line
 from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
 from ruvera.count_format import format_count
 from ruvera.election.receipt import load_receipt
+from ruvera.errors import VerificationError
 from ruvera.page.certificate_text import CertificateText
 from ruvera.page.translation import load_english
 
@@ -55,13 +61,19 @@ def verify_election(
     RECORD is a directory from `ruvera export`, or the ZIP archive from the status page. The exit
     status is 0 for a valid record, and 3 if its only defect is lost evidence.
     """
-    report = verify_record(
-        record_path,
-        create_progress_printer(),
-        expected_manifest_digest=fingerprint,
-        receipts=[load_receipt(path) for path in receipt_paths],
-        allows_lost_evidence=True,
-    )
+    try:
+        report = verify_record(
+            record_path,
+            create_progress_printer(),
+            expected_manifest_digest=fingerprint,
+            receipts=[load_receipt(path) for path in receipt_paths],
+            allows_lost_evidence=True,
+        )
+    except MissingResultFileError as error:
+        raise VerificationError(
+            f"no faulty item was found, but the {error}. Its ledger has a result, so export it "
+            "again, and omit --without-result"
+        ) from error
     print_report(report, is_expected=fingerprint is not None)
     for amendment in report.certificate.amendments:
         description = describe_amendment(amendment, report.manifest.time_zone)
