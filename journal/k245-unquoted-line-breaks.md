@@ -6,5 +6,6 @@
   It is also doubtful if the two make exactly one complete row, and 90% of all rows with those two cell counts pair up like this.
 - **Tests.** The two `test_unquoted_line_break_*` in `tests/admin/test_irregular_rows.py` failed before.
 - **Cost.** None of 3,503 generated valid lists that imported before needs a decision now. Of 941 with a break in every row that imported wrongly, 877 are now refused.
+  Of a model tester's 4,346 valid lists, 2 now need `--keep short`: they omit empty last cells, and have another column of addresses before `email`.
 - **No fix.** If both halves have equally many cells and neither has an address, they equal two valid rows of a list that omits its empty last cells (expected failure, as K128).
   Breaks in only some rows of such a list can also pass.

@@ -55,5 +55,7 @@ Model testers listed these without a script. A bug id links the lead to its file
 | The WebSocket's 101 lacks `Ruvera-Manifest` | The guide now says so | The protocol's frames are bound to the manifest themselves |
 | After the close, `vote --resume` for a dropped receipt says `closed` | Unchanged | "This ballot is not saved" is true, and `receipt FILE` names the recovery |
 | With an fsync of 1 to 5 s, a new Chromium profile first says that it cannot store data | Unchanged, not rerun | Storage times out after 10 s, and nothing is sent. The tester's retries worked up to 3 s. |
+| A blocked standard error, as after Ctrl-S, would suspend the cast of `vote` | Not run | By reading, the progress line is written on the event loop |
+| `vote --resume 2>/dev/full` with a damaged state exited with 120 | Unchanged | Seen once. That cast cannot be resumed anyway. |
 
 The leads about `_serve_queued_cast`, a dead device's ticket and exports on slow links concern servers and the audit.
