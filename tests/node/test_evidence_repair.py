@@ -244,13 +244,13 @@ def test_evidence_is_not_missing_while_its_source_answers_too_late_to_be_live(el
     source.uplink_bytes_per_s, source.uplink_free_s = 10**9, world.now_s + 10
     holder.crash()
     holder.start()
+    repair = holder.program.evidence_repair
     while world.now_s < end_s:
         source.uplink_free_s = world.now_s + 10
         world.run_for(0.5)
-    repair = holder.program.evidence_repair
+        assert not repair.missing_clusters and not repair.is_restored
     assert source.index not in holder.program.context.replica.live_servers
     assert not has_valid_copy(holder, entry)
-    assert not repair.missing_clusters and not repair.is_restored
 
 
 def test_evidence_is_not_missing_if_the_search_limit_prevents_its_search(election, monkeypatch):

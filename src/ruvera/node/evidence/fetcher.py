@@ -16,8 +16,8 @@ from ruvera.protocol.evidence import encode_evidence
 
 REQUEST_TIMEOUT_S = 2 * PEER_TIMEOUT_S
 MAX_SEARCH_COUNT = 4096
-# A server on a congested link leaves the live servers at intervals. It counts as down only after
-# this time without being live and without an answer, however late.
+# A server on a congested link leaves the live servers at intervals. It counts as down only once
+# it has answered no request for this time, and has not been live.
 CONTACT_TIMEOUT_S = 30.0
 
 
@@ -49,7 +49,8 @@ class EvidenceFetcher:
         self._searches: dict[bytes, list[Search]] = {}
         self._search_count = 0
         self._holders = HolderDirectory(context.manifest)
-        self._contact_times_s = [-inf] * context.manifest.server_count
+        # By server: when it was first asked since it last answered or was seen live.
+        self._first_request_times_s: dict[int, float] = {}
         context.runtime.subscribe(EvidenceResponse, self._handle_response)
         context.liveness.subscribe_pongs(self._record_contact)
 
@@ -112,10 +113,11 @@ class EvidenceFetcher:
         oldest_s = context.runtime.get_monotonic_s() - CONTACT_TIMEOUT_S
         # A search that exceeded MAX_SEARCH_COUNT has asked no server.
         servers = search.pending_servers.union(search.candidates, search.fallback_servers)
-        return sorted(server for server in servers if self._contact_times_s[server] > oldest_s)
+        times_s = self._first_request_times_s
+        return sorted(server for server in servers if times_s.get(server, inf) > oldest_s)
 
     def _record_contact(self, server: int) -> None:
-        self._contact_times_s[server] = self._context.runtime.get_monotonic_s()
+        self._first_request_times_s.pop(server, None)
 
     def _is_evidence_of(self, entry: SubtotalCommitted, draft: bytes, completion: bytes) -> bool:
         if not has_committed_digests(entry, draft, completion):
@@ -148,6 +150,7 @@ class EvidenceFetcher:
         search.pending_servers |= servers
         request = EvidenceRequest(search.cluster_id, search.draft_digest, search.completion_digest)
         for server in sorted(servers):
+            self._first_request_times_s.setdefault(server, self._context.runtime.get_monotonic_s())
             self._context.runtime.send(server, request)
         self._context.runtime.call_later(REQUEST_TIMEOUT_S, handle_timeout)
 
