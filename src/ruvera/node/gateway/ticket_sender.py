@@ -58,17 +58,9 @@ class TicketSender:
             self._send_ticket(self._context.runtime.get_monotonic_s(), is_changed=True)
 
     def is_cut_off(self) -> bool:
-        """Return whether over f links, including the lobby's, are broken, and no route has worked.
-
-        With a lower limit, a malicious root that ignores pings would get every waiting device.
-        """
-        context = self._context
-        waited_s = context.runtime.get_monotonic_s() - self.joined_s
-        if not self._is_routed() or waited_s < DEVICE_TIMEOUT_S:
-            return False
-        for server in context.replica.live_servers:
-            context.liveness.probe_server(server)
-        return len(context.liveness.unreachable_servers) > context.manifest.fault_limit
+        """Return whether the link to the lobby is broken, and no other route has led to a seat."""
+        waited_s = self._context.runtime.get_monotonic_s() - self.joined_s
+        return self._is_routed() and waited_s >= DEVICE_TIMEOUT_S
 
     def reset(self) -> None:
         """Record that no lobby holds the ticket, as after a reservation."""
