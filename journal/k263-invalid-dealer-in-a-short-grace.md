@@ -1,6 +1,6 @@
 # K263: an invalid dealer dissolves the only roster that fits into a short grace
 
-- **Found by** a model, in seed 5100020 with `--large-election` at e7a1833, which lost ten voters. Seed 730059 of [K43](k43-attack-seeds.md) was similar.
+- **Found by** a model, in seed 5100020 with `--large-election` at e7a1833, which lost ten voters. Seed 730059 of [K43](k43-attack-seeds.md) was similar. In 5020511 with `--large-election` at 6893601, two dealers dissolved two rosters in turn, and the third came too late for most of their members.
 - **Cause.** Late arrivals held the root until 11 s of a 30 s grace were left. The roster waited 10 s for a dropout, and only its proposal revealed two invalid dealers. The dissolve came after the grace.
   It needs no malicious server. The default grace leaves the time for a second roster, unless the tenth voter arrives as late.
 - **Failed attempt.** We limited the wait for a late member to a quarter of the remaining grace, without the minimum of 10 s. The test below then passed.
