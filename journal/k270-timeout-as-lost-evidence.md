@@ -6,8 +6,8 @@
 - **Cause.** A search had one kind of failure, whether the servers denied having a copy, timed out, or were never asked because of `MAX_SEARCH_COUNT`.
 - **Fix.** Evidence is missing only if every running server has answered. A server counts as down once it has been asked for 30 s without any answer and without being live.
   Otherwise `/v1/evidence` answers 503 `busy` and names the silent servers, an export retries and finally fails, `/v1/record` is aborted after 30 s, status does not count the
-  subtotal, and a server that must restore it is not ready. In the same trial the export marked 14, and status counted at most 12. `/v1/record` was requested too early in that
-  trial (503 `not_ready`), so only its test covers it.
+  subtotal, and a server that must restore it is not ready. In the same trial the export marked 14, and status counted at most 12. In a second election, `/v1/record` was aborted
+  twice on the slow link, and completed once the limit was removed.
 - **Failed attempt.** Counting the 30 s from the last contact. A server that had just rejoined had none with the congested holders, and status still counted 44.
 - **Rejected.** The leader's list of live servers alone: a congested holder drops out of it.
 - **Tests.** `test_record_marks_no_evidence_as_lost_while_its_holders_time_out` in `tests/server/test_http_api.py`. `test_evidence_is_missing_only_once_its_silent_source_is_down`
