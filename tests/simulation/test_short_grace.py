@@ -2,7 +2,10 @@
 
 import pytest
 
+from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.messages import StartCluster
+from ruvera.protocol.frames import RetryAfter
+from ruvera.serialization import encode
 from tests.simulation.observers import record_messages
 from tests.simulation.test_slow_device_storage import SlowStore
 from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
@@ -55,3 +58,25 @@ def test_second_device_does_not_cost_a_member_with_slow_storage_the_vote(electio
     election.silence_devices(seated_devices)
     election.wait_for_devices(devices)
     assert all(device.has_receipt for device in devices[1:])
+
+
+@pytest.mark.parametrize("grace_s", [30])
+@pytest.mark.parametrize(
+    "device_count",
+    [15, pytest.param(30, marks=expect_loss("K275: a busy, cut-off gateway holds its casts"))],
+)
+def test_voters_who_reach_a_cut_off_gateway_late_in_the_grace_are_counted(
+    election, monkeypatch, device_count
+):
+    election.schedule_close(25)
+    election.world.isolate_servers([2])
+    devices = add_voters(election, device_count, region=3)
+    with monkeypatch.context() as patch:
+        patch.setattr(Lobby, "_seat_voters", lambda *_: None)
+        election.world.run_for(47)
+        # As after a short outage, in which each gateway sends its devices elsewhere.
+        for socket in list(election.sockets):
+            socket.send_to_device(encode(RetryAfter(0, 2)))
+        election.world.run_for(1)
+    election.wait_for_devices(devices)
+    assert all(device.has_receipt for device in devices)
