@@ -12,7 +12,7 @@ The same commands now need one cluster and 20, 32 and 48 s, and 68 s with an fsy
 **Tests.** `tests/simulation/test_slow_device_storage.py`, `test_write_syncs_the_file_before_its_rename_and_the_directory_after`, and
 "the Hello of a cast states the time of a slow write" in `web/tests/unit/voter.test.ts`.
 
-**Cost.** The cluster of such a device waits for its write, at most 10 s.
+**Cost.** The cluster of such a device waits for its write, at most 10 s. In one run, 2% of devices with writes of 12 s raised the other voters' p90 from 6.9 to 20.6 s.
 
 **Remainder.** A write of over 10 s exceeds the longest deal timeout, as any timeout omits [some device](k3-slow-device.md). A deal before its write
 could be repeated in a second roster after a crash, and an atomic replacement needs both fsyncs. The command names the cause instead of too few members, and

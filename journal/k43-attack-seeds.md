@@ -17,3 +17,5 @@ They prove that a malicious server had the opportunity, not what it did. At baf6
 
 At 3c110ef, 3 of the seeds 1100000 to about 1100230 failed. These and six of seven earlier ones came from [invented reports and absences](k22-attacked-voters.md#invented-clusters), and 930197 was [K195](k195-last-root.md).
 With those fixes, 4 of about 900 fresh seeds failed: by [K219](k219-replay-in-a-handover.md), by K195 before the close, and twice with a backlog of marked voters. No excuse was added.
+
+**Cost.** None, since only the checks changed.

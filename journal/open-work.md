@@ -5,29 +5,23 @@ Every known bug, by id. K1 to K103 were known at 0.4.0. Model testers found the 
 
 ## Next, worst first
 
-1. K221: members of ballots that a recovery dropped need first-time voters. One prototype failed.
-2. Some fresh seeds fail, all with malicious servers (K22, K23, K27, K30, K43). No seed reaches the 1,000 ballots after which K22's fix stops, so run them
-   with `--large-election` too.
-3. Clocks and outages have had several fixes of fixes (K199, K218, K226, K239, K243), and need another tester.
-4. K224's CPU limit has had no attempt. No test can show K51.
-5. Before the release: a checked history with 72 or more servers after the last fix, 3,000 fresh seeds, all sweeps, a rerun of 0.4.0's reproductions,
-   the independent check, and 0.5.0's fixtures.
+1. Timely voters who stay uncounted with honest servers: K1, K2, K88, K95, K137, K182, K226, K253, K274 and K275. The lobby's sweeps missed the regressions of two
+   attempts (K252, K253), so try each change on real processes with slow storage and a broken link too.
+2. Malicious servers cost votes (K22, K23, K27, K30, K43, K252, K263), and some fresh seeds fail for that. [release-0.5-checks](release-0.5-checks.md) lists them.
+3. Clocks and outages (K199, K218, K226), and slow links (K187, K271).
+4. No test can show K51.
 
 ## Leads that nobody has tried
 
 The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-ledger.md), [leads-lobby](leads-lobby.md) and [leads-tools](leads-tools.md).
 [promise-verdicts](promise-verdicts.md) compares the documents with the brief.
 
-- A command whose fsync takes 3 or 6 s was never counted at 240 ballots a minute (one run).
-- With a 2.5 s fsync, leaders step down and the ledger pauses for about 12 s. A healthy leader was deposed 5 s after two of five servers resumed.
-- Unquoted line breaks in every row of a list, or in a name just before the address, silently add members (seen once).
-- `amend add --name 'Ana Berg' --column 'First name=A.'` is not similar to Ana Berg, as in an import.
-- `amend resume` warns of a missing history only once, since any `amend` step creates the file.
-- A failed `--output` after a saved ballot exits with 1, and `receipt --record` advises voting again after the count.
-- Just after an upgrade across the closing time, `status` blames the clocks.
-- With a 2.5 s fsync on all servers, the status showed no leader, and 197 of 597 casts were pending (one run).
-- `Certifying` cannot dissolve, so members who leave during a long wait for permits could cause an exposing abort.
-- The Python client reads its state without a timeout before a cast. With final files and no servers, a resumed page may briefly say "No receipt".
+- By reading, K95's dissolve may lose members with slow storage, as K253's attempt did.
+- By reading, a client of 0.4.0 whose `Progress` follows an unpermitted certificate never gets that certificate from its gateway (K237).
+- With a 3 s fsync and over capacity, an honest leader was once deposed for taking over three clusters of one voter.
+- By reading, a blocked standard error suspends the cast of `ruvera vote`, and so can `wait_for_status()` while `cast` stops its task. The prompt ends if that stream cannot be written.
+- A member whom only the ledger marks, as on a new device, is not told that first-time voters are needed (K221).
+- `verify` of a record without a result does not mention lost evidence.
 
 ## All bugs
 
@@ -53,8 +47,8 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K18 | no fix possible | xfail tests/simulation/test_open_attacks.py::test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster | [k18-minimum-tally](k18-minimum-tally.md) |
 | K19 | partly fixed: ledger's cap (6b08586), the page after a replaced code or a recovery (723051a, e2219be), the coordinator's budget and a member outside the certified set (ae761f0), a malicious coordinator (5272603, d92151b). no fix possible: a new device after a recovery, the second sum itself, and clients of 0.4.0 on a malicious gateway (xfail) | tests/simulation/test_second_devices.py, test_skipped_proofs.py; tests/protocol/test_permits.py; tests/ledger/test_exposure_proofs.py; web/tests/browser/exposure.test.ts; xfail test_second_devices.py::test_second_devices_get_companions_after_a_recovery_dropped_their_sum | [k19-uncounted-exposures](k19-uncounted-exposures.md) |
 | K20 | order of operations fixed in e0f9a2a, integer sizes in dd474f1, a wrong "yes" in 9781572. open: stored state with the code (no fix possible while a cast can resume); table lookups and the languages' integers are still not constant-time | tests/privacy/test_operation_order.py; web/tests/unit/operation-order.test.ts; web/tests/browser/wrong-owner.test.ts; xfail tests/privacy/test_stored_state.py::test_state_before_the_deal_and_the_code_do_not_yield_the_ballot | [k20-operation-order](k20-operation-order.md) |
-| K21 | malformed submissions fixed in 4cdd8d1. open: well-formed entries, and a malicious leader's. The rest is bounded, by reading | test_open_attacks.py::test_ledger_does_not_grow_with_one_servers_malformed_entries; xfail ::test_ledger_does_not_grow_with_one_servers_valid_entries | [k21-ledger-growth](k21-ledger-growth.md) |
-| K22 | partly fixed: an invented cluster's reports and absences (53c22bf), and its marks for the first 1,000 ballots of the election and of the grace (795f782). Open: marks in between, and by a roster of replayed joins (2 xfail) | tests/simulation/test_invented_clusters.py; test_unavoidable_losses.py::test_voters_of_an_invented_cluster_are_counted | [k22-attacked-voters](k22-attacked-voters.md) |
+| K21 | malformed submissions fixed in 4cdd8d1. open (xfail, one failed attempt: a quota deposed honest leaders): well-formed entries, and a malicious leader's. The rest is bounded, by reading | test_open_attacks.py::test_ledger_does_not_grow_with_one_servers_malformed_entries; xfail ::test_ledger_does_not_grow_with_one_servers_valid_entries | [k21-ledger-growth](k21-ledger-growth.md) |
+| K22 | partly fixed: an invented cluster's reports and absences (53c22bf), its marks for the first 1,000 ballots of the election and of the grace (795f782), and a second mark (K254). Open: a first mark in between, and marks by a roster of replayed joins (2 xfail) | tests/simulation/test_invented_clusters.py; test_unavoidable_losses.py::test_voters_of_an_invented_cluster_are_counted | [k22-attacked-voters](k22-attacked-voters.md) |
 | K23 | traced; three causes fixed: an invalid frame cost the seat (f3af937), a corrupted deal (770c1ce), one root spanned a short grace (cc6d48b). Open (xfails): a gateway that drops deals or tickets (one failed attempt each); a short grace in which no root seats | tests/simulation/test_lying_gateway.py, test_omission_watch.py | [k22-attacked-voters](k22-attacked-voters.md) |
 | K24 | fixed in 46bff6f | tests/protocol/test_outcomes.py::test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed; tests/simulation/test_outcomes.py::test_late_refusal_of_one_gateway_does_not_keep_a_voter_from_its_roster | [k24-late-single-refusal](k24-late-single-refusal.md) |
 | K25 | blocking holder and slow source fixed in 00c48fb; forcing a recovery: no fix possible; halting one server and forcing a second consent: open, both attempts risked ballots | tests/consensus/test_lock_transfer.py::test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time; xfail test_rollback.py::test_cold_start_with_one_empty_disk_needs_no_malicious_server, and two in test_proved_commits.py | [k25-malicious-holder](k25-malicious-holder.md) |
@@ -149,7 +143,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K114 | fixed in 00c48fb; the saturated leader is not reproduced on whole servers, which depose it | tests/consensus/test_proved_commits.py::test_empty_servers_on_slow_links_report_their_transfer_before_any_election; tests/simulation/test_outage_monitor.py::test_leader_whose_link_cannot_carry_its_heartbeats_is_replaced | [k114-empty-disks-on-slow-link](k114-empty-disks-on-slow-link.md) |
 | K115 | fixed in e353b57 | web/tests/unit/voter.test.ts "an outage does not raise Firefox's delay" | [k115-firefox-reconnect-delay](k115-firefox-reconnect-delay.md) |
 | K116 | fixed in c6203b9 | tests/client/test_failover.py::test_hedges_of_a_slow_link_skip_no_region | [k116-hedges-skip-regions](k116-hedges-skip-regions.md) |
-| K117 | fixed in 512aa76, 0da995d: the cluster stays open until the resume, unless it blocks an amendment. By reading, no release commits from a stored completion; a takeover needs the members' releases again | test_recovered_clusters.py::test_open_cluster_is_counted_only_after_the_officer_resumes | [k117-reopened-cluster](k117-reopened-cluster.md) |
+| K117 | fixed in 512aa76, 0da995d: the cluster waits for the resume, unless it blocks an amendment. By reading, no release commits from a stored completion; a takeover needs the members' releases again | test_recovered_clusters.py::test_open_cluster_is_counted_only_after_the_officer_resumes | [k117-reopened-cluster](k117-reopened-cluster.md) |
 | K118 | fixed in c6203b9 | tests/client/test_interrupted_casts.py::test_repeated_cast_without_servers_keeps_the_stored_receipt | [k118-repeated-vote-hides-receipt](k118-repeated-vote-hides-receipt.md) |
 | K119 | fixed in c6203b9, f7d6bc4 | web/tests/unit/voter.test.ts "a damaged state is replaced"; web/tests/unit/client.test.ts | [k119-damaged-page-state](k119-damaged-page-state.md) |
 | K120 | fixed in cd32b01 | test_last_roster.py::test_absences_delay_no_cast_after_two_minutes | [k120-absences-never-expire](k120-absences-never-expire.md) |
@@ -183,7 +177,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K148 | fixed in b128efb, faef0d4; no fix possible for a subtotal that lies among the IDs and has a foreign label (xfail in test_roll_commands.py) | tests/admin/test_doubtful_rows.py::test_total_row_is_doubtful_if_the_id_is_not_the_first_column, ::test_subtotals_are_doubtful_in_any_language | [k148-total-row](k148-total-row.md) |
 | K149 | fixed in 76b6db6, cc83b85, 41c244c | tests/node/test_downtime.py::test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks | [k149-withheld-reports](k149-withheld-reports.md) |
 | K150 | fixed in 76b6db6 | as K149 | [k150-blocked-close](k150-blocked-close.md) |
-| K151 | fixed in db57563 | tests/node/test_evidence_repair.py::test_repair_over_slow_links_fetches_each_copy_once | [k151-repair-on-slow-links](k151-repair-on-slow-links.md) |
+| K151 | fixed in db57563 for one restoring server; see K271 for many | tests/node/test_evidence_repair.py::test_repair_over_slow_links_fetches_each_copy_once | [k151-repair-on-slow-links](k151-repair-on-slow-links.md) |
 | K152 | fixed in db57563, faef0d4 | tests/node/test_evidence_repair.py::test_wiped_substitute_is_ready_only_with_its_copy | [k152-wiped-substitute](k152-wiped-substitute.md) |
 | K153 | fixed in db57563 | tests/election/test_directories.py | [k153-two-exports](k153-two-exports.md) |
 | K154 | fixed in db57563 | tests/node/test_evidence_repair.py::test_holder_in_a_crash_loop_gets_a_substitute | [k154-holder-in-crash-loop](k154-holder-in-crash-loop.md) |
@@ -243,7 +237,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K208 | fixed in a4055ba | tests/admin/test_amending.py::test_addition_is_compared_by_the_name_in_the_columns, ::test_copy_doubts_the_namesake_of_a_member_whom_another_copy_reissued | [k208-similar-additions](k208-similar-additions.md) |
 | K209 | the false remedy is fixed in a4055ba; no fix possible for the repetition (xfail) | tests/admin/test_amending.py::test_refused_repetition_after_two_recoveries_names_a_working_remedy | [k209-addition-between-recoveries](k209-addition-between-recoveries.md) |
 | K210 | fixed in e85c42c | web/tests/browser/schedule.test.ts | [k210-cut-off-region-says-closed](k210-cut-off-region-says-closed.md) |
-| K211 | fixed in ee2357d; no fix possible for a step while the device is stopped (xfail) | tests/protocol/test_begin_time.py::test_restart_after_a_clock_step_keeps_the_casts_age; web/tests/unit/voter.test.ts | [k211-reload-after-clock-step](k211-reload-after-clock-step.md) |
+| K211 | fixed in ee2357d, and without a connection in 7e7839d; no fix possible for a step while the device is stopped (xfail); unchanged if a command without a connection is killed | tests/protocol/test_begin_time.py::test_restart_after_a_clock_step_keeps_the_casts_age; tests/client/test_failover.py::test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway; web/tests/unit/voter.test.ts | [k211-reload-after-clock-step](k211-reload-after-clock-step.md) |
 | K212 | fixed in 2127d58. Its script still exits with 1, since it expects JSON for an error | tests/client/test_slow_storage.py::test_write_that_failed_before_the_cast_does_not_end_it | [k212-write-failure-outcome](k212-write-failure-outcome.md) |
 | K213 | fixed in 318cb7b | tests/node/test_election_clock.py::test_stopped_servers_clock_error_does_not_add_up_with_later_ones | [k213-stopped-servers-clock](k213-stopped-servers-clock.md) |
 | K214 | fixed in 78ff19e, for the 256 longest outages | tests/node/test_downtime.py::test_recovery_from_backups_keeps_every_outage | [k214-outages-after-a-recovery](k214-outages-after-a-recovery.md) |
@@ -253,10 +247,10 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K218 | the shortened pause is fixed in 78ff19e, b8f8fe4, 448e534; open (xfail): the recorded outage is too short if at most f servers kept running | tests/node/test_downtime.py::test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_pause, and the next | [k218-slow-witnesses](k218-slow-witnesses.md) |
 | K219 | fixed in b3fd78e: a handover made a replayed ticket pass as its gateway's (seed 1100542) | test_replayed_joins.py::test_replay_through_the_gateways_own_lobby_does_not_replace_its_ticket | [k219-replay-in-a-handover](k219-replay-in-a-handover.md) |
 | K220 | fixed in 91ac81e, 3ec945e, c45ce7a | tests/server/test_officer_api.py::test_acceptable_amendment_is_submitted_without_a_read_barrier; tests/client/test_amendment_submission.py::test_slow_read_asks_each_server_once | [k220-extension-on-slow-disks](k220-extension-on-slow-disks.md) |
-| K221 | open: any new set of only these members overlaps a released one. A prototype that restores the subtotal from a receipt loses its evidence, and fails after an amendment | xfail tests/simulation/test_dropped_voters.py | [k221-dropped-voters](k221-dropped-voters.md) |
+| K221 | the false reason is fixed in b439126. No fix possible for a new set, which overlaps a released one (xfail); the same set needs all of its members at once, and a prototype that restores the old subtotal loses its evidence | tests/simulation/test_dropped_voters.py; web/tests/browser/exposure.test.ts | [k221-dropped-voters](k221-dropped-voters.md) |
 | K222 | fixed in b8f8fe4 | tests/node/test_downtime.py::test_fast_clocks_of_successive_minorities_record_no_future_outage, and the next | [k222-future-outage](k222-future-outage.md) |
 | K223 | fixed in 803f923 | tests/admin/test_command_messages.py::test_commit_is_reported_if_the_output_is_on_a_full_disk | [k223-unreported-commit](k223-unreported-commit.md) |
-| K224 | headers and timeout fixed in 406bba7; open, no attempt (xfail): the CPU of handshakes and invalid requests | tests/server/test_public_port.py::test_error_outside_the_routes_names_the_election | [k224-errors-outside-the-routes](k224-errors-outside-the-routes.md) |
+| K224 | headers and timeout fixed in 406bba7, parser errors in b66cac0; open after that attempt (xfail): the CPU of handshakes and WebSocket upgrades | tests/server/test_public_port.py::test_error_outside_the_routes_names_the_election, ::test_error_outside_the_routes_uses_the_budget | [k224-errors-outside-the-routes](k224-errors-outside-the-routes.md) |
 | K225 | fixed in 404eee4 | tests/server/test_public_port.py::test_connections_with_large_buffers_evict_each_other | [k225-large-device-buffers](k225-large-device-buffers.md) |
 | K226 | fixed in 448e534; open (xfail) if at most f servers kept running | tests/node/test_downtime.py::test_servers_that_boot_with_fast_clocks_adopt_the_time_that_peers_confirm | [k226-rebooted-fast-clocks](k226-rebooted-fast-clocks.md) |
 | K227 | fixed in 803f923 | tests/admin/test_command_messages.py::test_reminder_list_notes_the_members_whom_another_copy_added | [k227-reminders-omit-added-members](k227-reminders-omit-added-members.md) |
@@ -269,10 +263,42 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K234 | caused by 0518764, fixed in 1736a9c | tests/admin/test_irregular_rows.py::test_member_with_the_word_total_hides_no_total_row | [k234-member-named-total](k234-member-named-total.md) |
 | K235 | fixed in 34fa9e3 | web/tests/browser/status-page.test.ts | [k235-status-page-after-the-grace](k235-status-page-after-the-grace.md) |
 | K236 | fixed in 34fa9e3 | tests/node/test_key_generation.py::test_blocker_names_no_absent_server_once_all_have_confirmed | [k236-opening-waits-for-nobody](k236-opening-waits-for-nobody.md) |
-| K237 | caused by 5272603, fixed in 1850781; open, no attempt (xfail) if the members had already released | tests/simulation/test_skipped_proofs.py::test_successor_dissolves_a_set_that_no_holder_permits | [k237-upgrade-denies-permits](k237-upgrade-denies-permits.md) |
+| K237 | caused by 5272603, fixed in 1850781, and in 36654f3 after the releases. No fix possible (xfail) if the upgrade falls between the releases | tests/simulation/test_skipped_proofs.py::test_successor_dissolves_a_set_that_no_holder_permits, ::test_successor_finishes_an_unbalanced_set_that_was_already_released; tests/privacy/test_misbehaving_server.py::test_certificate_without_permits_only_repeats_a_release | [k237-upgrade-denies-permits](k237-upgrade-denies-permits.md) |
 | K238 | fixed in 7c4aa8c (made likelier by 06c10b1) | test_returning_members.py::test_restarted_root_keeps_the_companions_of_a_stalled_cluster | [k238-restarted-root](k238-restarted-root.md) |
 | K239 | caused by 318cb7b, fixed in e15f0d1 | tests/node/test_election_clock.py::test_stopped_server_does_not_keep_a_brief_error_of_the_median | [k239-stored-median](k239-stored-median.md) |
 | K240 | caused by 404eee4, fixed in 6ced5cf | tests/server/test_public_port.py::test_large_buffers_evict_no_seated_device | [k240-seated-voters-evicted](k240-seated-voters-evicted.md) |
 | K241 | caused by e85c42c, fixed in 637fccc | web/tests/browser/schedule.test.ts | [k241-ballot-hides-closing-time](k241-ballot-hides-closing-time.md) |
 | K242 | caused by ee2357d, fixed in 321fb0f | tests/client/test_commands.py::test_resume_sends_no_choice_that_the_member_replaced_at_the_prompt | [k242-prompt-erases-silently](k242-prompt-erases-silently.md) |
-| K243 | fixed in 096b4d8; open, no attempt (xfail): with a majority of old key directories, outages before the last four stay unrecorded | tests/node/test_downtime.py::test_restored_key_directories_do_not_report_the_time_between_two_outages | [k243-time-between-outages](k243-time-between-outages.md) |
+| K243 | fixed in 096b4d8 and 07bb41a, for the 256 longest outages. With at most f current key directories, K98 applies | tests/node/test_downtime.py::test_restored_key_directories_do_not_report_the_time_between_two_outages, ::test_recovery_with_restored_key_directories_keeps_six_outages | [k243-time-between-outages](k243-time-between-outages.md) |
+| K244 | fixed in 97269fa, b899187 (the stated reason); no fix possible for a write of over 10 s (xfail) | tests/simulation/test_slow_device_storage.py; tests/client/test_state_store.py::test_write_syncs_the_file_before_its_rename_and_the_directory_after; web/tests/unit/voter.test.ts "states the time of a slow write" | [k244-slow-device-storage](k244-slow-device-storage.md) |
+| K245 | fixed in 7eaa8f3; no fix possible if both halves of every row look like valid rows (xfail, as K128) | tests/admin/test_irregular_rows.py::test_unquoted_line_break_in_every_row_is_doubtful, and the next | [k245-unquoted-line-breaks](k245-unquoted-line-breaks.md) |
+| K246 | fixed in e00cbde | tests/admin/test_amending.py::test_full_name_is_similar_beside_another_first_or_last_name | [k246-name-variants](k246-name-variants.md) |
+| K247 | fixed in 4574d47 | tests/admin/test_restoration.py::test_missing_history_is_reported_until_voting_resumes | [k247-missing-history](k247-missing-history.md) |
+| K248 | fixed in a3f193e | tests/client/test_commands.py::test_failed_output_does_not_hide_a_saved_ballot | [k248-failed-output](k248-failed-output.md) |
+| K249 | fixed in 7ab6e02 | tests/client/test_receipt_command.py::test_record_does_not_advise_voting_again | [k249-advice-after-the-count](k249-advice-after-the-count.md) |
+| K250 | fixed in a3f193e | tests/client/test_commands.py::test_vote_ends_while_a_read_of_its_state_stalls | [k250-stalled-read](k250-stalled-read.md) |
+| K251 | fixed in 10fd998 | web/tests/browser/closing.test.ts | [k251-no-receipt-on-a-final-site](k251-no-receipt-on-a-final-site.md) |
+| K252 | open (xfail, one failed attempt: d92106c lost voters behind a broken link to a lagging root, and was undone in b07809d) | test_omission_watch.py::test_root_that_ignores_pings_does_not_get_the_voters_of_other_gateways | [k252-root-ignores-pings](k252-root-ignores-pings.md) |
+| K253 | open (xfail, one failed attempt: 3a40c0f lost members with slow storage, and was undone in 6893601) | test_short_grace.py::test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one, ::test_second_device_does_not_cost_a_member_with_slow_storage_the_vote | [k253-second-device-in-a-short-grace](k253-second-device-in-a-short-grace.md) |
+| K254 | fixed in 055ffaf | test_invented_clusters.py::test_voters_of_two_invented_clusters_need_four_companions_each; tests/ledger/test_exposure_proofs.py::test_second_exposure_needs_a_proof_within_the_budget | [k254-second-invented-mark](k254-second-invented-mark.md) |
+| K255 | fixed in 6274950; a disk that stays slow still pauses the ledger once for each 256 MiB of writes | tests/server/test_storage.py::test_slow_disk_defers_wal_checkpoints_until_it_is_fast | [k255-wal-checkpoints](k255-wal-checkpoints.md) |
+| K256 | fixed in 2726937, 24e3709 | tests/audit/test_verify.py::test_receipts_are_checked_in_a_record_without_a_result | [k256-receipts-without-a-result](k256-receipts-without-a-result.md) |
+| K257 | fixed in 5f10e20 | tests/admin/test_irregular_rows.py::test_member_whose_id_is_a_count_hides_no_total_row | [k257-member-with-a-count-as-id](k257-member-with-a-count-as-id.md) |
+| K258 | fixed in 7531ba2 (the simulation only) | test_world.py::test_partition_that_begins_with_the_step_to_the_close_leaves_every_server_the_time | [k258-simulated-clock-step](k258-simulated-clock-step.md) |
+| K259 | fixed in 1a3ecd3 | tests/client/test_commands.py::test_prompt_says_that_a_dealt_ballot_may_still_count | [k259-dealt-ballot-notice](k259-dealt-ballot-notice.md) |
+| K260 | fixed in 9a3cd59 | web/tests/browser/wrong-owner.test.ts | [k260-visible-suffix](k260-visible-suffix.md) |
+| K261 | fixed in 1a3ecd3 | tests/client/test_commands.py::test_failed_output_does_not_hide_a_saved_ballot | [k261-unwritable-streams](k261-unwritable-streams.md) |
+| K262 | fixed in e2999f4, bfd86cc | tests/audit/test_verify.py::test_decrypted_record_without_its_result_names_the_remedy | [k262-record-without-its-result](k262-record-without-its-result.md) |
+| K263 | open (xfail, one failed attempt) | test_short_grace.py::test_invalid_dealer_and_a_dropout_in_a_late_roster_strand_nobody | [k263-invalid-dealer-in-a-short-grace](k263-invalid-dealer-in-a-short-grace.md) |
+| K264 | fixed in d5058c2 | test_last_companions.py; tests/node/test_seating.py::test_added_exposed_voters_displace_no_member_of_a_last_roster | [k264-reported-companion](k264-reported-companion.md) |
+| K265 | fixed in f9d476c, 859954c (the simulation's checks only) | test_excuses.py::test_record_shows_no_outage_while_malicious_servers_complete_the_quorum, ::test_room_that_a_seated_member_leaves_is_no_room_for_a_waiting_voter | [k265-checker-errors](k265-checker-errors.md) |
+| K266 | fixed in 7d30d63 | tests/consensus/test_slow_disk.py::test_new_leader_keeps_its_role_on_equally_slow_disks, and the next | [k266-equally-slow-disks](k266-equally-slow-disks.md) |
+| K267 | fixed in 7e7839d | web/tests/browser/recovery.test.ts | [k267-suspended-tab](k267-suspended-tab.md) |
+| K268 | fixed in 7e7839d | web/tests/browser/pages.test.ts | [k268-vote-again-after-the-close](k268-vote-again-after-the-close.md) |
+| K269 | fixed in 7e7839d | web/tests/browser/schedule.test.ts | [k269-end-of-the-first-grace](k269-end-of-the-first-grace.md) |
+| K270 | fixed in cfc33c7 and adda018 | tests/server/test_http_api.py::test_record_marks_no_evidence_as_lost_while_its_holders_time_out; tests/node/test_evidence_repair.py::test_evidence_is_missing_only_once_its_silent_source_is_down, ::test_evidence_is_not_missing_while_its_source_answers_too_late_to_be_live, ::test_evidence_is_not_missing_if_the_search_limit_prevents_its_search | [k270-timeout-as-lost-evidence](k270-timeout-as-lost-evidence.md) |
+| K271 | open (remainder of K151; two attempts failed) | xfail tests/node/test_evidence_repair.py::test_repair_from_one_source_leaves_a_bare_quorum_live[50000] | [k271-repair-saturates-uplink](k271-repair-saturates-uplink.md) |
+| K272 | caused by K257's fix, fixed in 39ddb4f | tests/admin/test_irregular_rows.py::test_member_who_is_doubted_as_a_total_hides_no_subtotal | [k272-false-total-hides-a-subtotal](k272-false-total-hides-a-subtotal.md) |
+| K273 | caused by K246's fix, fixed in 39ddb4f | tests/admin/test_irregular_rows.py::test_only_columns_of_names_make_relatives_similar | [k273-relatives-called-equal](k273-relatives-called-equal.md) |
+| K274 | the false reason is fixed in 5b8f716; the cast still expires after five or more missed rosters (xfail; not attempted, since a shorter backoff only moves the limit) | tests/simulation/test_missed_rosters.py | [k274-missed-rosters](k274-missed-rosters.md) |
+| K275 | open (xfail); removing the hold passes the test, but was not measured under load and not kept | test_short_grace.py::test_voters_who_reach_a_cut_off_gateway_late_in_the_grace_are_counted | [k275-held-casts-in-a-short-grace](k275-held-casts-in-a-short-grace.md) |
