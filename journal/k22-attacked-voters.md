@@ -12,7 +12,7 @@ and more of them after each change.
 | An invented cluster marked its voters as exposed | 80023, 80074, 510006, 510016, 510017 | Fixed for the first 1,000 ballots of the election and of the grace. Open in between, and for replayed joins | `test_voters_of_an_invented_cluster_are_counted` |
 | Invented dissolves reported them, or named them as absent | 80055, 800274, 800309, 800357, 800431, 800509, 930074 | Fixed outside heavy traffic | `test_invented_clusters.py` |
 | An invented adoption after a fault held the root for 20 s | 80019, 80028 | Open. After a real fault, that wait saves the adopted members | `test_last_voters_are_counted_although_one_root_forms_no_roster` shows a root that does not seat |
-| An invented or stalled cluster held the root until 2.5 s before the end of a 30 s grace. The root was then malicious, or the only rosters failed | 2000060; with `--large-election` 2100110 and 5100104 | Open, as the previous row. They failed the check only by [K265](k265-checker-errors.md) | The same |
+| An invented or stalled cluster held the root until 2.5 s before the end of a 30 s grace. The root was then malicious, or the only rosters failed | 2000060; with `--large-election` 2100110 and 5100104 | Open, as the previous row. | The same |
 | A malicious gateway had 9 of 22 members. Two rosters never opened, and only its voters then left the root, which suggests unanswered claims. The third had too few deals in time | 5020268 with `--large-election` at 6893601 | Open, as a gateway that drops deals or tickets. A ticket's claim fails at most twice | `test_lying_gateway.py` has the related expected failures, but none for claims |
 | Two invented clusters marked the same voters | 2100103 with `--large-election` | Fixed as [K254](k254-second-invented-mark.md) | `test_invented_clusters.py` |
 

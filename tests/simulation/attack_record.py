@@ -11,11 +11,15 @@ SAMPLE_INTERVAL_S = 0.5
 
 
 class Sample(NamedTuple):
-    """`is_attacked` means that a malicious server led, was the root or had an open cluster."""
+    """`is_attacked` means that a malicious server led, was the root or had an open cluster.
+
+    `has_honest_majority` means that a majority of all servers were honest and admitted voters.
+    """
 
     time_s: float
     is_admitting: bool
     is_attacked: bool
+    has_honest_majority: bool
 
 
 class AttackRecord:
@@ -60,6 +64,7 @@ class AttackRecord:
         )
         # A quorum that includes the malicious servers can have fewer honest ones than a majority.
         honest_quorum = election.manifest.quorum - len(election.malicious_servers)
-        is_admitting = admitting_count >= min(election.manifest.majority, honest_quorum)
-        self.samples.append(Sample(election.world.now_s, is_admitting, is_attacked))
+        has_majority = admitting_count >= election.manifest.majority
+        is_admitting = has_majority or admitting_count >= honest_quorum
+        self.samples.append(Sample(election.world.now_s, is_admitting, is_attacked, has_majority))
         election.world.schedule(SAMPLE_INTERVAL_S, self._record_sample)

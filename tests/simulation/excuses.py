@@ -115,7 +115,7 @@ class Excuses:
         counts = Counter(
             item.is_attacked
             for item in samples
-            if item.time_s >= election.close_s and item.is_admitting
+            if item.time_s >= election.close_s and item.has_honest_majority
         )
         return counts[True] > 0 and counts[False] * SAMPLE_INTERVAL_S < SEATING_TIME_S
 
@@ -139,7 +139,14 @@ class Excuses:
             )
             has_room = _is_balanced([exposure_count, *map(counts.get, subtotal.voter_indexes)])
             # A member who misses the set leaves room only after the lobby has formed the roster.
-            has_room &= voter in counts or _is_balanced([exposure_count, *counts.values()])
+            # The ledger's count of such a member may have risen since, so use the stated one.
+            roster_counts = (
+                counts[header.voter_index]
+                if header.voter_index in subtotal.voter_indexes
+                else header.exposure_count
+                for header in (member.header for member in members)
+            )
+            has_room &= voter in counts or _is_balanced([exposure_count, *roster_counts])
             if has_room and start_s + JOIN_TIMEOUT_S < time_s and not is_in_reserve:
                 yield subtotal.cluster_id
 
