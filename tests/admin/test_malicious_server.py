@@ -110,6 +110,13 @@ async def test_comparison_of_all_servers_needs_agreement(ledger, bodies, run_com
     assert "2 servers must agree" in result.stderr and result.stdout == ""
 
 
+async def test_lack_of_agreement_names_the_failure_of_another_server(ledger, bodies):
+    bodies["/v1/result"] = [build_result_response(ledger, [4, 6])] + [NOT_READY] * 4
+    async with ApiClient(ledger.manifest) as api:
+        with pytest.raises(UnreachableError, match=r"2 servers must agree.*last failure: server"):
+            await api.get_result()
+
+
 async def test_one_server_cannot_present_a_replaced_key_as_current(ledger, bodies):
     def build_membership():
         electorate = Electorate(ledger.election.roll, ledger.state.amendments)

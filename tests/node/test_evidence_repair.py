@@ -253,6 +253,61 @@ def test_evidence_is_not_missing_while_its_source_answers_too_late_to_be_live(el
     assert not has_valid_copy(holder, entry)
 
 
+@pytest.mark.parametrize("later_response", ["expired", "copy"])
+def test_late_denial_counts_until_it_expires_or_its_sender_has_a_copy(election, later_response):
+    entry = commit_subtotal(election)
+    source, holder = delete_other_copies(election, entry)
+    world, evidence, responses = election.world, holder.program.evidence, []
+
+    def drop_response(sender, _receiver, message):
+        if sender != source.index or not isinstance(message, EvidenceResponse):
+            return True
+        responses.append(message)
+        return False
+
+    def list_silent_servers():
+        results = []
+        search = evidence.fetch(entry, results.append)
+        election.wait_until(lambda: results, 20, "end of the search")
+        assert results == [None]
+        return evidence.list_silent_servers(search)
+
+    def deliver_response(response):
+        evidence._handle_response(source.index, response)
+
+    world.message_filters.append(drop_response)
+    assert list_silent_servers() == [source.index]
+    deliver_response(EvidenceResponse(bytes(32), None, None))
+    assert list_silent_servers() == [source.index]
+    deliver_response(EvidenceResponse(entry.subtotal.cluster_id, None, None))
+    assert list_silent_servers() == []
+    if later_response == "copy":
+        # Without an active search, the copy is not stored.
+        election.wait_until(lambda: not evidence._searches, 10, "end of all searches")
+        deliver_response(next(item for item in responses if item.is_complete))
+    else:
+        world.run_for(fetcher.CONTACT_TIMEOUT_S)
+    assert list_silent_servers() == [source.index]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K270: a live server that ignores requests cannot be told from a congested holder",
+)
+def test_lost_evidence_is_reported_although_one_server_ignores_requests(election):
+    entry = commit_subtotal(election)
+    source, holder = delete_other_copies(election, entry)
+    source.disk.write([DELETE_ALL_EVIDENCE])
+    election.world.message_filters.append(
+        lambda sender, _, item: sender != source.index or not isinstance(item, EvidenceResponse)
+    )
+    repair = restart_without_evidence(election, holder.index)
+    election.world.run_for(2 * REPAIR_TIME_S)
+    if not repair.missing_clusters:
+        pytest.fail("one silent server suppresses the report of lost evidence")
+
+
 def test_evidence_is_not_missing_if_the_search_limit_prevents_its_search(election, monkeypatch):
     entry = commit_subtotal(election)
     monkeypatch.setattr(fetcher, "MAX_SEARCH_COUNT", 0)

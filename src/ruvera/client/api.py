@@ -425,7 +425,7 @@ class ApiClient:
                 raise
             raise UnreachableError(
                 f"{self.required_agreement_count} servers must agree, but the only valid responses "
-                f"are from {', '.join(sorted(responders.names))}"
+                f"are from {', '.join(sorted(responders.names))}; of the others, {error}"
             ) from error
         responders.names.add(server.name)
         # Asking the same server first reuses its connection and keeps pages consistent.

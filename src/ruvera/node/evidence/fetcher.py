@@ -51,6 +51,8 @@ class EvidenceFetcher:
         self._holders = HolderDirectory(context.manifest)
         # By server: when it was first asked since it last answered or was seen live.
         self._first_request_times_s: dict[int, float] = {}
+        # By committed cluster that `fetch` has not found, and server: when it last denied a copy.
+        self._denial_times_s: dict[bytes, dict[int, float]] = {}
         context.runtime.subscribe(EvidenceResponse, self._handle_response)
         context.liveness.subscribe_pongs(self._record_contact)
 
@@ -60,12 +62,14 @@ class EvidenceFetcher:
         None means that no running server has a copy only if `list_silent_servers` is then empty.
         """
         context, subtotal = self._context, entry.subtotal
+        self._denial_times_s.setdefault(subtotal.cluster_id, {})
 
         def accept_response(response: EvidenceResponse) -> bool:
             if response.draft is None or response.completion is None:
                 return False
             if not self._is_evidence_of(entry, response.draft, response.completion):
                 return False
+            self._denial_times_s.pop(subtotal.cluster_id, None)
             callback(encode_evidence(response.draft, response.completion))
             return True
 
@@ -104,7 +108,10 @@ class EvidenceFetcher:
         self._ask_next_candidate(search)
 
     def list_silent_servers(self, search: Search) -> list[int]:
-        """Return the running servers that have not answered `search`, and so may have a copy."""
+        """Return the running servers that may have a copy for `search`.
+
+        They have neither answered it, nor denied having a copy within CONTACT_TIMEOUT_S.
+        """
         context = self._context
         self._record_contact(context.runtime.server_index)
         if context.replica.is_live:
@@ -113,6 +120,8 @@ class EvidenceFetcher:
         oldest_s = context.runtime.get_monotonic_s() - CONTACT_TIMEOUT_S
         # A search that exceeded MAX_SEARCH_COUNT has asked no server.
         servers = search.pending_servers.union(search.candidates, search.fallback_servers)
+        denial_times_s = self._denial_times_s.get(search.cluster_id, {})
+        servers -= {server for server, time_s in denial_times_s.items() if time_s > oldest_s}
         times_s = self._first_request_times_s
         return sorted(server for server in servers if times_s.get(server, inf) > oldest_s)
 
@@ -156,6 +165,9 @@ class EvidenceFetcher:
 
     def _handle_response(self, sender: int, response: EvidenceResponse) -> None:
         self._record_contact(sender)
+        if (denial_times_s := self._denial_times_s.get(response.cluster_id)) is not None:
+            now_s = self._context.runtime.get_monotonic_s()
+            denial_times_s[sender] = -inf if response.is_complete else now_s
         for search in list(self._searches.get(response.cluster_id, ())):
             if sender not in search.pending_servers:
                 continue
