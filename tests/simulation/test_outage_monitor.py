@@ -51,6 +51,36 @@ def test_leader_that_lets_too_few_servers_be_live_is_deposed(name, is_open):
         assert election.find_leader() != FIRST_LEADER
 
 
+@pytest.mark.parametrize("name", LIVE_LISTS)
+def test_leader_that_lets_too_few_servers_be_live_is_deposed_on_slow_disks(name):
+    with ScriptedElection() as election:
+        election.wait_until_open()
+        for host in election.world.hosts:
+            host.extra_fsync_s = 2
+        election.world.run_for(10)
+        assert election.find_leader() == FIRST_LEADER
+        falsify_rounds(election, LIVE_LISTS[name])
+        election.wait_until(
+            lambda: election.find_leader() not in (None, FIRST_LEADER), 90, "another leader"
+        )
+
+
+@pytest.mark.parametrize(("fsync_s", "seed"), [(2, 1), (3, 0), (3, 1), (3, 2)])
+def test_first_leader_after_a_cold_start_on_slow_disks_is_not_deposed(fsync_s, seed):
+    with SimulatedElection(seed, 5) as election:
+        election.wait_until_open()
+        for host in election.world.hosts:
+            host.crash()
+            host.extra_fsync_s = fsync_s
+        for host in election.world.hosts:
+            host.start()
+        election.wait_until(lambda: election.find_leader() is not None, 30, "a leader")
+        replicas = [node.context.replica for node in election.list_honest_nodes()]
+        term = election.world.hosts[election.find_leader()].program.context.replica.term
+        election.world.run_for(70)
+        assert {(replica.term, replica.is_live) for replica in replicas} == {(term, True)}
+
+
 def test_false_reports_beside_a_server_that_is_not_live_depose_nobody():
     with ScriptedElection() as election:
         election.wait_until_open()

@@ -178,6 +178,11 @@ class Replica:
         return self.is_live and self._barrier.is_branch_confirmed
 
     @property
+    def has_slow_disk(self) -> bool:
+        """Whether this server's own writes take over SLOW_WRITE_S."""
+        return self._context.disk_monitor.is_slow
+
+    @property
     def is_quorum_stalled(self) -> bool:
         """Whether the last leader reported that stalled disks leave too few servers live."""
         return self._context.is_quorum_stalled

@@ -17,6 +17,8 @@ REPORT_INTERVAL_TICK_COUNT = 5
 REPORT_LIFETIME_S = (REPORT_INTERVAL_TICK_COUNT + 2) * TICK_INTERVAL_S
 # Twice the time for which the reports of an outage outlast it.
 MAX_BLOCKED_TICK_COUNT = round(2 * REPORT_LIFETIME_S / TICK_INTERVAL_S)
+# A new leader's first rounds take six fsyncs, which is 18 s on the slowest supported disks.
+MAX_SLOW_DISK_BLOCKED_TICK_COUNT = MAX_BLOCKED_TICK_COUNT + round(18 / TICK_INTERVAL_S)
 
 
 class OutageReport(Record, frozen=True, tag="outage_report"):
@@ -51,7 +53,9 @@ class OutageMonitor:
             counts -= Counter(counts.keys())
         elif (leader := replica.leader_index) is not None:
             counts[leader] += 1
-            if counts[leader] >= MAX_BLOCKED_TICK_COUNT:
+            is_slow = replica.has_slow_disk
+            max_count = MAX_SLOW_DISK_BLOCKED_TICK_COUNT if is_slow else MAX_BLOCKED_TICK_COUNT
+            if counts[leader] >= max_count:
                 del counts[leader]
                 replica.suspect_leader("most servers report that they are not live")
 
