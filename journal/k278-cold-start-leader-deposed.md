@@ -9,3 +9,5 @@
 - **Tests.** `test_first_leader_after_a_cold_start_on_slow_disks_is_not_deposed` and, for the bound, `test_leader_that_lets_too_few_servers_be_live_is_deposed_on_slow_disks`
   in `tests/simulation/test_outage_monitor.py`.
 - **Cost.** A server whose writes take over 1.5 s suspects a malicious leader 18 s later.
+- **Lead, not fixed.** After the needless deposal, a later leader often stepped down within 0.2 s of its election, because an acknowledgement had a later term. In 50 simulated cold
+  starts this occurred 21 times, both with and without K266's fix, and never with this fix. Other elections on such disks were not examined.
