@@ -20,3 +20,6 @@ could be repeated in a second roster after a crash, and an atomic replacement ne
 
 Chromium reopens its database after a pause, so one write of the page takes about eight fsyncs. With an fsync of 1 s the page was counted, before the fix too.
 With 1.5, 3 and 6 s it said that the browser cannot store data. We did not keep a connection open, since the first access takes as many fsyncs.
+
+**With K221.** A model review found that this message replaced the [notice about companions](k221-dropped-voters.md), and sent an exposed member to another device, which lacks the exposure count.
+That member now gets the notice, and is told to move the state to a faster disk. `test_exposed_member_with_slow_storage_is_told_to_keep_the_device` failed before.

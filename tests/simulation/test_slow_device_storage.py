@@ -6,6 +6,7 @@ import pytest
 
 from ruvera.client import state_writer
 from ruvera.client.state_store import MemoryStateStore
+from ruvera.protocol.device import Device
 from tests.simulation.event_loop import VirtualEventLoop
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_lobby_rules import add_steady_traffic
@@ -67,6 +68,21 @@ def test_refusal_names_the_storage_if_it_has_cost_a_seat(
     election.wait_for_devices([device], timeout_s=310)
     assert device.result.reason == "too_few_voters"
     assert expected_text in device.result.message
+
+
+def test_exposed_member_with_slow_storage_is_told_to_keep_the_device(election, monkeypatch, caplog):
+    start_attempt = Device._start_attempt
+
+    def start_exposed_attempt(device):
+        device._state.exposure_count = int(device._state.voter_index == 0)
+        start_attempt(device)
+
+    monkeypatch.setattr(Device, "_start_attempt", start_exposed_attempt)
+    device = cast_in_steady_traffic(election, monkeypatch, 12, 60, interval_s=0.5)
+    election.wait_for_devices([device], timeout_s=310)
+    assert "storage is too slow" in device.result.message
+    assert "keep to this device" in device.result.message
+    assert "faster disk or device" not in device.result.message + caplog.text
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K244: a deal has at most 10 s")

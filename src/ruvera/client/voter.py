@@ -23,7 +23,12 @@ from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.protocol.device import CAST_TIMEOUT_S, Device, Stage, Step
 from ruvera.protocol.frames import WaitReason
-from ruvera.protocol.outcome import SLOW_STORAGE_MESSAGE, CastResult, build_result
+from ruvera.protocol.outcome import (
+    CastResult,
+    build_result,
+    build_slow_storage_message,
+    get_slow_storage_remedy,
+)
 from ruvera.protocol.welcome import BallotStatus
 
 logger = logging.getLogger(__name__)
@@ -234,9 +239,10 @@ class VoterClient:
         if write_time_s >= MAX_WRITE_TIME_S:
             logger.warning(
                 "a write of the device state took %.0f s, but a cluster waits only %.0f s; "
-                "if this ballot is not saved, vote again on a faster disk or device",
+                "if this ballot is not saved, vote again %s",
                 write_time_s,
                 MAX_WRITE_TIME_S,
+                get_slow_storage_remedy(self.device.is_exposed),
             )
         response_time_s = gateway.round_trip_s + DEAL_COMPUTE_TIME_S + write_time_s
         return self.device.build_hello(round(1000 * response_time_s))
@@ -308,7 +314,7 @@ class VoterClient:
             and is_slow
             and len(self.device.commitment_digests) > 1
         ):
-            return replace(result, message=SLOW_STORAGE_MESSAGE)
+            return replace(result, message=build_slow_storage_message(self.device.is_exposed))
         return result
 
     def _apply_step(self, step: Step) -> Step:

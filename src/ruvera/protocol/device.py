@@ -171,6 +171,11 @@ class Device:
         return None in self._agreeing_servers
 
     @property
+    def is_exposed(self) -> bool:
+        """Whether a sum may include an earlier ballot, so that a new one needs companions."""
+        return self._state.exposure_count > 0
+
+    @property
     def has_failed_cast(self) -> bool:
         """Whether an earlier cast sent a join and ended without a receipt."""
         return len(self._state.commitment_digests) > len(self._state.cast_digests)
@@ -650,5 +655,5 @@ class Device:
         if reason == RefusalReason.CLOSED.value:
             self._state.attempt = None  # No seat can still be counted.
         self.is_casting = False
-        result = build_result(reason, is_exposed=self._state.exposure_count > 0)
+        result = build_result(reason, is_exposed=self.is_exposed)
         return Step(encode(self._state), result=result)

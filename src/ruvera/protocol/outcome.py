@@ -76,10 +76,6 @@ _RESULTS = {
     ),
     "malformed_frame": (Outcome.REJECTED, "The server could not decode a frame of this client."),
 }
-SLOW_STORAGE_MESSAGE = (
-    "Your ballot is not saved: this device's storage is too slow to answer a cluster in time. "
-    "Vote again on a faster disk or device while voting is open."
-)
 _COMPANIONS_NOTICE = (
     " An earlier ballot of yours was lost or interrupted, so a new one stays secret only among "
     "enough members who are voting for the first time. Vote at the same time as they do, and keep "
@@ -95,3 +91,17 @@ def build_result(
     if is_exposed and reason == "too_few_voters":
         message += _COMPANIONS_NOTICE
     return CastResult(outcome, reason, message, receipt)
+
+
+def get_slow_storage_remedy(is_exposed: bool) -> str:
+    """Return where to vote again. Another device would lack the exposure count of this one."""
+    return "with this state moved to a faster disk" if is_exposed else "on a faster disk or device"
+
+
+def build_slow_storage_message(is_exposed: bool) -> str:
+    """Return the message of `too_few_voters` for a device whose writes missed its rosters."""
+    message = (
+        "Your ballot is not saved: this device's storage is too slow to answer a cluster in time. "
+        f"Vote again {get_slow_storage_remedy(is_exposed)} while voting is open."
+    )
+    return message + _COMPANIONS_NOTICE if is_exposed else message
