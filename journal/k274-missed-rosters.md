@@ -5,7 +5,7 @@ A device that was offline for 12 s at four rosters in a row was counted after 17
 
 **Cause.** Each miss after the second lengthens the voter's backoff, to at most 120 s. A gateway refuses every expired cast as `too_few_voters`.
 
-**Fix.** The command and the page name both causes. A device cannot tell them apart, since it may never have seen the rosters. The reason code is unchanged.
+**Fix.** The command and the page name both causes. A model review found that the page's text in the grace still named one, which is fixed too. A device cannot tell them apart, since it may never have seen the rosters. The reason code is unchanged.
 
 **Test.** `tests/simulation/test_missed_rosters.py`, in which the next cast is counted. **Cost.** None.
 

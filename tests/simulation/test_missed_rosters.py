@@ -1,5 +1,8 @@
 """A device that loses its network at several rosters in a row, while other voters are counted."""
 
+import json
+from importlib.resources import files
+
 import pytest
 
 from ruvera.protocol.frames import Roster
@@ -30,6 +33,12 @@ def test_refusal_after_missed_rosters_names_that_cause(election, monkeypatch):
     election.cast_again([device])
     run_traffic_until(election, lambda: device.result)
     assert device.has_receipt
+
+
+@pytest.mark.parametrize("variant", ["text", "grace"])
+def test_page_names_dropped_connections_before_and_after_the_close(variant):
+    messages = json.loads((files("ruvera.page") / "english.json").read_bytes())["messages"]
+    assert "your connection dropped repeatedly" in messages[f"failure.too_few_voters.{variant}"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K274: the backoff outlasts the cast")
