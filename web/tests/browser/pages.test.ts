@@ -346,6 +346,7 @@ describe("voter page", () => {
     await button.waitFor({ state: "detached" });
     await waitForHeading(page, "This ballot is not in the count");
     await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.context().unrouteAll({ behavior: "ignoreErrors" });
   });
 
   test("a reloaded receipt and a receipt file are compared with the ledger", async () => {
@@ -372,6 +373,7 @@ describe("voter page", () => {
       await checkTab.getByText(verdict).waitFor();
       await checkScreen(page, `receipt-${error}`);
     }
+    await page.context().unrouteAll({ behavior: "ignoreErrors" });
   });
 
   test("an unsupported browser is reported", async () => {
