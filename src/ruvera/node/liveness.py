@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from math import ceil, inf
 
+from ruvera.consensus.liveness import MAX_LAG_S
 from ruvera.consensus.replica import Replica
 from ruvera.election.manifest import Manifest
 from ruvera.node.timing import (
@@ -84,6 +85,10 @@ class LivenessMonitor:
         """Return whether `server`, which the caller keeps probing, is live and answers."""
         age_s = self._runtime.get_monotonic_s() - self._pong_times_s.get(server, -inf)
         return age_s < FAILURE_DETECTION_S and server in self._replica.live_servers
+
+    def is_link_broken(self, server: int) -> bool:
+        """Return whether `server` has answered no ping for longer than a live server can lag."""
+        return self._unanswered_counts.get(server, 0) * PING_INTERVAL_S > MAX_LAG_S
 
     def detect_backlog(self) -> bool:
         """Return whether messages may have been queued while the others replaced this server.

@@ -128,10 +128,13 @@ class RoutingRuntime:
         candidates = sorted(
             set(replica.live_servers) - unreachable - {self.server_index, destination}
         )
-        # A lagging server is overloaded rather than cut off, and no route reaches it sooner.
-        if not candidates or destination in replica.lagging_servers:
-            return destination
         leader = replica.leader_index
+        if destination in replica.lagging_servers:
+            # No route reaches an overloaded server sooner, and its traffic must spare the leader.
+            is_link_broken = self._liveness.is_link_broken(destination)
+            candidates = [server for server in candidates if is_link_broken and server != leader]
+        if not candidates:
+            return destination
         return leader if leader in candidates else self.rng.choice(candidates)
 
     def _handle_envelope(self, sender: int, envelope: Envelope) -> None:
