@@ -18,6 +18,8 @@ Our first attempt added the group order to the vote, which made the vote an oper
 Both devices now look the vote up as `2q` or `2q + 1`, for the order `q`, and the proof selects its challenge without reducing it. Valid proofs are unchanged.
 It costs one wider product for each branch. `test_every_choice_computes_with_integers_of_the_same_size` failed before.
 The lookup itself, and the page's table indexes, still depend on the vote.
+`test_every_choice_reads_the_same_table_addresses` is expected to fail. It shows Python's tables, which a process builds after 256 multiplications.
+The timing of the languages' integers has no test, since a measurement would not be deterministic.
 
 ## A wrong "yes"
 

@@ -12,3 +12,4 @@
   That is overload: a lagging gateway admits 60 voters at once, and a cast takes 50 s.
 - **Test.** `test_slow_disk_defers_wal_checkpoints_until_it_is_fast` in `tests/server/test_storage.py`, and the next one for the bound.
 - **Cost.** Up to 256 MiB more disk space, and one large checkpoint when the disk recovers. A disk that stays slow still pauses the ledger at that bound, 65 times less often.
+  `test_no_slow_commit_waits_for_the_checkpoint_at_the_wal_bound` is expected to fail. It lowers the bound to 8 MB and shows the checkpoint inside a commit, not the pause: the simulator has no SQLite.

@@ -13,4 +13,7 @@
   Counting every server without a slow disk as live gave 12 s with five, but would also keep voters on a server that cannot reach the leader.
 - **Cost.** An omitted gateway acts on its ledger for 1.5 s longer. Two faults in consecutive turns, or more than `f` servers that keep leaving, can cost an honest leader its term. Heavy traffic disables both rules, so that an overload causes no election.
 - **Tests.** `tests/simulation/test_omission_watch.py` has both attacks, which failed before, and honest servers that pause in turn.
-- **Open.** A leader keeps out a voter who reaches only the servers that it omits, which is an expected failure there. By reading, it can also stay below the limits, or send each server another list.
+- **Open.** A leader keeps out a voter who reaches only the servers that it omits, which is an expected failure there. By reading, it can also stay below the limits.
+- **Different lists.** A leader that omits the root for only half of the followers creates two roots. They held 7 and 5 of 12 voters, who had no receipt after 20 s, and all had one after 40 s.
+  The leader was deposed after about 3 minutes. `test_voters_are_counted_although_the_leader_omits_the_root` passes with equal lists, and is expected to fail with these.
+  A leader that omitted each receiver from its own list was deposed, and its voters were counted within 60 s.

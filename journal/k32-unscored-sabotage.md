@@ -11,3 +11,5 @@
   An honest successor submits it itself. That costs such a cluster one commit. `test_cluster_cannot_end_before_the_proof_of_its_surplus` failed before.
 - **Open.** Accomplices, and clients of 0.4.0 on the coordinator's own gateway, release without permits. So `test_coordinator_that_keeps_reserving_surplus_voters_is_suspended` in `tests/ledger/test_suspension_rules.py` is expected to fail.
   A dropped ticket or roster, and a successor's stall, look like lost messages and dropouts, so no proof of them exists.
+  In `tests/simulation/test_unscored_sabotage.py`, a server delays four batches of voters by about 25 s each, by dropping tickets or rosters. That it is suspended is an expected failure.
+  `test_stalled_cluster_suspends_its_first_coordinator_and_not_the_successor` asserts that a successor goes unscored.

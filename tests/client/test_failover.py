@@ -445,15 +445,27 @@ def test_resumed_cast_keeps_its_deadline(network):
     assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
 
 
-def test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway(network):
+WRITE_AT_EXIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K211: only the exit of cast() stores the step"
+)
+
+
+@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=WRITE_AT_EXIT)])
+def test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway(
+    network, is_killed
+):
     def create_client():
         client = network.create_client(lambda _: MockConnection([], NEVER_S), store)
         client.device.wall_clock = lambda: network.clock.now_s - 3600 * (network.clock.now_s > 60)
         return client
 
     async def cast_with_restart():
+        states = []
+        asyncio.get_running_loop().call_later(199, lambda: states.append(store.state))
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(create_client().cast(0), 200)
+        if is_killed:  # A killed process makes no write at its exit.
+            [store.state] = states
         return await create_client().cast(None)
 
     store = MemoryStateStore()

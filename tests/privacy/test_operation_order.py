@@ -50,3 +50,16 @@ def test_every_choice_computes_with_integers_of_the_same_size(monkeypatch, optio
         bit_counts = [call.args[1].bit_length() for call in commit_secret.call_args_list]
         digit_counts.add(tuple(ceil(count / sys.int_info.bits_per_digit) for count in bit_counts))
     assert len(digit_counts) == 1 and min(digit_counts.pop()) > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K20: the scalar indexes the table")
+def test_every_choice_reads_the_same_table_addresses(monkeypatch):
+    key, blinding = group.multiply_base(7), group.ORDER // 3
+    for _ in range(group.MAX_USES_WITHOUT_TABLE + group.SCALAR_SIZE):
+        elgamal.commit_secret(key, 0, blinding)
+    sum_handles = Mock(wraps=group._sum_handles)
+    monkeypatch.setattr(group, "_sum_handles", sum_handles)
+    for value in (0, 1):
+        elgamal.commit_secret(key, value, blinding)
+    first_call, second_call = sum_handles.call_args_list
+    assert first_call.args == second_call.args

@@ -88,6 +88,16 @@ def test_wal_of_a_slow_disk_is_bounded(tmp_path, database, monkeypatch):
     assert get_checkpointed_megabytes(tmp_path) == 8
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K255: a commit runs the checkpoint")
+def test_no_slow_commit_waits_for_the_checkpoint_at_the_wal_bound(tmp_path, database, monkeypatch):
+    monkeypatch.setattr("ruvera.server.database.SLOW_DISK_WAL_PAGE_LIMIT", 2000)
+    set_commit_duration(monkeypatch, 2.5)
+    for key in range(10):
+        previous_megabytes = get_checkpointed_megabytes(tmp_path)
+        commit_megabytes(database, [key])
+        assert get_checkpointed_megabytes(tmp_path) == previous_megabytes
+
+
 def test_commits_use_full_synchronization_and_the_write_ahead_log(database):
     assert database._writer.execute("PRAGMA synchronous").fetchone() == (2,)
     assert database._writer.execute("PRAGMA journal_mode").fetchone() == ("wal",)

@@ -1,7 +1,10 @@
 """A leader that omits working servers from its lists, and a root that ignores tickets."""
 
 import pytest
+from msgspec.structs import replace
 
+from ruvera.consensus.authentication import sign_append
+from ruvera.consensus.messages import Append
 from ruvera.crypto.hashing import hash_fields
 from ruvera.node.liveness import Pong
 from ruvera.node.lobby.messages import SubmitTickets
@@ -91,6 +94,38 @@ def test_voter_whose_only_gateway_the_leader_omits_is_counted():
         election.world.run_for(5)
         devices = election.add_devices(12, rtt_ms=70)
         election.world.run_for(60)
+        assert all(device.has_receipt for device in devices)
+
+
+@pytest.mark.parametrize(
+    "are_lists_equal",
+    [True, pytest.param(False, marks=expect_loss("K26: no server compares lists"))],
+)
+def test_voters_are_counted_although_the_leader_omits_the_root(monkeypatch, are_lists_equal):
+    with create_election(FIRST_LEADER) as election:
+        election.wait_until_open()
+        host = election.world.hosts[FIRST_LEADER]
+        context, broadcast = host.program.context.replica._context, host.runtime.broadcast
+        placement, followers = host.program.placement, set(range(5)) - {FIRST_LEADER}
+
+        def broadcast_lists(receivers, message):
+            """Unless the lists are equal, the root and one other follower see no omission."""
+            if not isinstance(message, Append):
+                return broadcast(receivers, message)
+            root = placement.select_root(placement.get_turn(), followers)
+            next_root = placement.select_root(placement.get_turn(), followers - {root})
+            informed_servers = {root, min(followers - {root, next_root})}
+            for receiver in receivers:
+                is_omitted = are_lists_equal or receiver not in informed_servers
+                servers = tuple(index for index in range(5) if index != root or not is_omitted)
+                append = replace(message, live_servers=servers)
+                broadcast([receiver], sign_append(context.manifest, context.signing_key, append))
+
+        monkeypatch.setattr(host.runtime, "broadcast", broadcast_lists)
+        election.unreachable_servers.add(FIRST_LEADER)
+        election.world.run_for(5)
+        devices = election.add_devices(12, rtt_ms=70)
+        election.world.run_for(20)
         assert all(device.has_receipt for device in devices)
 
 

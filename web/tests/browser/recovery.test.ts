@@ -101,6 +101,47 @@ test("a second tab takes over once the first tab has missed the cast's deadline"
   await waitForHeading(secondTab, "No receipt: please vote again");
 });
 
+/** Returns whether a tab that opens 292 s after the cast takes the lock before its wait ends. */
+async function checkLateTakeover(): Promise<boolean> {
+  const { page, voter } = await startCast();
+  await waitForPhase(page, "Waiting for other voters");
+  const [state] = (await readStoredStates(page)) as [{ cast_at_s: number }];
+  const secondTab = await page.context().newPage();
+  // The wait of 285 s for the lock is shortened to 3 s.
+  await prependWorkerSource(
+    secondTab,
+    `Date.now = () => ${1000 * (state.cast_at_s + 292)};
+    AbortSignal.timeout = new Proxy(AbortSignal.timeout, {
+      apply: (create, owner, [timeoutMs]) => {
+        if (timeoutMs < 1e5) return create.call(owner, timeoutMs);
+        const signal = create.call(owner, 3000);
+        signal.onabort = () => setTimeout(() => (self.hasWaitEnded = true));
+        return signal;
+      },
+    });
+    navigator.locks.request = new Proxy(navigator.locks.request, {
+      apply: (request, locks, args) => {
+        self.hasStolenLock ||= args[1].steal;
+        return request.apply(locks, args);
+      },
+    });`,
+  );
+  await secondTab.goto(voter.link);
+  const readFlag = async (name: string) =>
+    Boolean(await secondTab.workers()[0]?.evaluate<unknown>(`self.${name}`));
+  await expect.poll(() => readFlag("hasWaitEnded")).toBe(true);
+  return readFlag("hasStolenLock");
+}
+
+test.fails("K267: a tab that opens after the cast's deadline takes over", async () => {
+  // An error in the setup must not count as the expected failure.
+  const hasTakenOver = await checkLateTakeover().catch((error: unknown) => {
+    console.error(error);
+    return true;
+  });
+  expect(hasTakenOver).toBe(true);
+});
+
 test("the ballot replaces the refusal of a cast from before the opening", async () => {
   const { page } = await startCast();
   const waiting = ["refused", "not_open", null];
