@@ -233,3 +233,33 @@ def future_certificates(monkeypatch):
 
 async def test_pinned_certificate_is_valid_by_any_clock(future_certificates, ledger):
     await (await open_websocket(ledger.manifest.servers[0])).close()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K281: a timeout discards the errors of the servers that answered",
+)
+async def test_timeout_names_the_error_of_a_server_that_answered(tmp_path):
+    async def handle_request(_request):
+        body = ErrorResponse("no_quorum", "no quorum is reachable")
+        return web.Response(status=503, body=msgspec.json.encode(body))
+
+    # Only the first listener accepts connections. Requests to the others time out.
+    listeners = [socket.create_server((HOST, 0)) for _ in range(3)]
+    ledger = create_open_ledger(ports=[(listener.getsockname()[1], 0) for listener in listeners])
+    manifest, identity = ledger.manifest, ledger.election.identities[0]
+    server = await start_https_server(
+        listeners[0], identity, tmp_path, handle_request, manifest.digest
+    )
+    try:
+        async with ApiClient(manifest, timeout_s=2) as api:
+            api._servers = list(manifest.servers)
+            with pytest.raises(UnreachableError) as error:
+                await api.get_result()
+    finally:
+        await server.cleanup()
+        for listener in listeners:
+            listener.close()
+    if "quorum" not in str(error.value):
+        pytest.fail(f"the error omits the 503 response: {error.value}")

@@ -340,3 +340,29 @@ def test_scan_of_a_slow_disk_returns_to_the_event_loop(election, monkeypatch):
     monkeypatch.setattr(host.program.evidence_repair, "_repair_subtotal", read_slowly)
     election.wait_until(lambda: host.program.evidence_repair.is_restored, 20, "first scan")
     assert len(set(read_times_s)) == len(election.ledger.subtotals)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K279: a denial still counts after its sender has restarted with a copy",
+)
+def test_denial_does_not_count_after_its_sender_restarts_with_a_copy(election):
+    entry = commit_subtotal(election)
+    source, holder = delete_other_copies(election, entry)
+    evidence, results = holder.program.evidence, []
+    election.world.message_filters.append(
+        lambda sender, _, item: sender != source.index or not isinstance(item, EvidenceResponse)
+    )
+    evidence.fetch(entry, results.append)
+    # The response of the source's previous process, which had no valid copy.
+    evidence._handle_response(source.index, EvidenceResponse(entry.subtotal.cluster_id, None, None))
+    source.crash()
+    source.start()
+    election.world.run_for(5)
+    search = evidence.fetch(entry, results.append)
+    election.wait_until(lambda: len(results) == 2, 20, "end of both searches")
+    assert results == [None, None] and has_valid_copy(source, entry)
+    assert source.index in search.pending_servers
+    if source.index not in evidence.list_silent_servers(search):
+        pytest.fail("a denial from before the restart turns a timeout into lost evidence")

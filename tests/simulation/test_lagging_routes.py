@@ -79,3 +79,25 @@ def test_messages_to_an_overloaded_server_stay_on_the_direct_link(election, monk
     envelopes = record_messages(election, Envelope)
     send_withdrawals(election, sender, receiver)
     assert {target for _, target, item in envelopes if item.destination == receiver} == {receiver}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K280: the random relay may also have a broken link to the lagging destination",
+)
+def test_messages_to_a_lagging_server_avoid_a_relay_with_a_broken_link(election, monkeypatch):
+    sender, receiver, disconnected_relay, connected_relay = list_followers(election)
+    monkeypatch.setattr(Replica, "lagging_servers", (receiver,))
+    election.world.block_links([sender, disconnected_relay], [receiver])
+    # Both servers detect their broken links before the deliveries are counted.
+    send_withdrawals(election, disconnected_relay, receiver)
+    send_withdrawals(election, sender, receiver)
+    envelopes, origins = record_messages(election, Envelope), []
+    handlers = election.world.hosts[receiver].program.context.runtime._handlers
+    monkeypatch.setitem(handlers, WithdrawTicket, lambda origin, _: origins.append(origin))
+    send_withdrawals(election, sender, receiver)
+    election.world.run_for(5)
+    assert origins and (connected_relay, receiver) in {item[:2] for item in envelopes}
+    if len(origins) < 100:
+        pytest.fail(f"{len(origins)} of 100 messages arrived, although a working relay exists")
