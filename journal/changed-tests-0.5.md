@@ -160,3 +160,18 @@ A model that had written none of these changes read each one. The verdicts rest 
 | `test_every_message_and_entry_type_is_forged` | No filter of invented reservations | Stricter |
 | Expected failures of K128 and K187 | The error must name line 3; three seeds must pass. | Stricter for a fix |
 | Tests of K1, K4, K8, K22's reports, K26, K38, K110 and K194 to K197 | No longer expected failures, with the old workloads | Stricter |
+
+## From e7a1833 to d4b1825
+
+A model reviewer who wrote none of these changes read them, and ran nothing.
+
+| Test | Change | As strict? |
+| --- | --- | --- |
+| `attack_record.py`, `excuses.py` | The corrections of [K265](k265-checker-errors.md) | **No.** 4df35a1 applies the reviewer's two remedies. |
+| `election.py` | The step to the close includes the stored medians (K258). | Yes |
+| K237's case in `test_skipped_proofs.py` | A ledger without entries of version 4; it also requires receipts and the result. | Yes |
+| `test_downtime.py`, `test_public_port.py`, `closing.test.ts` | Former expected failures, and further checks | Stricter |
+| `test_dropped_voters.py`, `test_http_api.py`, `exposure.test.ts`, `test_second_devices.py` | Setup and mocks | Yes |
+| 260 exposure and secrecy cases | They run under both exposure rules. | Stricter |
+
+Of the adapted reproductions, another model found two less strict: K8's fails only on a false "saved", and two of K9's do not check the restored ballots. Their logs showed no such loss.

@@ -5,11 +5,11 @@ Every known bug, by id. K1 to K103 were known at 0.4.0. Model testers found the 
 
 ## Next, worst first
 
-1. Timely voters who stay uncounted with honest servers: K1, K2, K88, K95, K137, K182, K226, K253, K274 and K275. The lobby's sweeps missed the regressions of two
-   attempts (K252, K253), so try each change on real processes with slow storage and a broken link too.
+1. Timely voters who stay uncounted with honest servers: K1, K2, K88, K95, K137, K182, K226, K253, K274, K275 and K280. For K274 and K275, a prototype passes the test but was not measured.
+   The lobby's sweeps missed the regressions of two attempts (K252, K253), so try each change on real processes with slow storage and a broken link too.
 2. Malicious servers cost votes (K22, K23, K27, K30, K43, K252, K263), and some fresh seeds fail for that. [release-0.5-checks](release-0.5-checks.md) lists them.
 3. Clocks and outages (K199, K218, K226), and slow links (K187, K271).
-4. No test can show K51.
+4. K279 to K281 have had no attempt. No test can show K51.
 
 ## Leads that nobody has tried
 
@@ -21,6 +21,10 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 - With a 3 s fsync and over capacity, an honest leader was once deposed for taking over three clusters of one voter.
 - By reading, a blocked standard error suspends the cast of `ruvera vote`, and so can `wait_for_status()` while `cast` stops its task. The prompt ends if that stream cannot be written.
 - A member whom only the ledger marks, as on a new device, is not told that first-time voters are needed (K221).
+- With slow disks, a link that is cut before the roster, and no other gateway, some simulated devices have no result after 60 s (K276).
+- On slow disks, an acknowledgement with a later term can make a new leader step down at once (K278).
+- One benchmark run on a contended host left four connected voters without a receipt ([release-0.5-checks](release-0.5-checks.md)).
+- Duplicate entries above capacity, a read-only remount, and corruption on several servers have no verdict.
 - `verify` of a record without a result does not mention lost evidence.
 
 ## All bugs
@@ -46,19 +50,19 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K17 | poisoned keys fixed in 410ba7d. open: the fork (no fix that keeps issued receipts valid) | tests/server/test_peers.py::test_one_servers_keys_in_an_old_manifest_disconnect_no_other; tests/election/test_old_manifests.py (one xfail) | [k17-old-manifests](k17-old-manifests.md) |
 | K18 | no fix possible | xfail tests/simulation/test_open_attacks.py::test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster | [k18-minimum-tally](k18-minimum-tally.md) |
 | K19 | partly fixed: ledger's cap (6b08586), the page after a replaced code or a recovery (723051a, e2219be), the coordinator's budget and a member outside the certified set (ae761f0), a malicious coordinator (5272603, d92151b). no fix possible: a new device after a recovery, the second sum itself, and clients of 0.4.0 on a malicious gateway (xfail) | tests/simulation/test_second_devices.py, test_skipped_proofs.py; tests/protocol/test_permits.py; tests/ledger/test_exposure_proofs.py; web/tests/browser/exposure.test.ts; xfail test_second_devices.py::test_second_devices_get_companions_after_a_recovery_dropped_their_sum | [k19-uncounted-exposures](k19-uncounted-exposures.md) |
-| K20 | order of operations fixed in e0f9a2a, integer sizes in dd474f1, a wrong "yes" in 9781572. open: stored state with the code (no fix possible while a cast can resume); table lookups and the languages' integers are still not constant-time | tests/privacy/test_operation_order.py; web/tests/unit/operation-order.test.ts; web/tests/browser/wrong-owner.test.ts; xfail tests/privacy/test_stored_state.py::test_state_before_the_deal_and_the_code_do_not_yield_the_ballot | [k20-operation-order](k20-operation-order.md) |
+| K20 | order of operations fixed in e0f9a2a, integer sizes in dd474f1, a wrong "yes" in 9781572. open: stored state with the code (no fix possible while a cast can resume); table lookups and the languages' integers are still not constant-time (xfail for the tables; no deterministic test can show the integers) | tests/privacy/test_operation_order.py; web/tests/unit/operation-order.test.ts; web/tests/browser/wrong-owner.test.ts; xfail tests/privacy/test_stored_state.py::test_state_before_the_deal_and_the_code_do_not_yield_the_ballot; xfail tests/privacy/test_operation_order.py::test_every_choice_reads_the_same_table_addresses | [k20-operation-order](k20-operation-order.md) |
 | K21 | malformed submissions fixed in 4cdd8d1. open (xfail, one failed attempt: a quota deposed honest leaders): well-formed entries, and a malicious leader's. The rest is bounded, by reading | test_open_attacks.py::test_ledger_does_not_grow_with_one_servers_malformed_entries; xfail ::test_ledger_does_not_grow_with_one_servers_valid_entries | [k21-ledger-growth](k21-ledger-growth.md) |
 | K22 | partly fixed: an invented cluster's reports and absences (53c22bf), its marks for the first 1,000 ballots of the election and of the grace (795f782), and a second mark (K254). Open: a first mark in between, and marks by a roster of replayed joins (2 xfail) | tests/simulation/test_invented_clusters.py; test_unavoidable_losses.py::test_voters_of_an_invented_cluster_are_counted | [k22-attacked-voters](k22-attacked-voters.md) |
 | K23 | traced; three causes fixed: an invalid frame cost the seat (f3af937), a corrupted deal (770c1ce), one root spanned a short grace (cc6d48b). Open (xfails): a gateway that drops deals or tickets (one failed attempt each); a short grace in which no root seats | tests/simulation/test_lying_gateway.py, test_omission_watch.py | [k22-attacked-voters](k22-attacked-voters.md) |
 | K24 | fixed in 46bff6f | tests/protocol/test_outcomes.py::test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed; tests/simulation/test_outcomes.py::test_late_refusal_of_one_gateway_does_not_keep_a_voter_from_its_roster | [k24-late-single-refusal](k24-late-single-refusal.md) |
 | K25 | blocking holder and slow source fixed in 00c48fb; forcing a recovery: no fix possible; halting one server and forcing a second consent: open, both attempts risked ballots | tests/consensus/test_lock_transfer.py::test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time; xfail test_rollback.py::test_cold_start_with_one_empty_disk_needs_no_malicious_server, and two in test_proved_commits.py | [k25-malicious-holder](k25-malicious-holder.md) |
-| K26 | both reproduced attacks fixed in cc6d48b, and the delay until the leader is deposed in 78b9bcf. Open: a voter who reaches only omitted servers (xfail); different lists for different servers (by reading) | tests/simulation/test_omission_watch.py | [k26-leaders-lists](k26-leaders-lists.md) |
+| K26 | both reproduced attacks fixed in cc6d48b, and the delay until the leader is deposed in 78b9bcf. Open: a voter who reaches only omitted servers (xfail); different lists for different servers split the voters between two roots and delay them (xfail) | tests/simulation/test_omission_watch.py | [k26-leaders-lists](k26-leaders-lists.md) |
 | K27 | a reservation without joins ends after 20 s (cc6d48b). Open (3 xfail): replayed joins; those 20 s in a short grace (seed 510082); a gateway that claims a queue (one failed attempt) | test_open_attacks.py::test_chosen_voter_is_counted_within_a_minute_in_steady_traffic, test_invented_clusters.py, test_lying_gateway.py::test_voter_leaves_a_gateway_that_withholds_its_ticket | [k27-chosen-voter](k27-chosen-voter.md) |
 | K28 | forged releases fixed in af386cc, forged denials in f3ff63a (by the Hello's gateway signature; Progress stays unsigned). open: the members' own gateway, which needs no forgery | test_forged_progress.py::test_forged_answers_do_not_split_a_cluster_in_which_half_have_released; xfail ::test_gateway_of_all_members_cannot_split_their_cluster | [k28-forged-progress](k28-forged-progress.md) |
 | K29 | small pauses fixed in aa599de; followers that deny an outage in a bare quorum in cc83b85 (the certificate still omits it); no fix possible: a malicious leader's two pauses, its denial in a bare quorum, modified clients | tests/node/test_downtime.py::test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause; tests/simulation/test_false_pauses.py::test_leader_that_pauses_the_grace_in_small_steps_is_deposed; xfail ::test_leader_cannot_pause_the_grace_while_servers_admit_voters, ::test_outage_under_the_leader_of_a_bare_quorum_pauses_the_grace, ::test_voters_who_begin_after_the_closing_time_are_not_counted | [k29-false-pauses](k29-false-pauses.md) |
 | K30 | fixed for one false wait after a restart or short outage (0c53e21), and for earlier false reports with 60 s of the grace left (1e64194); no fix: a wait within a long outage, a reserve that leaves; open: false reports in a short grace (3 xfail), or repeated in the grace | test_lapsed_tickets.py::test_restart_or_earlier_outage_does_not_explain_an_overstated_wait, test_unavoidable_losses.py::test_voter_with_two_false_reports_is_counted_in_the_last_cluster | [k30-overstated-wait](k30-overstated-wait.md) |
 | K31 | spread downtime fixed in aa599de; one honest preemption in 34a9ed4; term claims reduced in a0e262c, and open: ignoring them excluded an honest server | tests/simulation/test_leader_monitor.py::test_one_honest_preemption_does_not_let_a_follower_depose_the_leader; test_false_pauses.py::test_follower_that_reports_an_old_downtime_in_parts_deposes_no_leader; tests/consensus/test_false_messages.py::test_claims_of_several_servers_share_one_limit (case 0 xfail) | [k31-forced-elections](k31-forced-elections.md) |
-| K32 | surplus reservations fixed in 5495f3e and 1db0986. open: a cluster whose members release without permits (accomplices, or clients of 0.4.0 on its own gateway); dropped tickets and rosters and a successor's stall (no proof of them exists) | tests/simulation/test_surplus_reservations.py; xfail tests/ledger/test_suspension_rules.py::test_coordinator_that_keeps_reserving_surplus_voters_is_suspended | [k32-unscored-sabotage](k32-unscored-sabotage.md) |
+| K32 | surplus reservations fixed in 5495f3e and 1db0986. open: a cluster whose members release without permits (accomplices, or clients of 0.4.0 on its own gateway); dropped tickets and rosters and a successor's stall (no proof of them exists; xfail for tickets and rosters) | tests/simulation/test_surplus_reservations.py; xfail tests/ledger/test_suspension_rules.py::test_coordinator_that_keeps_reserving_surplus_voters_is_suspended; xfail tests/simulation/test_unscored_sabotage.py | [k32-unscored-sabotage](k32-unscored-sabotage.md) |
 | K33 | forged confirmation fixed in 58b8e56, the absent server's share in d2c3af5. open: bias (two local changes failed in a prototype; a threshold coin works, but needs a new round, not built), delay (no fix possible) | tests/node/test_key_generation.py::test_server_accuses_a_dealer_that_forged_its_confirmation, ::test_server_that_was_down_until_the_opening_has_a_valid_key_share; xfail ::test_last_dealer_cannot_choose_a_bit_of_the_election_key, ::test_leader_cannot_delay_the_election_key | [k33-forged-confirmation](k33-forged-confirmation.md) |
 | K34 | not reproduced | tests/consensus/test_recovery_simulation.py | [k34-recovery-locks-a-wrong-base](k34-recovery-locks-a-wrong-base.md) |
 | K35 | not reproduced | tests/consensus/test_recovery_simulation.py | [k35-lock-of-a-dropped-branch](k35-lock-of-a-dropped-branch.md) |
@@ -237,7 +241,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K208 | fixed in a4055ba | tests/admin/test_amending.py::test_addition_is_compared_by_the_name_in_the_columns, ::test_copy_doubts_the_namesake_of_a_member_whom_another_copy_reissued | [k208-similar-additions](k208-similar-additions.md) |
 | K209 | the false remedy is fixed in a4055ba; no fix possible for the repetition (xfail) | tests/admin/test_amending.py::test_refused_repetition_after_two_recoveries_names_a_working_remedy | [k209-addition-between-recoveries](k209-addition-between-recoveries.md) |
 | K210 | fixed in e85c42c | web/tests/browser/schedule.test.ts | [k210-cut-off-region-says-closed](k210-cut-off-region-says-closed.md) |
-| K211 | fixed in ee2357d, and without a connection in 7e7839d; no fix possible for a step while the device is stopped (xfail); unchanged if a command without a connection is killed | tests/protocol/test_begin_time.py::test_restart_after_a_clock_step_keeps_the_casts_age; tests/client/test_failover.py::test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway; web/tests/unit/voter.test.ts | [k211-reload-after-clock-step](k211-reload-after-clock-step.md) |
+| K211 | fixed in ee2357d, and without a connection in 7e7839d; no fix possible for a step while the device is stopped (xfail); open if a command without a connection is killed (xfail) | tests/protocol/test_begin_time.py::test_restart_after_a_clock_step_keeps_the_casts_age; tests/client/test_failover.py::test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway; web/tests/unit/voter.test.ts | [k211-reload-after-clock-step](k211-reload-after-clock-step.md) |
 | K212 | fixed in 2127d58. Its script still exits with 1, since it expects JSON for an error | tests/client/test_slow_storage.py::test_write_that_failed_before_the_cast_does_not_end_it | [k212-write-failure-outcome](k212-write-failure-outcome.md) |
 | K213 | fixed in 318cb7b | tests/node/test_election_clock.py::test_stopped_servers_clock_error_does_not_add_up_with_later_ones | [k213-stopped-servers-clock](k213-stopped-servers-clock.md) |
 | K214 | fixed in 78ff19e, for the 256 longest outages | tests/node/test_downtime.py::test_recovery_from_backups_keeps_every_outage | [k214-outages-after-a-recovery](k214-outages-after-a-recovery.md) |
@@ -270,7 +274,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K241 | caused by e85c42c, fixed in 637fccc | web/tests/browser/schedule.test.ts | [k241-ballot-hides-closing-time](k241-ballot-hides-closing-time.md) |
 | K242 | caused by ee2357d, fixed in 321fb0f | tests/client/test_commands.py::test_resume_sends_no_choice_that_the_member_replaced_at_the_prompt | [k242-prompt-erases-silently](k242-prompt-erases-silently.md) |
 | K243 | fixed in 096b4d8 and 07bb41a, for the 256 longest outages. With at most f current key directories, K98 applies | tests/node/test_downtime.py::test_restored_key_directories_do_not_report_the_time_between_two_outages, ::test_recovery_with_restored_key_directories_keeps_six_outages | [k243-time-between-outages](k243-time-between-outages.md) |
-| K244 | fixed in 97269fa, b899187 (the stated reason); no fix possible for a write of over 10 s (xfail) | tests/simulation/test_slow_device_storage.py; tests/client/test_state_store.py::test_write_syncs_the_file_before_its_rename_and_the_directory_after; web/tests/unit/voter.test.ts "states the time of a slow write" | [k244-slow-device-storage](k244-slow-device-storage.md) |
+| K244 | fixed in 97269fa, b899187 and dafd945 (the stated reason); no fix possible for a write of over 10 s (xfail) | tests/simulation/test_slow_device_storage.py; tests/client/test_state_store.py::test_write_syncs_the_file_before_its_rename_and_the_directory_after; web/tests/unit/voter.test.ts "states the time of a slow write" | [k244-slow-device-storage](k244-slow-device-storage.md) |
 | K245 | fixed in 7eaa8f3; no fix possible if both halves of every row look like valid rows (xfail, as K128) | tests/admin/test_irregular_rows.py::test_unquoted_line_break_in_every_row_is_doubtful, and the next | [k245-unquoted-line-breaks](k245-unquoted-line-breaks.md) |
 | K246 | fixed in e00cbde | tests/admin/test_amending.py::test_full_name_is_similar_beside_another_first_or_last_name | [k246-name-variants](k246-name-variants.md) |
 | K247 | fixed in 4574d47 | tests/admin/test_restoration.py::test_missing_history_is_reported_until_voting_resumes | [k247-missing-history](k247-missing-history.md) |
@@ -281,7 +285,7 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K252 | open (xfail, one failed attempt: d92106c lost voters behind a broken link to a lagging root, and was undone in b07809d) | test_omission_watch.py::test_root_that_ignores_pings_does_not_get_the_voters_of_other_gateways | [k252-root-ignores-pings](k252-root-ignores-pings.md) |
 | K253 | open (xfail, one failed attempt: 3a40c0f lost members with slow storage, and was undone in 6893601) | test_short_grace.py::test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one, ::test_second_device_does_not_cost_a_member_with_slow_storage_the_vote | [k253-second-device-in-a-short-grace](k253-second-device-in-a-short-grace.md) |
 | K254 | fixed in 055ffaf | test_invented_clusters.py::test_voters_of_two_invented_clusters_need_four_companions_each; tests/ledger/test_exposure_proofs.py::test_second_exposure_needs_a_proof_within_the_budget | [k254-second-invented-mark](k254-second-invented-mark.md) |
-| K255 | fixed in 6274950; a disk that stays slow still pauses the ledger once for each 256 MiB of writes | tests/server/test_storage.py::test_slow_disk_defers_wal_checkpoints_until_it_is_fast | [k255-wal-checkpoints](k255-wal-checkpoints.md) |
+| K255 | fixed in 6274950; a disk that stays slow still pauses the ledger once for each 256 MiB of writes (xfail) | tests/server/test_storage.py::test_slow_disk_defers_wal_checkpoints_until_it_is_fast; xfail ::test_no_slow_commit_waits_for_the_checkpoint_at_the_wal_bound | [k255-wal-checkpoints](k255-wal-checkpoints.md) |
 | K256 | fixed in 2726937, 24e3709 | tests/audit/test_verify.py::test_receipts_are_checked_in_a_record_without_a_result | [k256-receipts-without-a-result](k256-receipts-without-a-result.md) |
 | K257 | fixed in 5f10e20 | tests/admin/test_irregular_rows.py::test_member_whose_id_is_a_count_hides_no_total_row | [k257-member-with-a-count-as-id](k257-member-with-a-count-as-id.md) |
 | K258 | fixed in 7531ba2 (the simulation only) | test_world.py::test_partition_that_begins_with_the_step_to_the_close_leaves_every_server_the_time | [k258-simulated-clock-step](k258-simulated-clock-step.md) |
@@ -291,14 +295,17 @@ The settled ones are in [leads-clients](leads-clients.md), [leads-ledger](leads-
 | K262 | fixed in e2999f4, bfd86cc | tests/audit/test_verify.py::test_decrypted_record_without_its_result_names_the_remedy | [k262-record-without-its-result](k262-record-without-its-result.md) |
 | K263 | open (xfail, one failed attempt) | test_short_grace.py::test_invalid_dealer_and_a_dropout_in_a_late_roster_strand_nobody | [k263-invalid-dealer-in-a-short-grace](k263-invalid-dealer-in-a-short-grace.md) |
 | K264 | fixed in d5058c2 | test_last_companions.py; tests/node/test_seating.py::test_added_exposed_voters_displace_no_member_of_a_last_roster | [k264-reported-companion](k264-reported-companion.md) |
-| K265 | fixed in f9d476c, 859954c (the simulation's checks only) | test_excuses.py::test_record_shows_no_outage_while_malicious_servers_complete_the_quorum, ::test_room_that_a_seated_member_leaves_is_no_room_for_a_waiting_voter | [k265-checker-errors](k265-checker-errors.md) |
+| K265 | fixed in f9d476c, 859954c, 4df35a1 (the simulation's checks only) | test_excuses.py::test_record_shows_no_outage_while_malicious_servers_complete_the_quorum, ::test_room_that_a_seated_member_leaves_is_no_room_for_a_waiting_voter | [k265-checker-errors](k265-checker-errors.md) |
 | K266 | fixed in 7d30d63 | tests/consensus/test_slow_disk.py::test_new_leader_keeps_its_role_on_equally_slow_disks, and the next | [k266-equally-slow-disks](k266-equally-slow-disks.md) |
-| K267 | fixed in 7e7839d | web/tests/browser/recovery.test.ts | [k267-suspended-tab](k267-suspended-tab.md) |
+| K267 | fixed in 7e7839d. open: a tab that opens after the cast is 291 s old waits up to 285 s (xfail), and may then say "something went wrong" | web/tests/browser/recovery.test.ts | [k267-suspended-tab](k267-suspended-tab.md) |
 | K268 | fixed in 7e7839d | web/tests/browser/pages.test.ts | [k268-vote-again-after-the-close](k268-vote-again-after-the-close.md) |
 | K269 | fixed in 7e7839d | web/tests/browser/schedule.test.ts | [k269-end-of-the-first-grace](k269-end-of-the-first-grace.md) |
-| K270 | fixed in cfc33c7 and adda018 | tests/server/test_http_api.py::test_record_marks_no_evidence_as_lost_while_its_holders_time_out; tests/node/test_evidence_repair.py::test_evidence_is_missing_only_once_its_silent_source_is_down, ::test_evidence_is_not_missing_while_its_source_answers_too_late_to_be_live, ::test_evidence_is_not_missing_if_the_search_limit_prevents_its_search | [k270-timeout-as-lost-evidence](k270-timeout-as-lost-evidence.md) |
+| K270 | fixed in cfc33c7 and adda018; open (xfail): with lost evidence, a server that ignores requests blocks the export | tests/server/test_http_api.py::test_record_marks_no_evidence_as_lost_while_its_holders_time_out; tests/node/test_evidence_repair.py::test_evidence_is_missing_only_once_its_silent_source_is_down, ::test_evidence_is_not_missing_while_its_source_answers_too_late_to_be_live, ::test_evidence_is_not_missing_if_the_search_limit_prevents_its_search; xfail ::test_lost_evidence_is_reported_although_one_server_ignores_requests | [k270-timeout-as-lost-evidence](k270-timeout-as-lost-evidence.md) |
 | K271 | open (remainder of K151; two attempts failed) | xfail tests/node/test_evidence_repair.py::test_repair_from_one_source_leaves_a_bare_quorum_live[50000] | [k271-repair-saturates-uplink](k271-repair-saturates-uplink.md) |
 | K272 | caused by K257's fix, fixed in 39ddb4f | tests/admin/test_irregular_rows.py::test_member_who_is_doubted_as_a_total_hides_no_subtotal | [k272-false-total-hides-a-subtotal](k272-false-total-hides-a-subtotal.md) |
 | K273 | caused by K246's fix, fixed in 39ddb4f | tests/admin/test_irregular_rows.py::test_only_columns_of_names_make_relatives_similar | [k273-relatives-called-equal](k273-relatives-called-equal.md) |
-| K274 | the false reason is fixed in 5b8f716; the cast still expires after five or more missed rosters (xfail; not attempted, since a shorter backoff only moves the limit) | tests/simulation/test_missed_rosters.py | [k274-missed-rosters](k274-missed-rosters.md) |
+| K274 | the false reason is fixed in 5b8f716, 10bc3e2; the cast still expires after five or more missed rosters (xfail; a prototype with a backoff of at most 10 s counts six misses but not eight, at little cost to others, and awaits the lobby sweeps) | tests/simulation/test_missed_rosters.py | [k274-missed-rosters](k274-missed-rosters.md) |
 | K275 | open (xfail); removing the hold passes the test, but was not measured under load and not kept | test_short_grace.py::test_voters_who_reach_a_cut_off_gateway_late_in_the_grace_are_counted | [k275-held-casts-in-a-short-grace](k275-held-casts-in-a-short-grace.md) |
+| K276 | fixed in c9c0c73 | tests/simulation/test_lagging_routes.py | [k276-route-to-lagging-server](k276-route-to-lagging-server.md) |
+| K277 | fixed in 44a170e | tests/node/test_evidence_repair.py::test_late_denial_counts_until_it_expires_or_its_sender_has_a_copy; tests/admin/test_malicious_server.py::test_lack_of_agreement_names_the_failure_of_another_server | [k277-late-denial-discarded](k277-late-denial-discarded.md) |
+| K278 | fixed in eca69d5 | tests/simulation/test_outage_monitor.py::test_first_leader_after_a_cold_start_on_slow_disks_is_not_deposed; tests/simulation/test_outage_monitor.py::test_leader_that_lets_too_few_servers_be_live_is_deposed_on_slow_disks | [k278-cold-start-leader-deposed](k278-cold-start-leader-deposed.md) |
