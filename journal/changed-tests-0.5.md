@@ -174,4 +174,4 @@ A model reviewer who wrote none of these changes read them, and ran nothing.
 | `test_dropped_voters.py`, `test_http_api.py`, `exposure.test.ts`, `test_second_devices.py` | Setup and mocks | Yes |
 | 260 exposure and secrecy cases | They run under both exposure rules. | Stricter |
 
-Of the adapted reproductions, another model found two less strict: K8's fails only on a false "saved", and two of K9's do not check the restored ballots. Their logs showed no such loss.
+Of the adapted reproductions, another model found two less strict: K8's fails only on a false "saved", and two of K9's do not check the restored ballots. The logs of those two showed no such loss.
