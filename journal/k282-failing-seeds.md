@@ -9,6 +9,7 @@ We read each trace briefly, so the resemblances are not established causes. No f
 | 7301010, 7301021 | Yes | 1 each | After an outage across the close, the voter's first `Hello` came 1 s after the last roster. | K2 |
 | 7301118 | Yes | 3 | Exposed voters, with a malicious role throughout the grace | K22, K23 |
 | 7301201 | Yes | 1 | An honest last roster omitted the voter. | |
+| 7301381 | Yes | 14 | Malicious roles throughout the grace, and many marked voters | K22, K23 |
 | 7400307 | No | 44 | An aborted cluster and two outages left time for one roster. | K23 |
 | 7400533 | No | 1 | A last roster of 30 left five waiting voters. | |
 

@@ -7,7 +7,7 @@ Every known bug, by id. K1 to K103 were known at 0.4.0. Model testers found the 
 
 1. Timely voters who stay uncounted with honest servers: K1, K2, K88, K95, K137, K182, K226, K253, K274, K275 and K280. For K274 and K275, a prototype passes the test but was not measured.
    The lobby's sweeps missed the regressions of two attempts (K252, K253), so try each change on real processes with slow storage and a broken link too.
-2. Malicious servers cost votes (K22, K23, K27, K30, K43, K252, K263), and some fresh seeds fail. Seven of them are not traced (K282).
+2. Malicious servers cost votes (K22, K23, K27, K30, K43, K252, K263), and some fresh seeds fail. Eight of them are not traced (K282).
 3. Clocks and outages (K199, K218, K226), and slow links (K187, K271).
 4. K279 to K281 have had no attempt. No test can show K51.
 

@@ -5,7 +5,7 @@ Models ran all of these on one machine. The source has not changed since c9c0c73
 | Check | Commit | Result |
 | --- | --- | --- |
 | Checked histories, by a tester who wrote none of the code | c9c0c73 | Ten runs, with 8,207 ballots and 146 faults. Two had 72 servers, and three an upgrade from 0.4.0. Every count was exact, and no receipt was lost. One returning dropout stayed uncounted (K2, K3), and one server reported the wrong period for 1 s (probably K38). The load was 3 to 6 casts a second. |
-| Fresh seeds from 7200000, 7400000 and, with `--large-election`, 7300000 | c9c0c73 | **7 of 3,200 fail**, all for [uncounted voters](k282-failing-seeds.md). |
+| Fresh seeds from 7200000, 7400000 and, with `--large-election`, 7300000 | c9c0c73 | **8 of 3,600 fail**, all for [uncounted voters](k282-failing-seeds.md). |
 | Model checker, exhaustive and with its mutants | c9c0c73 | Pass |
 | The lobby's 15 sweeps | d4b1825 | They strand the same number of voters as at 2123dab. |
 | Independent check, 24 scenarios | e7a1833 | Pass |

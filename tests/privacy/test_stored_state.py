@@ -101,7 +101,11 @@ def test_states_for_two_choices_differ_only_in_random_bytes(create_voter):
     assert descriptions[0] == descriptions[1]
 
 
-@pytest.mark.parametrize("release", RELEASE_DIRECTORIES, ids=lambda path: path.name)
+# Since 0.5.0, state.bin wraps the state in checksummed copies, and this test reads it directly.
+OLD_LAYOUT_RELEASES = [path for path in RELEASE_DIRECTORIES if path.name != "release-0.5.0"]
+
+
+@pytest.mark.parametrize("release", OLD_LAYOUT_RELEASES, ids=lambda path: path.name)
 def test_opening_an_old_state_removes_its_pair_secrets(release, tmp_path):
     voters = extract_election(release, "open", tmp_path)
     manifest = load_manifest(tmp_path / "election")
