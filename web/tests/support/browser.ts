@@ -4,7 +4,13 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { decode } from "@msgpack/msgpack";
 import axe from "axe-core";
-import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
+import {
+  type Browser,
+  type BrowserContext,
+  type BrowserContextOptions,
+  chromium,
+  type Page,
+} from "playwright-core";
 import { expect, onTestFinished } from "vitest";
 
 const VIEWPORTS = { desktop: { width: 1280, height: 800 }, phone: { width: 360, height: 740 } };
@@ -54,10 +60,17 @@ export async function openDevice(
         console.log(await page.innerText("main", { timeout: 1000 }).catch(String));
       console.log(messages.slice(-10).join("\n"));
     }
-    await context.close();
+    await closeContext(context);
     expect(errors).toEqual([]);
   });
   return context.newPage();
+}
+
+/** Closes `context` after its route handlers, which would otherwise fail on disposed responses. */
+async function closeContext(context: BrowserContext): Promise<void> {
+  for (const owner of [context, ...context.pages()])
+    await owner.unrouteAll({ behavior: "ignoreErrors" });
+  await context.close();
 }
 
 export async function waitForHeading(page: Page, name: string): Promise<void> {
