@@ -22,6 +22,7 @@ lint: .venv/installed-dev web/node_modules/.package-lock.json
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy --strict src
+	$(BIN)/lint-imports --no-cache --no-logo
 	cd web && npm run lint
 
 $(BIN)/pip:

@@ -27,9 +27,9 @@ from ruvera.election.checkpoint import Checkpoint, QuorumKind, ServerSignature
 from ruvera.election.closing_record import FileClosingStore
 from ruvera.election.entries import ClusterOpened, SubtotalCommitted, encode_entry
 from ruvera.election.limits import compute_holder_count
-from ruvera.garbage_collection import reduce_collection_pauses
 from ruvera.node.node import TallyNode
 from ruvera.server.database import Database
+from ruvera.server.garbage_collection import reduce_collection_pauses
 from ruvera.server.loop_runtime import LoopRuntime
 from ruvera.server.storage import GroupCommitStorage, initialize_data_directory
 from tests.support.elections import TestElection, create_test_election

@@ -10,12 +10,12 @@ import msgspec
 from msgspec.structs import replace
 
 from ruvera.admin.codes_file import CodesFile
+from ruvera.api.officer_responses import AmendmentPage, VotedPage
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.election.amendments import VotingResumed
 from ruvera.election.credentials import parse_code
 from ruvera.election.electorate import Electorate
 from ruvera.election.roll import Roll
-from ruvera.server.officer_api_types import AmendmentPage, VotedPage
 from tests.support import elections
 from tests.support.ledgers import LedgerBuilder
 

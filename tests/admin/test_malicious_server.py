@@ -10,14 +10,14 @@ import pytest
 from aiohttp import web
 from msgspec.structs import asdict, replace
 
+from ruvera.api.officer_responses import AmendmentPage, VotedPage
+from ruvera.api.responses import ErrorResponse, ResultResponse, RollMembership, StatusResponse
 from ruvera.client.api import ApiClient, UnreachableError
 from ruvera.client.electorate_queries import fetch_amendments, fetch_voted_flags
 from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
 from ruvera.election.credentials import generate_credential
 from ruvera.election.electorate import Electorate
 from ruvera.election.result import build_result
-from ruvera.server.api_types import ErrorResponse, ResultResponse, RollMembership, StatusResponse
-from ruvera.server.officer_api_types import AmendmentPage, VotedPage
 from tests.support.amendments import append_amendment
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import HOST, OFFICER_KEY

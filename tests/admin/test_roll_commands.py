@@ -4,9 +4,9 @@ from pathlib import Path
 
 import pytest
 
-from ruvera.csv_input import MAX_FILE_BYTES
 from ruvera.election.credentials import parse_code
 from ruvera.election.roll import Roll
+from ruvera.text.csv_input import MAX_FILE_BYTES
 
 MEMBERS = "member_id,name,email\nA1,Muñoz,m@example.org\nA7,Wei,\n"
 IMPORT_COMMAND = "roll import members.csv --election election --codes codes.csv"

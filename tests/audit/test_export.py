@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from aiohttp import web
 
+from ruvera.api.responses import LedgerEntry, LedgerPage, StatusResponse
 from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
@@ -15,7 +16,6 @@ from ruvera.client.failover import HEDGE_DELAY_S
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.result import build_result
 from ruvera.errors import InputError
-from ruvera.server.api_types import LedgerEntry, LedgerPage, StatusResponse
 from tests.server.support import TIMEOUT_S, wait_until
 from tests.support.elections import create_test_election
 from tests.support.https import start_https_server

@@ -2,10 +2,10 @@ import asyncio
 
 import msgspec
 
+from ruvera.api.officer_responses import AmendmentPage
 from ruvera.client.amendments import AmendmentSubmission
 from ruvera.client.api import ApiClient
 from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
-from ruvera.server.officer_api_types import AmendmentPage
 from tests.support.elections import OFFICER_KEY, create_test_election
 from tests.support.ledgers import LedgerBuilder
 

@@ -14,6 +14,12 @@ from click.testing import CliRunner
 from cryptography import x509
 from msgspec.structs import replace
 
+from ruvera.api.responses import (
+    MANIFEST_HEADER,
+    ErrorResponse,
+    LedgerEntry,
+    LedgerPage,
+)
 from ruvera.cli.main import main
 from ruvera.client import api as api_module
 from ruvera.client.api import ApiClient, ApiError, UnreachableError
@@ -21,12 +27,6 @@ from ruvera.client.transport import open_websocket
 from ruvera.election.identity import encode_host_name
 from ruvera.election.result import build_result
 from ruvera.errors import InputError
-from ruvera.server.api_types import (
-    MANIFEST_HEADER,
-    ErrorResponse,
-    LedgerEntry,
-    LedgerPage,
-)
 from tests.client.test_failover import MockNetwork
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import HOST

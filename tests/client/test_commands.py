@@ -17,6 +17,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
+from ruvera.api.responses import Condition
 from ruvera.cli.main import main
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import FileStateStore, MemoryStateStore, open_file_store
@@ -25,7 +26,6 @@ from ruvera.election.credentials import Credential, format_code
 from ruvera.election.receipt import encode_receipt
 from ruvera.election.roll import Roll
 from ruvera.protocol.frames import Counted
-from ruvera.server.api_types import Condition
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.support.clusters import (
     LocalVoter,

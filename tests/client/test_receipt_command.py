@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from ruvera.api.responses import ErrorResponse, RollMembership
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import VoterClient
@@ -13,7 +14,6 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.election.credentials import format_code
 from ruvera.election.receipt import encode_receipt
 from ruvera.protocol.frames import Counted
-from ruvera.server.api_types import ErrorResponse, RollMembership
 from tests.client import test_api
 from tests.client.test_commands import run_command
 from tests.client.test_failover import MockConnection

@@ -4,10 +4,10 @@ from contextlib import nullcontext
 
 import pytest
 
+from ruvera.api.officer_responses import AwaitedRecovery
 from ruvera.client.resumption import fetch_awaited_recovery, submit_resumption
 from ruvera.election.amendments import sign_resumption
 from ruvera.errors import RuveraError
-from ruvera.server.officer_api_types import AwaitedRecovery
 from tests.support.elections import OFFICER_KEY, create_test_election
 
 MANIFEST = create_test_election(5, 1).manifest

@@ -1,6 +1,6 @@
 import pytest
 
-from ruvera.count_format import format_count
+from ruvera.text.count_format import format_count
 
 
 @pytest.mark.parametrize(

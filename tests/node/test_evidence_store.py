@@ -7,12 +7,12 @@ from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.errors import VerificationError
 from ruvera.node.evidence import store
-from ruvera.node.evidence.copies import has_committed_digests, read_evidence
+from ruvera.node.evidence.copies import read_evidence
 from ruvera.node.evidence.fetcher import Search
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceResponse, EvidenceStored, StoreEvidence
 from ruvera.protocol import frames
-from ruvera.protocol.evidence import decode_evidence
+from ruvera.protocol.evidence import decode_evidence, has_committed_digests
 from ruvera.runtime import DeleteRange, Put, Table
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts

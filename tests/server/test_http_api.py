@@ -11,6 +11,7 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from ruvera.api.responses import LedgerPage, RollMembership
 from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
 from ruvera.client.api import UnreachableError
@@ -28,7 +29,6 @@ from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.repair import EvidenceRepair
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.server import views
-from ruvera.server.api_types import LedgerPage, RollMembership
 from ruvera.server.database import DATABASE_FILE_NAME
 from ruvera.server.loop_runtime import LoopRuntime
 from ruvera.server.storage import initialize_data_directory

@@ -11,8 +11,8 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
+from ruvera.api.responses import MIN_REFRESH_INTERVAL_S
 from ruvera.server import cpu_scheduler, reader_budget, views
-from ruvera.server.api_types import MIN_REFRESH_INTERVAL_S
 from ruvera.server.cpu_scheduler import CpuScheduler
 from ruvera.server.status import MAX_REFRESHES_PER_S, RefreshSchedule
 from tests.server.support import TIMEOUT_S, wait_until

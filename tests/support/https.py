@@ -7,8 +7,8 @@ from pathlib import Path
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from ruvera.api.responses import MANIFEST_HEADER
 from ruvera.election.identity import ServerIdentity
-from ruvera.server.api_types import MANIFEST_HEADER
 
 
 async def start_https_server(

@@ -13,11 +13,11 @@ from ruvera.admin.import_options import get_options_path
 from ruvera.admin.member import Member
 from ruvera.admin.officer_key import derive_added_credential, derive_legacy_credential
 from ruvera.client.amendments import AmendmentRejectedError
-from ruvera.count_format import format_count
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.election.credentials import Credential, generate_credential
 from ruvera.election.files import lock_path
 from ruvera.errors import InputError
+from ruvera.text.count_format import format_count
 
 
 class Amender:

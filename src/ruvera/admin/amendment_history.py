@@ -9,12 +9,12 @@ import msgspec
 from msgspec.structs import replace
 
 from ruvera.admin.staged_file import PENDING_SUFFIX, StagedFile
+from ruvera.api.officer_responses import PastRecovery
 from ruvera.election import files
 from ruvera.election.amendments import Amended, AmendmentKind
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
-from ruvera.server.officer_api_types import PastRecovery
 
 AMENDMENT_HISTORY_VERSION = 2
 # An amendment takes about 300 bytes.

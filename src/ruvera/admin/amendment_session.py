@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from ruvera.admin.amendment_history import AmendmentHistory, HistoryDocument
 from ruvera.admin.restoration import HistoryComparison, compare_history, may_have_been_dropped
 from ruvera.admin.staged_file import StagedFile
+from ruvera.api.officer_responses import AwaitedRecovery
 from ruvera.client.amendments import RETRY_DELAY_S, AmendmentRejectedError, AmendmentSubmission
 from ruvera.client.api import ApiClient, UnreachableError
 from ruvera.client.electorate_queries import fetch_amendments
@@ -28,7 +29,6 @@ from ruvera.election.amendments import (
 from ruvera.election.files import lock_path
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, RuveraError, VerificationError
-from ruvera.server.officer_api_types import AwaitedRecovery
 
 SUPERSEDED_CAUSE = "the ledger may have a later amendment or addition of this member"
 DROPPED_CAUSE = "no recovery awaits the officer, and the ledger has changed since"

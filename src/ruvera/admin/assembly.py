@@ -8,7 +8,6 @@ from ruvera.admin.codes import load_member_list_digest
 from ruvera.admin.election_file import ELECTION_EXAMPLE_VALUES, ElectionFile
 from ruvera.admin.inventory import INVENTORY_EXAMPLE_VALUES, Inventory
 from ruvera.admin.toml_file import load_toml
-from ruvera.count_format import format_count
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
@@ -19,6 +18,7 @@ from ruvera.election.voting_rate import (
     is_electorate_too_small,
 )
 from ruvera.errors import InputError
+from ruvera.text.count_format import format_count
 
 # This allows an election that opens at once, but no mistake in the date or the UTC offset.
 MAX_OPENING_AGE_S = 15 * 60

@@ -23,8 +23,6 @@ from ruvera.admin.member import (
     normalize_text,
 )
 from ruvera.admin.staged_file import StagedFile
-from ruvera.count_format import format_count
-from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.amendments import AmendmentLog
 from ruvera.election.credentials import (
     Credential,
@@ -36,6 +34,8 @@ from ruvera.election.credentials import (
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll, verify_membership
 from ruvera.errors import InputError, RuveraError
+from ruvera.text.count_format import format_count
+from ruvera.text.csv_input import check_csv_file, read_bounded_lines
 
 MEMBER_COLUMNS = Member.__struct_fields__
 FIXED_COLUMNS = (*MEMBER_COLUMNS, "code", "link")

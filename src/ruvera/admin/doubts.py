@@ -11,8 +11,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ruvera.admin.csv_output import escape_cell, format_rows, write_csv_parts
-from ruvera.csv_input import check_csv_file, find_header, read_bounded_lines
 from ruvera.errors import InputError
+from ruvera.text.csv_input import check_csv_file, find_header, read_bounded_lines
 
 MAX_LISTED_ROWS = 100
 _KINDS = (

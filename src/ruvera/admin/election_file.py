@@ -16,7 +16,7 @@ from ruvera.election.manifest import (
     validate_question,
 )
 from ruvera.errors import InputError
-from ruvera.time_format import load_time_zone
+from ruvera.text.time_format import load_time_zone
 
 MAX_QUESTION_LENGTH = 5_000
 MAX_OPTION_LENGTH = 500

@@ -12,14 +12,14 @@ from ruvera.admin.member import (
     parse_name,
     split_name,
 )
-from ruvera.csv_input import (
+from ruvera.errors import InputError
+from ruvera.text.csv_input import (
     MAX_HEADER_LINE_NUMBER,
     Header,
     MissingHeaderError,
     find_cells,
     find_header,
 )
-from ruvera.errors import InputError
 
 _SPELLINGS = {
     "member_id": r"id|(member(ship)?|medlems?|mitglieds?)(id|number|nummer|num|no|nr)",

@@ -18,10 +18,10 @@ from ruvera.admin.member_table import MemberTable
 from ruvera.admin.shifted_rows import ShiftedRows
 from ruvera.admin.short_rows import ShortRows
 from ruvera.admin.total_rows import IdTotals, has_total_label
-from ruvera.count_format import format_count
-from ruvera.csv_input import check_csv_file, read_bounded_lines
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.errors import InputError
+from ruvera.text.count_format import format_count
+from ruvera.text.csv_input import check_csv_file, read_bounded_lines
 
 DEFAULT_ENCODING = "utf-8-sig"
 # A spreadsheet or a data frame saves the ID 1001 as 1001.0, 1001,00, 1,001 or 1'001.00. Registers

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile
 from ruvera.admin.member import Member, fold_search_text, split_name
 from ruvera.admin.member_columns import NameColumns
-from ruvera.count_format import format_count
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.errors import InputError
+from ruvera.text.count_format import format_count
 
 
 def check_new_member(

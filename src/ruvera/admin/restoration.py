@@ -8,8 +8,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from ruvera.admin.amendment_history import HistoryDocument
+from ruvera.api.officer_responses import AwaitedRecovery, PastRecovery
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, verify_amendment
-from ruvera.server.officer_api_types import AwaitedRecovery, PastRecovery
 
 _Change = tuple[AmendmentKind, int, bytes]
 

@@ -6,7 +6,7 @@ from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.election.amendments import Amended, AmendmentKind
 from ruvera.election.manifest import Rules
 from ruvera.election.result import ElectionResult, describe_majority
-from ruvera.time_format import format_time, load_time_zone
+from ruvera.text.time_format import format_time, load_time_zone
 
 CERTIFICATE_VERSION = 2
 _AMENDMENT_LABELS = {

@@ -14,8 +14,12 @@ from ruvera.election.manifest import decode_manifest, encode_manifest
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
-from ruvera.node.evidence.copies import has_committed_digests
-from ruvera.protocol.evidence import decode_draft, decode_evidence, verify_evidence
+from ruvera.protocol.evidence import (
+    decode_draft,
+    decode_evidence,
+    has_committed_digests,
+    verify_evidence,
+)
 
 _SUBTOTALS_PER_TASK = 16
 _decode_manifest_cached = lru_cache(maxsize=1)(decode_manifest)

@@ -13,7 +13,6 @@ from typing import TypeVar
 
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.client.failover import HEDGE_DELAY_S
-from ruvera.concurrency_limit import ConcurrencyLimit
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf
 from ruvera.election.entries import (
@@ -27,6 +26,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.election.record import MissingEvidenceTimeout, RecordChunk, generate_record
 from ruvera.election.roll import Roll, compute_roll_file_size
 from ruvera.errors import InputError, VerificationError
+from ruvera.net.concurrency_limit import ConcurrencyLimit
 
 logger = logging.getLogger(__name__)
 

@@ -6,10 +6,10 @@ from pathlib import Path
 
 import msgspec
 
+from ruvera.api.turnout import build_turnout
 from ruvera.audit.verify import VerifiedRecord
 from ruvera.election.record import LEDGER_FILE
 from ruvera.election.record_lines import LedgerLine, restore_ledger_entry
-from ruvera.server.views import build_turnout
 
 FINAL_DIRECTORY = "final"
 # A look-up downloads about 150 KB, and 2,000,000 members need about 11,000 files.

@@ -13,7 +13,6 @@ from ruvera.audit.evidence_check import (
 )
 from ruvera.audit.ledger_replay import LedgerReplay
 from ruvera.audit.record_reader import RecordReader, open_record
-from ruvera.count_format import format_count
 from ruvera.crypto.merkle import MerkleTree, verify_inclusion
 from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
 from ruvera.election.electorate import Electorate
@@ -24,6 +23,7 @@ from ruvera.election.result import ElectionResult, build_result, upgrade_result
 from ruvera.election.roll import ROLL_FILE, Roll, verify_roll
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.ledger.state import ElectionState
+from ruvera.text.count_format import format_count
 
 ProgressCallback = Callable[[int, int], None]
 

@@ -26,11 +26,11 @@ from ruvera.cli.client_support import (
 )
 from ruvera.cli.ledger_source import open_ledger_source, record_option
 from ruvera.client.amendments import AmendmentRejectedError
-from ruvera.count_format import format_count
 from ruvera.election.amendments import MAX_CLOSES_AT_S, Amended, AmendmentKind
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, RuveraError
-from ruvera.time_format import load_time_zone
+from ruvera.text.count_format import format_count
+from ruvera.text.time_format import load_time_zone
 
 # A cluster that reserves the member ends within this time.
 MEMBER_TIMEOUT_S = 300.0

@@ -15,11 +15,11 @@ from ruvera.audit.verify import (
 )
 from ruvera.cli.client_support import print_line
 from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
-from ruvera.count_format import format_count
 from ruvera.election.receipt import load_receipt
 from ruvera.errors import VerificationError
 from ruvera.page.certificate_text import CertificateText
 from ruvera.page.translation import load_english
+from ruvera.text.count_format import format_count
 
 # Click uses 1 for an error and 2 for wrong usage.
 LOST_EVIDENCE_EXIT_CODE = 3

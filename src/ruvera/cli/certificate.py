@@ -19,7 +19,7 @@ from ruvera.errors import InputError
 from ruvera.page.certificate_files import CERTIFICATE_PAGE_FILE, write_certificate
 from ruvera.page.site import load_site_translations
 from ruvera.page.translation import Translation, complete_translations
-from ruvera.time_format import load_time_zone
+from ruvera.text.time_format import load_time_zone
 
 
 @click.command("certificate")

@@ -4,10 +4,10 @@ from pathlib import Path
 
 import click
 
-from ruvera.client.text import remove_control_characters
 from ruvera.election.files import encode_json_document
 from ruvera.election.manifest import Manifest, load_manifest
-from ruvera.time_format import format_time as format_time
+from ruvera.text.control_characters import remove_control_characters
+from ruvera.text.time_format import format_time as format_time
 
 _ELECTION_DIRECTORY_KEY = "ruvera.election_directory"
 

@@ -8,8 +8,8 @@ from ruvera.audit.export import export_record
 from ruvera.cli.client_support import manifest_option
 from ruvera.cli.path_types import DIRECTORY
 from ruvera.cli.termination import run_until_terminated
-from ruvera.count_format import format_count
 from ruvera.election.manifest import Manifest
+from ruvera.text.count_format import format_count
 
 
 @click.command("export")

@@ -14,10 +14,10 @@ from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_op
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.client.api import UnreachableError
-from ruvera.count_format import format_count
 from ruvera.election.credentials import has_valid_checksum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
+from ruvera.text.count_format import format_count
 
 
 @click.group("helpdesk")

@@ -7,8 +7,8 @@ from typing import Any
 
 import click
 
-from ruvera.client.text import remove_control_characters
 from ruvera.errors import InputError, RuveraError
+from ruvera.text.control_characters import remove_control_characters
 
 # A command's module is imported only when the command runs, which keeps start-up short.
 COMMANDS = {

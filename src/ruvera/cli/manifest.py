@@ -23,14 +23,14 @@ from ruvera.cli.client_support import (
 )
 from ruvera.cli.officer_support import officer_key_option
 from ruvera.cli.path_types import EXISTING_DIRECTORY, EXISTING_FILE
-from ruvera.count_format import format_count
 from ruvera.election.files import write_new_file
 from ruvera.election.identity import compute_key_fingerprint
 from ruvera.election.manifest import MANIFEST_FILE, Manifest, Rules, encode_manifest
 from ruvera.election.result import describe_majority
 from ruvera.election.roll import ROLL_FILE, open_verified_roll
 from ruvera.errors import InputError
-from ruvera.time_format import load_time_zone
+from ruvera.text.count_format import format_count
+from ruvera.text.time_format import load_time_zone
 
 
 @click.group("manifest")

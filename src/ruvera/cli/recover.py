@@ -8,7 +8,6 @@ import click
 from ruvera.cli.server import data_option, election_option, keys_option
 from ruvera.consensus.excerpts import load_excerpt
 from ruvera.consensus.recovery import LogSummary, record_recovery_consent, verify_stored_log
-from ruvera.count_format import format_count
 from ruvera.election.closing_record import ExcerptKind, FileClosingStore
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
@@ -16,6 +15,7 @@ from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
 from ruvera.server.database import DATABASE_FILE_NAME
 from ruvera.server.process import ServerOptions, load_configuration
 from ruvera.server.storage import BlockingStorage
+from ruvera.text.count_format import format_count
 
 
 @click.command("recover", short_help="Consent to resume the ledger without lost servers.")

@@ -5,6 +5,7 @@ from http import HTTPStatus
 
 import click
 
+from ruvera.api.responses import ResultResponse
 from ruvera.cli.api_query import server_option
 from ruvera.cli.client_support import (
     format_time,
@@ -17,8 +18,7 @@ from ruvera.client.api import ApiClient, ApiError, verify_result
 from ruvera.election.manifest import Manifest
 from ruvera.election.result import compute_vote_percentages
 from ruvera.errors import RuveraError, VerificationError
-from ruvera.server.api_types import ResultResponse
-from ruvera.time_format import load_time_zone
+from ruvera.text.time_format import load_time_zone
 
 
 @click.command()

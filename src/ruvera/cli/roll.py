@@ -23,9 +23,9 @@ from ruvera.cli.officer_support import (
 )
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
 from ruvera.cli.termination import interrupt_on_termination
-from ruvera.count_format import format_count
 from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import InputError
+from ruvera.text.count_format import format_count
 
 _STATEMENT_REQUEST = (
     "the columns above may bear on the right to vote, so the import needs your statement of who "

@@ -6,12 +6,12 @@ from typing import Any
 
 import click
 
-from ruvera.count_format import format_count
 from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE, MIN_OPTION_COUNT
 from ruvera.simulator.checker import PROMISES, Violation
 from ruvera.simulator.summary import Summary
 from ruvera.simulator.uncounted import select_unpermitted_causes
 from ruvera.simulator.workload import MAX_DURATION_S
+from ruvera.text.count_format import format_count
 
 MAX_LOCAL_SERVER_COUNT = 400
 

@@ -7,6 +7,7 @@ from random import SystemRandom
 
 import click
 
+from ruvera.api.responses import CERTIFICATE_BLOCKER_CODES, StatusResponse
 from ruvera.cli.api_query import query_api, server_option
 from ruvera.cli.client_support import (
     format_time,
@@ -17,11 +18,10 @@ from ruvera.cli.client_support import (
 )
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.client.failover import UnreachableError, run_hedged
-from ruvera.count_format import format_count
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.result import compute_turnout_percentage
-from ruvera.server.api_types import CERTIFICATE_BLOCKER_CODES, StatusResponse
-from ruvera.time_format import load_time_zone
+from ruvera.text.count_format import format_count
+from ruvera.text.time_format import load_time_zone
 
 BLOCKED_EXIT_STATUS = 3
 _QUORUM_SEARCH_TIMEOUT_S = 5.0

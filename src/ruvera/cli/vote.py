@@ -36,7 +36,7 @@ from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.protocol.device import Stage
 from ruvera.protocol.outcome import CastResult, Outcome, build_result
-from ruvera.time_format import format_time
+from ruvera.text.time_format import format_time
 
 EXIT_CODES = {
     Outcome.RECEIPT: 0,

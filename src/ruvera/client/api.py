@@ -14,21 +14,7 @@ from typing import BinaryIO, Self, TypeVar
 import aiohttp
 import msgspec
 
-from ruvera.client.failover import UnreachableError, cancel_tasks, run_hedged
-from ruvera.client.text import remove_control_characters
-from ruvera.client.tls import build_url, get_pinned_context
-from ruvera.crypto.group import Point
-from ruvera.election.checkpoint import Checkpoint, ProvenEntry, verify_checkpoint
-from ruvera.election.credentials import Credential
-from ruvera.election.electorate import verify_member_keys
-from ruvera.election.entries import SubtotalCommitted
-from ruvera.election.manifest import Manifest, ServerInfo
-from ruvera.election.receipt import Receipt, verify_election_key, verify_receipt
-from ruvera.election.result import ElectionResult, build_result
-from ruvera.errors import InputError, RuveraError, VerificationError
-from ruvera.node.evidence.copies import has_committed_digests
-from ruvera.protocol.evidence import decode_evidence
-from ruvera.server.api_types import (
+from ruvera.api.responses import (
     MANIFEST_HEADER,
     MAX_PAGE_LIMIT,
     ErrorResponse,
@@ -41,6 +27,19 @@ from ruvera.server.api_types import (
     SubtotalPage,
     TurnoutResponse,
 )
+from ruvera.client.failover import UnreachableError, cancel_tasks, run_hedged
+from ruvera.client.tls import build_url, get_pinned_context
+from ruvera.crypto.group import Point
+from ruvera.election.checkpoint import Checkpoint, ProvenEntry, verify_checkpoint
+from ruvera.election.credentials import Credential
+from ruvera.election.electorate import verify_member_keys
+from ruvera.election.entries import SubtotalCommitted
+from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.election.receipt import Receipt, verify_election_key, verify_receipt
+from ruvera.election.result import ElectionResult, build_result
+from ruvera.errors import InputError, RuveraError, VerificationError
+from ruvera.protocol.evidence import decode_evidence, has_committed_digests
+from ruvera.text.control_characters import remove_control_characters
 
 __all__ = ["ApiClient", "ApiError", "MissingEvidenceError", "UnreachableError", "verify_result"]
 

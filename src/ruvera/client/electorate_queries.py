@@ -5,11 +5,11 @@ Both change during voting, so honest servers' pages may differ. Each item needs 
 
 from functools import partial
 
+from ruvera.api.officer_responses import VOTERS_PER_PAGE, AmendmentPage, VotedPage
 from ruvera.client.api import ApiClient
 from ruvera.election.amendments import Amended, AmendmentLog, verify_amendment
 from ruvera.election.receipt import verify_proven_entry
 from ruvera.errors import VerificationError
-from ruvera.server.officer_api_types import VOTERS_PER_PAGE, AmendmentPage, VotedPage
 
 
 async def fetch_amendments(api: ApiClient, log: AmendmentLog) -> None:

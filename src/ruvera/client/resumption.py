@@ -5,12 +5,12 @@ from collections import Counter
 from itertools import cycle
 from random import SystemRandom
 
+from ruvera.api.officer_responses import AwaitedRecovery
 from ruvera.client.amendments import ATTEMPT_TIMEOUT_S, RETRY_DELAY_S
 from ruvera.client.api import ApiClient
 from ruvera.election.amendments import VotingResumed
 from ruvera.election.manifest import Manifest
 from ruvera.errors import RuveraError
-from ruvera.server.officer_api_types import AwaitedRecovery
 
 
 async def fetch_awaited_recovery(api: ApiClient) -> AwaitedRecovery:

@@ -12,11 +12,11 @@ from picows import WSFrame, WSListener, WSMsgType, WSTransport
 from ruvera.client.failover import UnreachableError, run_hedged
 from ruvera.client.tls import format_authority, get_pinned_context
 from ruvera.election.manifest import ServerInfo
+from ruvera.net.resolver import resolve_host
+from ruvera.net.tcp_options import delay_acknowledgements, reset_on_close
+from ruvera.net.websocket import WebSocketProtocol
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import HELLO_HEADER, encode_hello_header
-from ruvera.server.resolver import resolve_host
-from ruvera.tcp_options import delay_acknowledgements, reset_on_close
-from ruvera.websocket import WebSocketProtocol
 
 VOTE_PATH = "/v1/vote"
 # TCP and TLS 1.3 take one round trip each. The upgrade shares the round trip of the Hello.

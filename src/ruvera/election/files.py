@@ -12,8 +12,8 @@ from typing import BinaryIO, TypeVar
 
 import msgspec
 
-from ruvera.client.text import remove_control_characters
 from ruvera.errors import InputError
+from ruvera.text.control_characters import remove_control_characters
 
 T = TypeVar("T")
 

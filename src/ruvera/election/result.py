@@ -9,9 +9,9 @@ from itertools import count as count_from
 
 import msgspec
 
-from ruvera.count_format import format_count
 from ruvera.election.manifest import MajorityRule, Manifest, Rules, TieRule
 from ruvera.errors import VerificationError
+from ruvera.text.count_format import format_count
 
 RESULT_VERSION = 3
 

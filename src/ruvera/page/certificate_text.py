@@ -11,7 +11,7 @@ from ruvera.audit.certificate import CertifiedOutage, ResultCertificate
 from ruvera.election.manifest import MajorityRule, Rules
 from ruvera.election.result import Decision, compute_required_votes, compute_turnout_percentage
 from ruvera.page.translation import Translation, format_message
-from ruvera.time_format import format_time, load_time_zone
+from ruvera.text.time_format import format_time, load_time_zone
 
 PERCENTAGE_DECIMAL_COUNT = 2
 _MAX_LISTED_SUBTOTALS = 20

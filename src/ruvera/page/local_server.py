@@ -12,6 +12,7 @@ from contextlib import asynccontextmanager, suppress
 import aiohttp
 from aiohttp import web
 
+from ruvera.api.responses import MANIFEST_HEADER
 from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.client.transport import VOTE_PATH, Connection, open_websocket
 from ruvera.election.manifest import Manifest, ServerInfo
@@ -20,7 +21,6 @@ from ruvera.page.site import INDEX_FILE, build_site
 from ruvera.page.translation import Translation
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, decode_hello_header
-from ruvera.server.api_types import MANIFEST_HEADER
 
 _HOST = "127.0.0.1"
 _UPSTREAM_TIMEOUT_S = 30.0

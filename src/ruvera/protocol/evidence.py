@@ -20,7 +20,7 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.proofs import verify_sealed
 from ruvera.crypto.sharing import interpolate_points
 from ruvera.election.electorate import Electorate
-from ruvera.election.entries import Subtotal
+from ruvera.election.entries import Subtotal, SubtotalCommitted, compute_completion_digest
 from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
@@ -270,3 +270,9 @@ def extract_certificate(cluster_id: bytes, evidence: bytes) -> Certificate:
     parts = decode_evidence(evidence)
     confirmations = decode_completion(parts.completion).confirmations
     return Certificate(cluster_id, decode_draft(parts.draft).positions, confirmations)
+
+
+def has_committed_digests(entry: SubtotalCommitted, draft: bytes, completion: bytes) -> bool:
+    """Return whether `entry` names these parts. A version 1 entry names only its draft."""
+    is_completion_valid = entry.completion_digest in (None, compute_completion_digest(completion))
+    return is_completion_valid and compute_draft_digest(draft) == entry.subtotal.draft_digest

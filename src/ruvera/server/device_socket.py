@@ -20,16 +20,16 @@ from picows.picows import (  # type: ignore[attr-defined]
     _validate_upgrade_request,
 )
 
+from ruvera.api.responses import ErrorResponse
 from ruvera.errors import VerificationError
+from ruvera.net.websocket import WebSocketProtocol
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.gateway.session_state import State
 from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
 from ruvera.protocol.versions import VERSION_REFUSAL_FRAME, is_other_version
-from ruvera.server.api_types import ErrorResponse
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.fatal import call_or_abort
-from ruvera.websocket import WebSocketProtocol
 
 MAX_SEND_BUFFER_BYTES = MAX_SERVER_FRAME_BYTES
 # The session limits whole messages. This limits the pings and fragments between two of them.

@@ -10,6 +10,14 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
+from ruvera.api.responses import (
+    CERTIFICATE_BLOCKER_CODES,
+    DEFAULT_PAGE_LIMIT,
+    MAX_PAGE_LIMIT,
+    ResultResponse,
+    RollMembership,
+)
+from ruvera.api.turnout import build_turnout
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import encode_receipt
@@ -21,13 +29,6 @@ from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.node import TallyNode
 from ruvera.server import views
-from ruvera.server.api_types import (
-    CERTIFICATE_BLOCKER_CODES,
-    DEFAULT_PAGE_LIMIT,
-    MAX_PAGE_LIMIT,
-    ResultResponse,
-    RollMembership,
-)
 from ruvera.server.downloads import (
     Download,
     EvidenceReader,
@@ -164,7 +165,7 @@ class _Handlers:
         return build_json_response(context.replica.prove_entry(context.state.opened_index))
 
     async def get_turnout(self, _: web.Request) -> web.Response:
-        return build_json_response(views.build_turnout(self._get_ready_context().state))
+        return build_json_response(build_turnout(self._get_ready_context().state))
 
     async def get_ledger(self, request: web.Request) -> web.Response:
         return self._build_page_response(request, views.build_ledger_page)

@@ -10,9 +10,9 @@ from prometheus_client import CollectorRegistry, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from ruvera.api.responses import StatusResponse
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl
-from ruvera.server.api_types import StatusResponse
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.status import StatusBuilder
 from ruvera.server.storage import GroupCommitStorage

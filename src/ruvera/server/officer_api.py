@@ -7,6 +7,14 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
+from ruvera.api.officer_responses import (
+    VOTERS_PER_PAGE,
+    AmendmentPage,
+    AwaitedRecovery,
+    PastRecovery,
+    VotedPage,
+)
+from ruvera.api.responses import MAX_PAGE_LIMIT
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.amendments import Amended, AmendmentRejection, VotingResumed, judge_amendment
 from ruvera.election.entries import Rejection, encode_entry
@@ -15,15 +23,7 @@ from ruvera.ledger.rules import judge_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.supervisor import report_blocked_amendment
 from ruvera.node.submission import RetryingSubmitter
-from ruvera.server.api_types import MAX_PAGE_LIMIT
 from ruvera.server.fatal import call_or_abort
-from ruvera.server.officer_api_types import (
-    VOTERS_PER_PAGE,
-    AmendmentPage,
-    AwaitedRecovery,
-    PastRecovery,
-    VotedPage,
-)
 from ruvera.server.responses import ApiError, build_json_response, parse_integer
 from ruvera.server.state_reader import StateReader
 

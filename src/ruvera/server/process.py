@@ -20,7 +20,6 @@ from ruvera.election.identity import (
 from ruvera.election.manifest import Manifest, load_manifest
 from ruvera.election.roll import Roll, open_verified_roll
 from ruvera.errors import InputError
-from ruvera.garbage_collection import reduce_collection_pauses
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
 from ruvera.server.announcements import Announcements
@@ -28,6 +27,7 @@ from ruvera.server.closing_store import BackgroundClosingStore
 from ruvera.server.core_dumps import disable_core_dumps
 from ruvera.server.database import Database
 from ruvera.server.fatal import call_or_abort
+from ruvera.server.garbage_collection import reduce_collection_pauses
 from ruvera.server.http_api import create_application
 from ruvera.server.logs import configure_logging, log_loop_exception
 from ruvera.server.loop_runtime import LoopRuntime

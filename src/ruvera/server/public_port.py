@@ -13,6 +13,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from ruvera.errors import InvariantError
+from ruvera.net.tcp_options import coalesce_writes, defer_accept
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.connection_pool import ConnectionPool
@@ -27,7 +28,6 @@ from ruvera.server.reader_connection import (
 )
 from ruvera.server.responses import JsonErrorHandler, build_common_headers
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
-from ruvera.tcp_options import coalesce_writes, defer_accept
 
 IDLE_TIMEOUT_S = 30.0
 UNACKNOWLEDGED_TIMEOUT_MS = 60_000

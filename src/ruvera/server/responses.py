@@ -8,8 +8,8 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from ruvera.api.responses import MANIFEST_HEADER, ErrorResponse
 from ruvera.errors import RuveraError
-from ruvera.server.api_types import MANIFEST_HEADER, ErrorResponse
 
 MAX_INDEX = 2**31 - 1
 RETRY_AFTER_S = 1

@@ -16,8 +16,8 @@ from weakref import WeakSet
 import aiofastnet
 
 from ruvera.errors import InputError
-from ruvera.server.resolver import resolve_host
-from ruvera.tcp_options import delay_acknowledgements
+from ruvera.net.resolver import resolve_host
+from ruvera.net.tcp_options import delay_acknowledgements
 
 logger = logging.getLogger(__name__)
 

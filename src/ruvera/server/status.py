@@ -5,18 +5,18 @@ from math import inf
 
 from msgspec.structs import replace
 
-from ruvera.count_format import format_count
-from ruvera.election.limits import compute_opening_quorum
-from ruvera.ledger.state import Phase
-from ruvera.node.node import TallyNode
-from ruvera.server.announcements import Announcement
-from ruvera.server.api_types import (
+from ruvera.api.responses import (
     MIN_REFRESH_INTERVAL_S,
     Condition,
     RegionStatus,
     ServerStatus,
     StatusResponse,
 )
+from ruvera.election.limits import compute_opening_quorum
+from ruvera.ledger.state import Phase
+from ruvera.node.node import TallyNode
+from ruvera.server.announcements import Announcement
+from ruvera.text.count_format import format_count
 
 CERTIFICATE_WARNING_DAYS = 14
 MAX_REFRESHES_PER_S = 30

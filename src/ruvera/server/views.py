@@ -1,35 +1,18 @@
 """Builds the HTTP API's response bodies from a node's committed state."""
 
-from itertools import accumulate
-
-from ruvera.election.entries import SubtotalCommitted, decode_entry
-from ruvera.errors import InvariantError
-from ruvera.ledger.state import ElectionState
-from ruvera.node.context import NodeContext
-from ruvera.server.api_types import (
+from ruvera.api.responses import (
     LedgerEntry,
     LedgerPage,
     StoredSubtotal,
     SubtotalPage,
-    TurnoutResponse,
-    TurnoutSample,
 )
+from ruvera.election.entries import SubtotalCommitted, decode_entry
+from ruvera.errors import InvariantError
+from ruvera.node.context import NodeContext
 
 # These bounds keep the time for one page to a few milliseconds of the event loop.
 MAX_PAGE_BYTES = 2**20
 MAX_PAGE_BALLOTS = 5000
-
-
-def build_turnout(state: ElectionState) -> TurnoutResponse:
-    """Return the cumulative ballot count at the opening and at the end of each time bucket."""
-    turnout = state.turnout
-    samples = []
-    for bucket_count, total in enumerate(accumulate(turnout.ballot_counts, initial=0)):
-        time_s = int(turnout.start_s + bucket_count * turnout.bucket_duration_s)
-        samples.append(TurnoutSample(time_s, total))
-        if total == state.ballot_count:
-            break
-    return TurnoutResponse(state.ballot_count, state.manifest.roll_size, samples)
 
 
 def build_ledger_page(context: NodeContext, start: int, limit: int) -> LedgerPage:

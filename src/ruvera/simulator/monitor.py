@@ -9,11 +9,11 @@ from typing import Self, TypeVar
 
 import msgspec
 
+from ruvera.api.responses import StatusResponse
 from ruvera.client.api import ApiClient
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.manifest import Manifest
 from ruvera.errors import RuveraError
-from ruvera.server.api_types import StatusResponse
 from ruvera.simulator.history import Probe, ServerResult, StoredSubtotal
 from ruvera.simulator.report import ResourceSample
 

@@ -12,7 +12,6 @@ from random import Random
 from ruvera.audit.export import export_record
 from ruvera.audit.record_reader import open_record
 from ruvera.audit.verify import verify_record
-from ruvera.count_format import format_count
 from ruvera.election.manifest import DEFAULT_GRACE_S, MIN_OPTION_COUNT, Manifest
 from ruvera.election.parallel import get_core_count
 from ruvera.election.record import LEDGER_FILE
@@ -39,6 +38,7 @@ from ruvera.simulator.summary import Summary, write_summary
 from ruvera.simulator.tasks import run_with_background
 from ruvera.simulator.worker_pool import WorkerPool
 from ruvera.simulator.workload import Fault, TraceRow
+from ruvera.text.count_format import format_count
 
 _MAX_STARTUP_ATTEMPTS = 4
 

@@ -12,7 +12,7 @@ import uvloop
 
 from ruvera.crypto.group import Point
 from ruvera.election.manifest import load_manifest
-from ruvera.garbage_collection import reduce_collection_pauses
+from ruvera.server.garbage_collection import reduce_collection_pauses
 from ruvera.simulator.device_runner import run_device
 from ruvera.simulator.processes import exit_with_parent
 from ruvera.simulator.report import WorkerUsage

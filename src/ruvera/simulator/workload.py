@@ -10,9 +10,9 @@ from typing import Annotated, Literal, TextIO, TypeVar, get_args
 
 import msgspec
 
-from ruvera.csv_input import check_csv_file, find_header, read_bounded_lines
 from ruvera.election.manifest import MAX_OPTION_COUNT, MAX_ROLL_SIZE
 from ruvera.errors import InputError
+from ruvera.text.csv_input import check_csv_file, find_header, read_bounded_lines
 
 REGION_COUNT = 4
 MAX_DURATION_S = 7 * 24 * 3600

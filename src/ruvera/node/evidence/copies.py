@@ -4,7 +4,7 @@ A part's key is the cluster ID, a suffix for its kind, and its digest, so no wri
 part with other content. Releases 0.1.0 and 0.2.0 wrote keys without the digest.
 """
 
-from ruvera.election.entries import SubtotalCommitted, compute_completion_digest
+from ruvera.election.entries import compute_completion_digest
 from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.protocol.evidence import compute_draft_digest
 from ruvera.runtime import Put, Storage, Table
@@ -33,12 +33,6 @@ def build_evidence_writes(cluster_id: bytes, draft: bytes, completion: bytes | N
     if completion is not None:
         parts[COMPLETION_SUFFIX + compute_completion_digest(completion)] = completion
     return [Put(Table.EVIDENCE, cluster_id + suffix, part) for suffix, part in parts.items()]
-
-
-def has_committed_digests(entry: SubtotalCommitted, draft: bytes, completion: bytes) -> bool:
-    """Return whether `entry` names these parts. A version 1 entry names only its draft."""
-    is_completion_valid = entry.completion_digest in (None, compute_completion_digest(completion))
-    return is_completion_valid and compute_draft_digest(draft) == entry.subtotal.draft_digest
 
 
 def _read_part(storage: Storage, prefix: bytes, digest: bytes | None) -> bytes | None:

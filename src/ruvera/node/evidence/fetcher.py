@@ -7,12 +7,11 @@ from math import inf
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
-from ruvera.node.evidence.copies import has_committed_digests
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
 from ruvera.node.evidence.store import verify_cluster_draft
 from ruvera.node.timing import PEER_TIMEOUT_S
-from ruvera.protocol.evidence import encode_evidence
+from ruvera.protocol.evidence import encode_evidence, has_committed_digests
 
 REQUEST_TIMEOUT_S = 2 * PEER_TIMEOUT_S
 MAX_SEARCH_COUNT = 4096

@@ -2,8 +2,8 @@
 
 import logging
 
-from ruvera.concurrency_limit import ConcurrencyLimit
 from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
+from ruvera.net.concurrency_limit import ConcurrencyLimit
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
 from ruvera.node.evidence.fetcher import EvidenceFetcher, Search

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from functools import partial
 from math import ceil
 
-from ruvera.count_format import format_count
 from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.closing_record import ClosingStore, ExcerptKind
 from ruvera.election.entries import (
@@ -17,6 +16,7 @@ from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.statements import STATEMENT_TIMEOUT_S, StatementDraft, StatementExchange
+from ruvera.text.count_format import format_count
 
 
 class Closing:

@@ -1,0 +1,1 @@
+"""The types of the HTTP API, which servers and clients share."""

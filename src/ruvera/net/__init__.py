@@ -1,0 +1,1 @@
+"""Socket and WebSocket helpers that servers and clients share."""

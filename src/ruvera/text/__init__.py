@@ -1,0 +1,1 @@
+"""Formatting and parsing of the text that people read and write."""
