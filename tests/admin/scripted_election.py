@@ -65,7 +65,9 @@ class ScriptedElection:
         """Replace the election with another one on the same roll."""
         template, roll = elections.create_test_election(SERVER_COUNT, 10), Roll.open(Path("roll"))
         manifest = replace(
-            template.manifest, question=question, roll_size=roll.size, roll_root=roll.root
+            elections.replace_question(template.manifest, text=question),
+            roll_size=roll.size,
+            roll_root=roll.root,
         )
         self.ledger = LedgerBuilder(elections.TestElection(manifest, roll, template.identities, ()))
         for computer in (FIRST, SECOND):

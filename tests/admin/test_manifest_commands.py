@@ -9,8 +9,9 @@ from types import SimpleNamespace
 import pytest
 
 from ruvera.admin.officer_key import load_officer_key
+from ruvera.election.decision_rules import MajorityRule, Rules
 from ruvera.election.identity import find_server_index, load_identity
-from ruvera.election.manifest import MajorityRule, Rules, load_manifest
+from ruvera.election.manifest import load_manifest
 from ruvera.election.result import build_result
 from tests.admin.scripted_election import FIRST
 from tests.end_to_end.commands import run_ruvera
@@ -49,7 +50,7 @@ def test_manifest_freezes_the_example_files(run_command, key_fingerprints):
     manifest = load_manifest(Path("election"))
     assert manifest.options == ("Yes", "No", "Blank vote")
     assert manifest.opens_at_s == datetime(2030, 3, 1, 7, tzinfo=UTC).timestamp()
-    assert manifest.rules == Rules(
+    assert manifest.questions[0].rules == Rules(
         majority=MajorityRule.SIMPLE, blank_option=2, quorum_ballot_count=3, quorum_fraction=(1, 5)
     )
     assert manifest.organization == "Example Housing Federation"
@@ -65,8 +66,8 @@ def test_motion_option_follows_its_label(run_command):
     edit_file("election.toml", '["Yes", "No"]', '["Blank vote", "No", "Yes"]')
     run_command(CREATE_COMMAND)
     manifest = load_manifest(Path("election"))
-    assert manifest.options[manifest.rules.motion_option] == "Yes"
-    assert manifest.options[manifest.rules.blank_option] == "Blank vote"
+    assert manifest.options[manifest.questions[0].rules.motion_option] == "Yes"
+    assert manifest.options[manifest.questions[0].rules.blank_option] == "Blank vote"
 
 
 def test_tolerated_losses_are_stated(run_command):

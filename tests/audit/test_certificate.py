@@ -13,9 +13,9 @@ from ruvera.cli.main import main
 from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.credentials import generate_credential
+from ruvera.election.decision_rules import MajorityRule, Rules
 from ruvera.election.electorate import Electorate, verify_member_keys
 from ruvera.election.entries import TermStarted
-from ruvera.election.manifest import MajorityRule, Rules
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, verify_receipt
 from ruvera.election.result import build_result
 from ruvera.errors import VerificationError
@@ -23,7 +23,7 @@ from ruvera.page.certificate_files import write_certificate
 from ruvera.page.site import build_site
 from ruvera.page.translation import load_english
 from tests.support.amendments import append_amendment
-from tests.support.elections import create_test_election
+from tests.support.elections import create_test_election, replace_question
 from tests.support.ledgers import LedgerBuilder
 from tests.support.records import RecordWriter, commit_subtotal, create_evidence
 
@@ -226,7 +226,7 @@ def test_result_precedes_a_long_question(record_path):
 def test_page_explains_the_decision(record_path, changes, texts):
     report = verify_record(record_path)
     rules = replace(Rules(majority=MajorityRule.FRACTION, majority_fraction=(2, 3)), **changes)
-    result = build_result(replace(report.manifest, rules=rules), (16, 8, 0))
+    result = build_result(replace_question(report.manifest, rules=rules), (16, 8, 0))
     write_certificate(replace(report.certificate, rules=rules, result=result), record_path)
     page = read_page(record_path / "certificate.html")
     assert [text for text in texts if text not in page] == []

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, open_websocket
 from ruvera.crypto.group import BASE
-from ruvera.election.manifest import MAX_OPTION_COUNT
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.protocol.upgrade import MAX_HELLO_BYTES
@@ -58,7 +57,7 @@ class DelayingProxy:
 @pytest.fixture
 def hello():
     """The largest Hello, for an election that the test's server does not run."""
-    election = create_test_election(1, 10, MAX_OPTION_COUNT)
+    election = create_test_election(1, 10, 8)
     device = Device(election.manifest, BASE * 7, election.credentials[0], None, Random(0))
     device.cast(1)
     return device.build_hello(20_000)

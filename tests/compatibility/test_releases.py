@@ -52,7 +52,10 @@ def test_manifest_roll_and_codes_keep_their_contents(release, tmp_path):
     manifest, roll = load_manifest(tmp_path / "election"), Roll.open(tmp_path / "election")
     assert manifest.digest.hex() == (tmp_path / "fingerprint.txt").read_text().strip()
     assert manifest.options == ("Sí", "No", "En blanco")
-    assert (manifest.rules.blank_option, manifest.rules.quorum_ballot_count) == (2, 5)
+    assert (
+        manifest.questions[0].rules.blank_option,
+        manifest.questions[0].rules.quorum_ballot_count,
+    ) == (2, 5)
     verify_roll(manifest, roll)
     for voter in voters:
         public_key = parse_code(voter["code"]).derive_signing_key().public_key

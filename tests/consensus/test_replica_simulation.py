@@ -27,7 +27,7 @@ class FaultInjector:
         self.stale_servers = set()
         # Stale servers and those that a cold start may omit must together be a minority.
         server_count = len(cluster.hosts)
-        self.max_stale_count = cluster.manifest.majority - 1 - server_count // 4
+        self.max_stale_count = cluster.manifest.disk_majority - 1 - server_count // 4
 
     def inject_fault(self):
         cluster = self.cluster

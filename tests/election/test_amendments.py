@@ -9,7 +9,7 @@ from ruvera.election.electorate import Electorate, verify_member_keys
 from ruvera.election.entries import ClusterAborted
 from ruvera.errors import VerificationError
 from tests.support.amendments import append_amendment
-from tests.support.elections import OFFICER_KEY, create_test_election
+from tests.support.elections import OFFICER_KEY, create_test_election, replace_question
 from tests.support.ledgers import LedgerBuilder
 
 ELECTION = create_test_election(5, 30, closes_at_s=1000)
@@ -40,7 +40,9 @@ def amend_voter(ledger, kind, voter_index):
         replace(GRANT, voter_index=4),
         replace(GRANT, public_key=OFFICER_KEY.public_key),
         sign_amendment(MANIFEST, NEW_KEY, 1, AmendmentKind.REMOVE),
-        sign_amendment(replace(MANIFEST, question="Other"), OFFICER_KEY, 1, AmendmentKind.REMOVE),
+        sign_amendment(
+            replace_question(MANIFEST, text="Other"), OFFICER_KEY, 1, AmendmentKind.REMOVE
+        ),
         sign_amendment(MANIFEST, OFFICER_KEY, 1, AmendmentKind.REISSUE),
         sign_amendment(MANIFEST, OFFICER_KEY, 1, AmendmentKind.REMOVE, closes_at_s=2000),
     ],

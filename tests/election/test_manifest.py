@@ -3,9 +3,15 @@ from hashlib import sha256
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.manifest import Rules, decode_manifest, encode_manifest, load_manifest
+from ruvera.election.decision_rules import Rules
+from ruvera.election.manifest import (
+    OlderManifestError,
+    decode_manifest,
+    encode_manifest,
+    load_manifest,
+)
 from ruvera.errors import InputError
-from tests.support.elections import create_test_election
+from tests.support.elections import create_test_election, replace_question
 
 ELECTION = create_test_election(4, 10)
 MANIFEST = ELECTION.manifest
@@ -20,27 +26,25 @@ def test_digest_is_the_sha256_of_the_file(tmp_path):
 
 def test_digest_covers_the_rules():
     digest = MANIFEST.digest
-    assert replace(MANIFEST, rules=Rules(quorum_ballot_count=1)).digest != digest
+    assert replace_question(MANIFEST, rules=Rules(quorum_ballot_count=1)).digest != digest
 
 
-@pytest.mark.parametrize("version", [1, 2])
-def test_field_of_version_3_is_refused_in_an_older_file(version):
-    data = encode_manifest(replace(MANIFEST, version=version, organization="A"))
-    assert decode_manifest(data).organization == ""
-    with pytest.raises(InputError, match="edited or reformatted"):
-        decode_manifest(data.replace(b'"region_names"', b'"organization": "A",\n  "region_names"'))
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_older_manifest_is_refused_with_the_release_that_finishes_it(version):
+    with pytest.raises(OlderManifestError, match=rf"version {version}.*release 0\.5\.0"):
+        decode_manifest(encode_manifest(replace(MANIFEST, version=version)))
 
 
 def test_majority_of_an_even_server_count_is_more_than_half():
-    assert MANIFEST.majority == 3
+    assert MANIFEST.decryption_threshold == 3
 
 
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
-        (b'"version": 3', b'"version": 4, "new_field": 0', "has version 4"),
+        (b'"version": 4', b'"version": 5, "new_field": 0', "has version 5"),
         (b"\n", b"\r\n", "edited or reformatted"),
-        (b'"question"', b'"title"', "unknown field `title`"),
+        (b'"questions"', b'"title"', "unknown field `title`"),
         (b"}", b"", "malformed manifest"),
     ],
 )
@@ -52,11 +56,7 @@ def test_modified_file_is_refused(old, new, message):
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"options": ("Yes",)}, "2 to 8 options"),
-        ({"options": tuple("abcdefghi")}, "2 to 8 options"),
-        ({"options": ("Yes", "yes ")}, "distinct"),
         ({"closes_at_s": 0}, "not after"),
-        ({"rules": Rules(blank_option=2)}, "blank_option 2"),
         ({"roll_size": 2**40}, "roll_size"),
         ({"grace_s": 0}, "grace_s is 0"),
         ({"malicious_server_count": 1}, "4 servers tolerate 0 to 0"),
@@ -70,3 +70,20 @@ def test_modified_file_is_refused(old, new, message):
 def test_invalid_manifest_is_refused(changes, message):
     with pytest.raises(InputError, match=message):
         decode_manifest(encode_manifest(replace(MANIFEST, **changes)))
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"options": ("Yes",)}, "at least 2 options"),
+        ({"options": tuple(map(str, range(130)))}, "need 129 slots, expected 1 to 128"),
+        ({"options": ("Yes", "yes ")}, "distinct"),
+        ({"rules": Rules(blank_option=2)}, "blank_option 2"),
+        ({"max_choices": 3}, "max_choices is 3, expected 1 to 2"),
+        ({"min_choices": 2}, "min_choices is 2, expected 0 to 1"),
+        ({"exclusive_options": (2,)}, "exclusive_options is"),
+    ],
+)
+def test_invalid_question_is_refused(changes, message):
+    with pytest.raises(InputError, match=message):
+        decode_manifest(encode_manifest(replace_question(MANIFEST, **changes)))

@@ -1,9 +1,8 @@
 from fractions import Fraction
 
 import pytest
-from msgspec.structs import replace
 
-from ruvera.election.manifest import MajorityRule, Rules, TieRule
+from ruvera.election.decision_rules import MajorityRule, Rules, TieRule
 from ruvera.election.result import (
     DecidingFigure,
     Decision,
@@ -12,7 +11,7 @@ from ruvera.election.result import (
     round_percentage,
 )
 from ruvera.errors import VerificationError
-from tests.support.elections import create_test_election
+from tests.support.elections import create_test_election, replace_question
 
 
 def decide_with_rules(counts, **rule_values):
@@ -88,15 +87,16 @@ def test_majority_of_all_members_follows_the_electorate(fraction, member_count, 
     rules = Rules(
         majority=MajorityRule.FRACTION, majority_fraction=fraction, is_of_all_members=True
     )
-    manifest = replace(create_test_election(1, 1).manifest, rules=rules, options=("Option 0", "B"))
+    manifest = replace_question(
+        create_test_election(1, 1).manifest, rules=rules, options=("Option 0", "B")
+    )
     assert summary in build_result(manifest, (16, 0), member_count).outcome.summary
 
 
-@pytest.mark.parametrize(("version", "rule"), [(2, "1 majority"), (3, "unanimity")])
-def test_summary_of_unanimity_is_unchanged_for_a_stored_election(version, rule):
+def test_summary_names_unanimity():
     rules = Rules(majority=MajorityRule.FRACTION, majority_fraction=(1, 1))
-    manifest = replace(create_test_election(1, 1).manifest, rules=rules, version=version)
-    assert build_result(manifest, (16, 0)).outcome.summary.endswith(f"({rule} required).")
+    manifest = create_test_election(1, 1, rules=rules).manifest
+    assert build_result(manifest, (16, 0)).outcome.summary.endswith("(unanimity required).")
 
 
 @pytest.mark.parametrize(

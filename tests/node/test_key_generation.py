@@ -33,7 +33,7 @@ def test_every_server_reports_the_same_result(server_count):
     ceremony.count_ballots(range(10, 25), yes_count=15)
     ceremony.wait_for_phase(Phase.DECRYPTED)
     assert ceremony.get_distinct_counts() == {(7, 18)}
-    assert len(ceremony.list_entries(KeyDealt)) == ceremony.election.manifest.majority
+    assert len(ceremony.list_entries(KeyDealt)) == ceremony.election.manifest.decryption_threshold
 
 
 @pytest.mark.parametrize("server_count", [3, 4, 8, 12])
@@ -106,7 +106,7 @@ def create_forging_dealing(ledger, dealer, victim, forged_share):
     dealing = ledger.create_dealing(dealer)
     joint_key = combine_dealings((*ledger.state.dealings.values(), dealing))
     offset = multiply_base(forged_share) - joint_key.get_verification_key(victim)
-    commitments = decode_points(dealing.commitments, ledger.manifest.majority)
+    commitments = decode_points(dealing.commitments, ledger.manifest.decryption_threshold)
     commitments[1] += offset * pow(victim + 1, -1, ORDER)
     return replace(dealing, commitments=encode_points(commitments))
 

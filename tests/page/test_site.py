@@ -9,13 +9,12 @@ from pathlib import Path
 import aiohttp
 import pytest
 from click.testing import CliRunner
-from msgspec.structs import replace
 
 from ruvera.cli.main import main
 from ruvera.page.local_server import serve_local_site
 from ruvera.page.site import build_site, expand_server_urls
 from ruvera.simulator.processes import reserve_port
-from tests.support.elections import create_test_election
+from tests.support.elections import create_test_election, replace_question
 
 ELECTION = create_test_election(3, 10)
 URL_TEMPLATE = "https://{name}.tally.example.org"
@@ -73,7 +72,7 @@ def test_voter_page_of_200_servers_is_under_150_kb():
 
 def test_markup_in_the_question_stays_text():
     question = '</script><!--<script>alert("$title")</script> \u00f1'
-    site = build_site(replace(ELECTION.manifest, question=question), ["a", "b", "c"])
+    site = build_site(replace_question(ELECTION.manifest, text=question), ["a", "b", "c"])
     assert extract_site_data(site["index.html"].decode())["manifest"]["question"] == question
     assert b"<script>alert" not in site["index.html"]
 

@@ -21,7 +21,7 @@ from ruvera.server.sockets import connect_socket, create_listening_socket
 from ruvera.server.tls import create_peer_contexts
 from ruvera.simulator.processes import reserve_port
 from tests.server.support import TIMEOUT_S, wait_for_disconnect, wait_until
-from tests.support.elections import HOST, create_test_election
+from tests.support.elections import HOST, create_test_election, replace_question
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 
@@ -224,7 +224,7 @@ async def test_unknown_protocol_version_is_refused(mesh, caplog):
 
 async def test_peer_with_another_manifest_is_refused(mesh, caplog):
     mesh.start_server(0)
-    mesh.start_server(1, msgspec.structs.replace(mesh.manifest, question="Another question?"))
+    mesh.start_server(1, replace_question(mesh.manifest, text="Another question?"))
     await wait_until(lambda: "different manifest" in caplog.text)
     assert mesh.transports[0].connected_peer_count == 0
 

@@ -64,7 +64,7 @@ class AttackRecord:
         )
         # A quorum that includes the malicious servers can have fewer honest ones than a majority.
         honest_quorum = election.manifest.quorum - len(election.malicious_servers)
-        has_majority = admitting_count >= election.manifest.majority
+        has_majority = admitting_count >= election.manifest.disk_majority
         is_admitting = has_majority or admitting_count >= honest_quorum
         self.samples.append(Sample(election.world.now_s, is_admitting, is_attacked, has_majority))
         election.world.schedule(SAMPLE_INTERVAL_S, self._record_sample)

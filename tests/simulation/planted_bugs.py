@@ -45,7 +45,7 @@ def expose_counted_voters() -> Patch:
 
 
 def commit_with_minority() -> Patch:
-    return patch.object(Manifest, "quorum", property(lambda manifest: manifest.majority - 1))
+    return patch.object(Manifest, "quorum", property(lambda manifest: manifest.disk_majority - 1))
 
 
 def issue_receipt_for_rejected_entry() -> Patch:

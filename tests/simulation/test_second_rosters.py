@@ -6,21 +6,15 @@ from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.protocol import frames
 from ruvera.protocol.roster import build_roster, derive_cluster
 from ruvera.serialization import encode
-from tests.simulation import test_unavoidable_losses as losses
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import list_roster_sizes, record_frames
-from tests.simulation.test_unavoidable_losses import add_waiting_voters, expect_loss
+from tests.simulation.test_unavoidable_losses import add_waiting_voters
 
 pytestmark = pytest.mark.usefixtures("proved_ballot_count")
 
 
-@pytest.mark.parametrize(("version", "expected_count"), [(frames.PROTOCOL_VERSION, 12), (4, 0)])
-def test_one_server_gets_at_most_one_decline_from_a_device(
-    election, monkeypatch, version, expected_count
-):
-    with monkeypatch.context() as patch:
-        patch.setattr(frames, "PROTOCOL_VERSION", version)
-        tickets = add_waiting_voters(election, 12)
+def test_one_server_gets_at_most_one_decline_from_a_device(election):
+    tickets = add_waiting_voters(election, 12)
     requests = record_frames(election, frames.DeclineRequest)
     deals = record_frames(election, frames.Deal)
     election.world.run_until(lambda: len(deals) == 12, 30, poll_interval_s=0.001)
@@ -31,14 +25,6 @@ def test_one_server_gets_at_most_one_decline_from_a_device(
         cluster_id = derive_cluster(election.manifest, roster.nonce, headers).cluster_id
         host.runtime.broadcast(range(5), ForwardRequest(cluster_id, join_ids, encode(roster), True))
     election.world.run_for(1)
-    assert len(requests) == expected_count
-    if expected_count:
-        wait_for_receipts(election, election.devices, timeout_s=5)
-        assert list_roster_sizes(election) == [12]
-
-
-@expect_loss("K4: a device of an earlier wire version cannot decline a roster")
-def test_second_roster_of_earlier_devices_is_dissolved(election, monkeypatch):
-    version = frames.PROTOCOL_VERSION + 1
-    monkeypatch.setattr("ruvera.node.gateway.member_relay.PROTOCOL_VERSION", version)
-    losses.test_members_of_a_roster_that_another_has_overtaken_are_counted(election, delay_s=0.05)
+    assert len(requests) == 12
+    wait_for_receipts(election, election.devices, timeout_s=5)
+    assert list_roster_sizes(election) == [12]

@@ -69,14 +69,6 @@ def is_withheld(message):
     return isinstance(message, EvidenceResponse | StandbyRoster | RosterCopy)
 
 
-@pytest.fixture(params=[4, 5], ids="version_{}".format)
-def wire_version(request, monkeypatch):
-    """A device of wire version 4 verifies no permit."""
-    if request.param == 4:
-        monkeypatch.setattr("ruvera.protocol.frames.PROTOCOL_VERSION", 4)
-        monkeypatch.setattr("ruvera.protocol.member.verify_permits", lambda *_: None)
-
-
 @contextmanager
 def attack_cluster(election, sign_opening, certify_set):
     """Yield 12 devices whose coordinator submits no proof, and sums them all."""
@@ -120,7 +112,6 @@ def test_second_devices_enter_no_overlapping_sum(sign_opening, certify_set):
         assert list_summed_sets(election) == [voters]
 
 
-@pytest.mark.usefixtures("wire_version")
 @pytest.mark.parametrize(
     ("proved_ballot_count", "has_budget", "sign_opening", "certify_set"),
     [
@@ -137,19 +128,6 @@ def test_no_sum_is_released_that_an_abort_would_not_record(
     monkeypatch.setattr(IncidentCounts, "has_budget", lambda *_: has_budget)
     with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
         with attack_cluster(election, sign_opening, certify_set):
-            election.wait_until(lambda: count_confirmations(election) == 12, 60, "confirmations")
-            election.world.run_for(10)
-        assert not any(cluster.released_voters for cluster in election.privacy.clusters.values())
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K19: only its gateway verifies for a 0.4.0 device"
-)
-@pytest.mark.parametrize("wire_version", [4], indirect=True)
-def test_malicious_gateway_gets_no_unrecorded_sum_of_old_devices(monkeypatch, wire_version):
-    monkeypatch.setattr("ruvera.protocol.versions.verify_permits", lambda *_: None)
-    with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
-        with attack_cluster(election, sign_without_voters, send_certificate):
             election.wait_until(lambda: count_confirmations(election) == 12, 60, "confirmations")
             election.world.run_for(10)
         assert not any(cluster.released_voters for cluster in election.privacy.clusters.values())
@@ -219,7 +197,6 @@ SPLIT_CLUSTER = pytest.mark.xfail(
 )
 
 
-@pytest.mark.usefixtures("wire_version")
 @pytest.mark.parametrize("release_count", [11, 8, pytest.param(7, marks=SPLIT_CLUSTER)])
 def test_successor_finishes_an_unbalanced_set_that_was_already_released(
     old_election, monkeypatch, release_count
@@ -230,19 +207,16 @@ def test_successor_finishes_an_unbalanced_set_that_was_already_released(
     finish_election(old_election)
 
 
-@pytest.mark.usefixtures("wire_version")
 def test_successor_obtains_no_further_release_of_an_unbalanced_set(old_election, monkeypatch):
     upgrade_after_releases(old_election, monkeypatch, release_count=7)
     assert old_election.get_state().ballot_count == 0
 
 
-@pytest.mark.usefixtures("wire_version")
 def test_false_claims_of_releases_yield_no_first_release(old_election, monkeypatch):
     monkeypatch.setattr(Polling, "_count_releases", lambda _: 11)
     upgrade_after_releases(old_election, monkeypatch, release_count=0)
 
 
-@pytest.mark.usefixtures("wire_version")
 def test_coordinator_cannot_ignore_the_ledgers_exposure_counts(election, monkeypatch):
     voters = confirm_unbalanced_set(election, monkeypatch)
     monkeypatch.setattr(Certifying, "advance", send_certificate)

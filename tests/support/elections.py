@@ -5,18 +5,16 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+from msgspec.structs import replace
+
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.amendments import AmendmentLog
 from ruvera.election.credentials import Credential, generate_credential
+from ruvera.election.decision_rules import Rules
 from ruvera.election.electorate import Electorate
 from ruvera.election.identity import ServerIdentity, generate_identity
-from ruvera.election.manifest import (
-    DEFAULT_GRACE_S,
-    MANIFEST_FILE,
-    Manifest,
-    Rules,
-    encode_manifest,
-)
+from ruvera.election.manifest import DEFAULT_GRACE_S, MANIFEST_FILE, Manifest, encode_manifest
+from ruvera.election.question import Question
 from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
 
 HOST = "127.0.0.1"
@@ -58,6 +56,7 @@ def create_test_election(
     rules: Rules | None = None,
     grace_s: float = DEFAULT_GRACE_S,
     fault_limit: int | None = None,
+    questions: Sequence[Question] = (),
 ) -> TestElection:
     """Return an election that depends only on the arguments. Server i is in region i mod 4.
 
@@ -75,13 +74,16 @@ def create_test_election(
         )
         for index, identity in enumerate(identities)
     )
-    manifest = Manifest(
-        question="Which option should the federation adopt?",
+    question = Question(
+        text="Which option should the federation adopt?",
         options=tuple(f"Option {index}" for index in range(option_count)),
+        rules=rules or Rules(),
+    )
+    manifest = Manifest(
+        questions=tuple(questions) or (question,),
         opens_at_s=opens_at_s,
         closes_at_s=closes_at_s,
         grace_s=grace_s,
-        rules=rules or Rules(),
         roll_size=roll.size,
         roll_root=roll.root,
         officer_key=OFFICER_KEY.public_key,
@@ -90,3 +92,9 @@ def create_test_election(
         malicious_server_count=fault_limit,
     )
     return TestElection(manifest, roll, identities, credentials)
+
+
+def replace_question(manifest: Manifest, **changes) -> Manifest:
+    """Return `manifest` with `changes` to the fields of its only question."""
+    (question,) = manifest.questions
+    return replace(manifest, questions=(replace(question, **changes),))

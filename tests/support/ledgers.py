@@ -193,7 +193,7 @@ class LedgerBuilder:
     def create_dealing(self, dealer: int) -> threshold.Dealing:
         keys = [Point.decode(server.exchange_key) for server in self.manifest.servers]
         context = self.get_proof_context(dealer)
-        return threshold.create_dealing(context, keys, self.manifest.majority, self.rng)
+        return threshold.create_dealing(context, keys, self.manifest.decryption_threshold, self.rng)
 
     def append_dealing(self, dealer: int, dealing: threshold.Dealing | None = None) -> Verdict:
         dealing = dealing or self.create_dealing(dealer)
@@ -227,7 +227,7 @@ class LedgerBuilder:
 
     def open_election(self) -> None:
         """Run the whole key generation."""
-        for dealer in range(self.manifest.majority):
+        for dealer in range(self.manifest.decryption_threshold):
             self.append_dealing(dealer)
         for server_index in range(self.manifest.server_count):
             self.confirm_key_share(server_index)
@@ -332,7 +332,7 @@ class LedgerBuilder:
         return self.append_entry(entries.DecryptionShared(server_index, share))
 
     def decrypt_total(self) -> None:
-        for server_index in range(self.manifest.majority):
+        for server_index in range(self.manifest.decryption_threshold):
             assert self.append_decryption_share(server_index).is_accepted
 
     def create_checkpoint(self, server_indexes: Sequence[int] | None = None) -> Checkpoint:

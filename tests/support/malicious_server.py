@@ -336,7 +336,7 @@ class MaliciousServer:
         self._submit_entry(self._sign_record(opening))
         digests = (bytes(32), self._context.state.prefix_digest)
         digest = entries.compute_subtotal_digest(manifest.digest, subtotal, *digests)
-        for repeat_count in (1, manifest.majority):
+        for repeat_count in (1, manifest.decryption_threshold):
             attestations = self._coalition.sign_digest(digest) * repeat_count
             self._submit_entry(
                 entries.SubtotalCommitted(subtotal, holders, attestations, 0, *digests)

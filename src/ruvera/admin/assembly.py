@@ -48,13 +48,11 @@ def assemble_manifest(
             f"{MIN_SET_SIZE} ballots"
         )
     manifest = Manifest(
-        question=election.question,
-        options=election.ballot_options,
+        questions=(election.build_question(roll.size),),
         opens_at_s=int(election.opens_at.timestamp()),
         closes_at_s=int(election.closes_at.timestamp()),
         grace_s=election.grace_s,
         malicious_server_count=election.malicious_server_count,
-        rules=election.build_rules(roll.size),
         roll_size=roll.size,
         roll_root=roll.root,
         member_list_digest=load_member_list_digest(election_directory, roll),

@@ -8,13 +8,9 @@ from fractions import Fraction
 import msgspec
 
 from ruvera.admin.thresholds import parse_fraction
-from ruvera.election.manifest import (
-    DEFAULT_GRACE_S,
-    MajorityRule,
-    Rules,
-    TieRule,
-    validate_question,
-)
+from ruvera.election.decision_rules import MajorityRule, Rules, TieRule
+from ruvera.election.manifest import DEFAULT_GRACE_S, validate_slot_count
+from ruvera.election.question import Question
 from ruvera.errors import InputError
 from ruvera.text.time_format import load_time_zone
 
@@ -101,8 +97,7 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 "options needs at least 2 distinct values besides blank_option and "
                 "abstention_options"
             )
-        rules = self.build_rules(roll_size=0)
-        validate_question(self.question, self.ballot_options, rules)
+        validate_slot_count((self.build_question(roll_size=0),))
         self._check_roles()
 
     @property
@@ -121,8 +116,12 @@ class ElectionFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     def _abstentions(self) -> tuple[str, ...]:
         return self.abstention_options or ()
 
-    def build_rules(self, roll_size: int) -> Rules:
-        """Return the rules for a roll of `roll_size` members. The quorum is rounded up."""
+    def build_question(self, roll_size: int) -> Question:
+        """Return the question for a roll of `roll_size` members. The quorum is rounded up."""
+        rules = self._build_rules(roll_size)
+        return Question(text=self.question, options=self.ballot_options, rules=rules)
+
+    def _build_rules(self, roll_size: int) -> Rules:
         majority, majority_fraction, is_of_all_members = _parse_majority(self.majority)
         quorum = _parse_quorum(self.quorum_percent)
         tie_rules = [rule.value for rule in TieRule]

@@ -15,7 +15,8 @@ from ruvera.election.identity import (
     encode_host_name,
     load_server_certificate,
 )
-from ruvera.election.manifest import ServerInfo, normalize_label, validate_server_name
+from ruvera.election.manifest import ServerInfo, validate_server_name
+from ruvera.election.question import normalize_label
 from ruvera.errors import InputError, RuveraError
 
 MIN_SERVER_COUNT = 3

@@ -4,7 +4,7 @@ import msgspec
 
 from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.election.amendments import Amended, AmendmentKind
-from ruvera.election.manifest import Rules
+from ruvera.election.decision_rules import Rules
 from ruvera.election.result import ElectionResult, describe_majority
 from ruvera.text.time_format import format_time, load_time_zone
 
@@ -97,7 +97,8 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
         result=result,
         unverified_subtotals=replay.unverified_subtotals,
         rules=msgspec.structs.replace(
-            manifest.rules, quorum_ballot_count=manifest.rules.compute_quorum(log.member_count)
+            manifest.questions[0].rules,
+            quorum_ballot_count=manifest.questions[0].rules.compute_quorum(log.member_count),
         ),
         majority_description=describe_majority(manifest),
         opens_at_s=manifest.opens_at_s,

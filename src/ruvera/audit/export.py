@@ -73,7 +73,7 @@ async def export_record(
         source = _ApiSource(clients)
         roll = await source.download_roll(manifest, directory)
         await source.download_ledger(checkpoint)
-        while include_result and source.count_decryption_shares() < manifest.majority:
+        while include_result and source.count_decryption_shares() < manifest.decryption_threshold:
             checkpoint = await source.fetch_later_checkpoint()
             await source.download_ledger(checkpoint)
         chunks = generate_record(

@@ -54,8 +54,9 @@ def verify_result_proof(path: Path) -> Manifest:
     manifest = decode_manifest(proof.manifest)
     entries = [verify_proven_entry(manifest, share) for share in proof.shares]
     share_count = len({entry.server for entry in entries if isinstance(entry, DecryptionShared)})
-    if share_count < manifest.majority:
+    if share_count < manifest.decryption_threshold:
         raise VerificationError(
-            f"{path} has {share_count} of the {manifest.majority} required decryption shares"
+            f"{path} has {share_count} of the {manifest.decryption_threshold} required "
+            "decryption shares"
         )
     return manifest

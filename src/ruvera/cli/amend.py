@@ -224,7 +224,7 @@ def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Pa
     for amendment, cause in losses.items():
         _print_loss(_describe_change(manifest, amendment, member_ids.get(amendment)), cause)
     click.echo(f"Closes: {format_time(log.closes_at_s, load_time_zone(manifest.time_zone))}")
-    quorum = manifest.rules.compute_quorum(log.member_count)
+    quorum = manifest.questions[0].rules.compute_quorum(log.member_count)
     click.echo(f"Quorum: {format_count(quorum, 'ballot')} of {log.member_count:,} members")
 
 

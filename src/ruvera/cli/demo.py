@@ -109,7 +109,7 @@ async def _run_interactive_demo(
 
 
 def _print_results(manifest: Manifest, results: list[ServerResult]) -> None:
-    click.echo(f"\n{manifest.question}")
+    click.echo(f"\n{manifest.questions[0].text}")
     for result in results:
         pairs = zip(manifest.options, result.counts or (), strict=False)
         tally = ", ".join(f"{option} {count}" for option, count in pairs)

@@ -23,9 +23,10 @@ from ruvera.cli.client_support import (
 )
 from ruvera.cli.officer_support import officer_key_option
 from ruvera.cli.path_types import EXISTING_DIRECTORY, EXISTING_FILE
+from ruvera.election.decision_rules import Rules
 from ruvera.election.files import write_new_file
 from ruvera.election.identity import compute_key_fingerprint
-from ruvera.election.manifest import MANIFEST_FILE, Manifest, Rules, encode_manifest
+from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
 from ruvera.election.result import describe_majority
 from ruvera.election.roll import ROLL_FILE, open_verified_roll
 from ruvera.errors import InputError
@@ -115,16 +116,16 @@ def _describe_role(rules: Rules, option: int) -> str:
 def _print_manifest(manifest: Manifest) -> None:
     if manifest.organization:
         print_line(f"Organization: {manifest.organization}")
-    print_line(f"Question: {manifest.question}")
+    print_line(f"Question: {manifest.questions[0].text}")
     for index, option in enumerate(manifest.options):
-        print_line(f"  - {option} ({_describe_role(manifest.rules, index)})")
+        print_line(f"  - {option} ({_describe_role(manifest.questions[0].rules, index)})")
     time_zone = load_time_zone(manifest.time_zone)
     click.echo(f"Opens:  {format_time(manifest.opens_at_s, time_zone)}")
     click.echo(f"Closes: {format_time(manifest.closes_at_s, time_zone)}")
     deadline = format_time(manifest.closes_at_s + manifest.grace_s, time_zone)
     click.echo(f"Grace: {manifest.grace_s:g} s, so the legal deadline is {deadline}")
     print_line(f"Majority: {describe_majority(manifest)}")
-    quorum = manifest.rules.quorum_ballot_count
+    quorum = manifest.questions[0].rules.quorum_ballot_count
     fraction = quorum / manifest.roll_size
     click.echo(
         f"Quorum: {format_count(quorum, 'ballot')} of {manifest.roll_size:,} members "

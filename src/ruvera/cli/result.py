@@ -40,7 +40,7 @@ def show_result(
         return
     print_line(result.question)
     label_width = max(map(len, result.options))
-    percentages = compute_vote_percentages(manifest.rules, result, 1)
+    percentages = compute_vote_percentages(manifest.questions[0].rules, result, 1)
     for index, option in enumerate(result.options):
         percentage = f" {percentages[index]:6f}%" if index in percentages else ""
         print_line(f"  {option:{label_width}} {result.counts[index]:10,}{percentage}")

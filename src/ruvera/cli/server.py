@@ -9,7 +9,6 @@ import click
 
 from ruvera.election.closing_record import ClosingRecord, FileClosingStore
 from ruvera.election.files import write_new_file
-from ruvera.election.manifest import MANIFEST_VERSION
 from ruvera.errors import InputError, RuveraError
 from ruvera.server.logs import configure_logging
 from ruvera.server.process import ServerOptions, load_configuration, run_server
@@ -56,12 +55,6 @@ def initialize_server(election_directory: Path, key_directory: Path, data_direct
     """
     options = ServerOptions(election_directory, key_directory, data_directory)
     manifest = load_configuration(options).manifest
-    if manifest.version < MANIFEST_VERSION:
-        raise InputError(
-            f"the manifest has version {manifest.version}, but a new election needs version "
-            f"{MANIFEST_VERSION}; the officer must create it again with this release. To continue "
-            "an election that has started, run `ruvera server`"
-        )
     # An initialized directory claims that the server never voted. The keys outlive a lost disk.
     record = FileClosingStore(key_directory, manifest.digest).read_record()
     if record != ClosingRecord():

@@ -6,7 +6,8 @@ from typing import Any
 
 import click
 
-from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE, MIN_OPTION_COUNT
+from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE
+from ruvera.election.question import MIN_OPTION_COUNT
 from ruvera.simulator.checker import PROMISES, Violation
 from ruvera.simulator.summary import Summary
 from ruvera.simulator.uncounted import select_unpermitted_causes

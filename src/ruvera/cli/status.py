@@ -56,7 +56,7 @@ def show_status(manifest: Manifest, server_index: int | None, use_json: bool) ->
 
 
 def _print_election(manifest: Manifest, status: StatusResponse) -> None:
-    print_line(manifest.question)
+    print_line(manifest.questions[0].text)
     print_line(f"Phase:    {_describe_phase(status)}")
     zone = load_time_zone(manifest.time_zone)
     opening, closing = format_time(manifest.opens_at_s, zone), format_time(status.closes_at_s, zone)
@@ -71,8 +71,10 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
         )
     if status.ballot_count is not None:
         member_count = status.electorate_size or manifest.roll_size
-        percent = compute_turnout_percentage(manifest.rules, status.ballot_count, member_count, 1)
-        quorum = manifest.rules.compute_quorum(member_count)
+        percent = compute_turnout_percentage(
+            manifest.questions[0].rules, status.ballot_count, member_count, 1
+        )
+        quorum = manifest.questions[0].rules.compute_quorum(member_count)
         suffix = f"; a decision needs {quorum:,}" if quorum else ""
         print_line(f"Turnout:  {status.ballot_count:,} of {member_count:,} ({percent:f}%){suffix}")
     if counts := [f"{count} {kind}" for kind, count in status.amendment_counts.items() if count]:

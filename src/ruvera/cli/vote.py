@@ -31,7 +31,8 @@ from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.limits import MIN_SET_SIZE
-from ruvera.election.manifest import Manifest, normalize_label
+from ruvera.election.manifest import Manifest
+from ruvera.election.question import normalize_label
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.protocol.device import Stage
@@ -227,7 +228,7 @@ async def _stop_client(client: VoterClient) -> None:
 
 def _prompt_choice(manifest: Manifest) -> int:
     # Numbers are not accepted: a voter who counted from 0 instead of 1 would cast a wrong ballot.
-    print_line(manifest.question, err=True)
+    print_line(manifest.questions[0].text, err=True)
     for option in manifest.options:
         print_line(f"  {option}", err=True)
     return _find_label(manifest.options, click.prompt("Type your choice", err=True), "choice")

@@ -40,7 +40,9 @@ def can_win(
         case QuorumKind.COLD_START if _has_cold_start_data(candidate):
             vote_count = sum(map(_has_cold_start_data, supporters if is_unanimous else delayed))
         case QuorumKind.FULL_START:
-            return is_unanimous and sum(not item.has_data for item in voters) < manifest.majority
+            return (
+                is_unanimous and sum(not item.has_data for item in voters) < manifest.disk_majority
+            )
         case _:
             return False
     return vote_count >= count_required_signers(manifest, kind)
@@ -140,14 +142,14 @@ def describe_missing_quorum(
             "have run `ruvera recover`"
         )
     old_count = sum(voter.has_old_data for voter in voters)
-    if old_count and len(voters) - data_count >= manifest.majority:
+    if old_count and len(voters) - data_count >= manifest.disk_majority:
         return (
             f"cold start refused: only {data_count} of the {len(voters)} reachable servers have "
             f"their latest data, and {old_count} run on a backup or a copy, which may lack "
             "receipted ballots. Start them on their own latest data directories; if those are "
             "lost, see `ruvera recover`"
         )
-    if len(voters) - data_count >= manifest.majority:
+    if len(voters) - data_count >= manifest.disk_majority:
         return (
             f"cold start refused: {len(voters) - data_count} of {server_count} servers have an "
             "empty data directory. For a new election, stop them, move those directories aside and "

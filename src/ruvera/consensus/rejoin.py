@@ -26,7 +26,7 @@ def compute_recovery_nonce(votes: Iterable[Vote]) -> bytes:
 
 def is_recorded_recovery(manifest: Manifest, entry: Entry | None, index: int) -> bool:
     """Return whether `entry` records a recovery at `index`. Release 0.3.0 needed a majority."""
-    signer_count = manifest.majority if manifest.allows_single_phase else manifest.quorum
+    signer_count = manifest.disk_majority if manifest.allows_single_phase else manifest.quorum
     return is_signed_recovery(manifest, entry, index, signer_count)
 
 

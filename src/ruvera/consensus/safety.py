@@ -52,7 +52,7 @@ def is_valid_view(manifest: Manifest, view: View) -> bool:
     has_quorum = len({vote.server for vote in votes}) >= count_required_signers(manifest, view.kind)
     is_base_highest = all(vote.rank <= base.rank for vote in votes)
     has_enough_data = view.kind is not QuorumKind.FULL_START or (
-        sum(not vote.has_data for vote in votes) < manifest.majority
+        sum(not vote.has_data for vote in votes) < manifest.disk_majority
     )
     is_base_proved = _is_proved(manifest, base, view.kind)
     return has_quorum and is_base_highest and has_enough_data and is_base_proved

@@ -111,7 +111,7 @@ def count_required_signers(manifest: Manifest, kind: QuorumKind | None) -> int:
     """Return how many votes or signatures form a quorum of `kind`."""
     match kind:
         case None:
-            return manifest.majority
+            return manifest.disk_majority
         case QuorumKind.COLD_START:
             return max(manifest.quorum, (3 * manifest.server_count + 3) // 4)
         case QuorumKind.FULL_START:

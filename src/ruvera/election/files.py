@@ -39,18 +39,27 @@ def read_bounded_file(path: Path, description: str, max_bytes: int = MAX_SMALL_F
     return data
 
 
+def decode_document_version(data: bytes, latest_version: int, description: str) -> int:
+    """Return the version of the document in `data`, or raise an InputError if it is unknown."""
+    version = _decode_json(data, _VersionedDocument, description).version
+    if not 1 <= version <= latest_version:
+        raise InputError(
+            f"{description} has version {version}; this program reads version {latest_version}"
+        )
+    return version
+
+
 def decode_versioned_json(
     data: bytes, document_type: type[T], latest_version: int, description: str
 ) -> T:
     """Return the document in `data`, or raise an InputError that names `description`."""
-    data = data.removeprefix(BOM_UTF8)
+    decode_document_version(data, latest_version, description)
+    return _decode_json(data, document_type, description)
+
+
+def _decode_json(data: bytes, document_type: type[T], description: str) -> T:
     try:
-        version = msgspec.json.decode(data, type=_VersionedDocument).version
-        if not 1 <= version <= latest_version:
-            raise InputError(
-                f"{description} has version {version}; this program reads version {latest_version}"
-            )
-        return msgspec.json.decode(data, type=document_type)
+        return msgspec.json.decode(data.removeprefix(BOM_UTF8), type=document_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         cause = remove_control_characters(str(error))  # It may quote a field name.
         raise InputError(f"malformed {description}: {cause}") from error

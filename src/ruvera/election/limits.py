@@ -41,7 +41,7 @@ def compute_confirmation_quorum(manifest: Manifest, member_count: int) -> int:
 
 def compute_version_1_attester_count(manifest: Manifest) -> int:
     """Return how many attestations a version 1 ledger entry needs."""
-    return min(3, manifest.majority)
+    return min(3, manifest.disk_majority)
 
 
 def compute_attester_count(manifest: Manifest) -> int:
@@ -51,7 +51,7 @@ def compute_attester_count(manifest: Manifest) -> int:
 
 def compute_holder_count(manifest: Manifest) -> int:
     """Return how many servers store each cluster's evidence."""
-    return max(min(5, manifest.majority), compute_attester_count(manifest))
+    return max(min(5, manifest.disk_majority), compute_attester_count(manifest))
 
 
 def compute_version_1_opening_quorum(manifest: Manifest) -> int:
@@ -63,7 +63,7 @@ def compute_version_1_opening_quorum(manifest: Manifest) -> int:
     region_sizes = Counter(server.region for server in manifest.servers).values()
     candidates = [manifest.server_count - region_size for region_size in region_sizes]
     candidates.append(ceil(2 * manifest.server_count / 3))
-    return min(count for count in candidates if count >= manifest.majority)
+    return min(count for count in candidates if count >= manifest.decryption_threshold)
 
 
 def compute_opening_quorum(manifest: Manifest) -> int:
@@ -71,4 +71,7 @@ def compute_opening_quorum(manifest: Manifest) -> int:
 
     The honest servers among them can decrypt the result without the others.
     """
-    return max(compute_version_1_opening_quorum(manifest), manifest.majority + manifest.fault_limit)
+    return max(
+        compute_version_1_opening_quorum(manifest),
+        manifest.decryption_threshold + manifest.fault_limit,
+    )

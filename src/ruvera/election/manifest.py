@@ -1,24 +1,26 @@
 """The manifest: the public, immutable definition of one election."""
 
-import math
 import re
-import unicodedata
-from enum import Enum
-from fractions import Fraction
 from functools import cached_property
 from hashlib import sha256
 from pathlib import Path
 
 import msgspec
 
-from ruvera.election.files import decode_versioned_json, encode_json_document, read_bounded_file
+from ruvera.election.files import (
+    decode_document_version,
+    decode_versioned_json,
+    encode_json_document,
+    read_bounded_file,
+)
+from ruvera.election.question import Question
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
 
-MANIFEST_VERSION = 3
+MANIFEST_VERSION = 4
 MANIFEST_FILE = "manifest.json"
-MIN_OPTION_COUNT = 2
-MAX_OPTION_COUNT = 8
+MAX_SLOT_COUNT = 128
+MAX_OPTION_COUNT = MAX_SLOT_COUNT + 1
 MAX_SERVER_COUNT = 1000
 MAX_ROLL_SIZE = 2**24
 # The size of each Merkle hash, and so of `roll_root`, by the version of the roll file.
@@ -26,102 +28,11 @@ ROLL_HASH_SIZES = {1: 32, 2: 16}
 MAX_MANIFEST_BYTES = 4 * 2**20
 DEFAULT_GRACE_S = 300
 MAX_GRACE_S = 3600
-MAX_DENOMINATOR = 10**18
-_VERSION_2_FIELDS = (
-    "grace_s",
-    "malicious_server_count",
-    "officer_key",
-    "member_list_digest",
-    "help_contact",
-    "majority_fraction",
-    "quorum_fraction",
-)
-# A file omits each of these that is empty or false.
-_VERSION_3_FIELDS = ("organization", "time_zone", "abstention_options", "is_of_all_members")
 _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
 
-class MajorityRule(Enum):
-    """What the winning option needs. Only ABSOLUTE counts blank ballots."""
-
-    SIMPLE = "simple"
-    ABSOLUTE = "absolute"
-    TWO_THIRDS = "two-thirds"
-    THREE_QUARTERS = "three-quarters"
-    FRACTION = "fraction"
-    PLURALITY = "plurality"
-
-
-_NAMED_FRACTIONS = {
-    MajorityRule.SIMPLE: Fraction(1, 2),
-    MajorityRule.ABSOLUTE: Fraction(1, 2),
-    MajorityRule.TWO_THIRDS: Fraction(2, 3),
-    MajorityRule.THREE_QUARTERS: Fraction(3, 4),
-}
-
-
-class TieRule(Enum):
-    """What exactly half of the votes means for a motion."""
-
-    REJECT = "reject"
-    PASS = "pass"
-
-
-class Rules(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """How counts become an outcome. `motion_option` approves the motion; PLURALITY ignores it.
-
-    A fraction is (numerator, denominator). Only the rule FRACTION has a `majority_fraction`.
-    `quorum_ballot_count` is the quorum of the unamended roll. `abstention_options` count as
-    `blank_option` does. If `is_of_all_members`, the fraction is of the electorate.
-    """
-
-    majority: MajorityRule = MajorityRule.PLURALITY
-    motion_option: int = 0
-    blank_option: int | None = None
-    quorum_ballot_count: int = 0
-    tie: TieRule = TieRule.REJECT
-    majority_fraction: tuple[int, int] | None = None
-    quorum_fraction: tuple[int, int] | None = None
-    abstention_options: tuple[int, ...] = ()
-    is_of_all_members: bool = False
-
-    def __post_init__(self) -> None:
-        if (self.majority is MajorityRule.FRACTION) != (self.majority_fraction is not None):
-            raise InputError('majority_fraction must be set exactly if majority is "fraction"')
-        if self.is_of_all_members and self.majority is not MajorityRule.FRACTION:
-            raise InputError('is_of_all_members needs majority "fraction"')
-        for name in ("majority_fraction", "quorum_fraction"):
-            numerator, denominator = getattr(self, name) or (1, 1)
-            if not 0 < numerator <= denominator <= MAX_DENOMINATOR:
-                raise InputError(
-                    f"{name} is {numerator}/{denominator}, expected over 0 and up to 1, with a "
-                    f"denominator of at most {MAX_DENOMINATOR}"
-                )
-
-    @property
-    def required_fraction(self) -> Fraction | None:
-        """The fraction of the votes that the motion needs, or None for PLURALITY."""
-        if self.majority_fraction is not None:
-            return Fraction(*self.majority_fraction)
-        return _NAMED_FRACTIONS.get(self.majority)
-
-    @property
-    def blank_options(self) -> tuple[int, ...]:
-        """The options that are neither for nor against."""
-        blank_options = () if self.blank_option is None else (self.blank_option,)
-        return (*self.abstention_options, *blank_options)
-
-    @property
-    def uncounted_options(self) -> tuple[int, ...]:
-        """The options that count only as turnout."""
-        are_blanks_counted = self.is_of_all_members or self.majority is MajorityRule.ABSOLUTE
-        return () if are_blanks_counted else self.blank_options
-
-    def compute_quorum(self, member_count: int) -> int:
-        """Return the ballots that a decision needs in an electorate of `member_count`."""
-        if self.quorum_fraction is None:
-            return self.quorum_ballot_count
-        return math.ceil(Fraction(*self.quorum_fraction) * member_count)
+class OlderManifestError(InputError):
+    """The manifest is of an earlier release, whose stored files this release only reads."""
 
 
 class ServerInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -140,18 +51,15 @@ class ServerInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """Everything that devices, servers and auditors agree on. Times are Unix seconds.
 
-    A file lacks the fields that later versions added, which then have their defaults.
     `time_zone` is the officer's: an IANA name, or a UTC offset such as "+01:00".
     """
 
     version: int = MANIFEST_VERSION
-    question: str
-    options: tuple[str, ...]
+    questions: tuple[Question, ...]
     opens_at_s: int | float
     closes_at_s: int | float
     grace_s: int | float = DEFAULT_GRACE_S
     malicious_server_count: int | None = None
-    rules: Rules = Rules()
     roll_size: int
     roll_root: bytes
     member_list_digest: Bytes32 | None = None
@@ -163,7 +71,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     servers: tuple[ServerInfo, ...]
 
     def __post_init__(self) -> None:
-        validate_question(self.question, self.options, self.rules)
+        validate_slot_count(self.questions)
         _validate_servers(self.servers, len(self.region_names))
         if not self.opens_at_s < self.closes_at_s:
             raise InputError(
@@ -191,8 +99,15 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     @property
     def slot_count(self) -> int:
-        """The number of ciphertexts in a ballot. Option 0 has no slot."""
-        return len(self.options) - 1
+        """The number of ciphertexts in a subtotal."""
+        return sum(question.slot_count for question in self.questions)
+
+    @property
+    def options(self) -> tuple[str, ...]:
+        """The options of an election with one question."""
+        if len(self.questions) != 1:
+            raise InputError(f"the election has {len(self.questions)} questions; use `questions`")
+        return self.questions[0].options
 
     @property
     def server_count(self) -> int:
@@ -200,8 +115,22 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return len(self.servers)
 
     @property
-    def majority(self) -> int:
-        """The smallest number of servers that is more than half of all."""
+    def decryption_threshold(self) -> int:
+        """The key shares that decrypt the total, and the dealings that form the election key."""
+        return self._majority
+
+    @property
+    def clock_majority(self) -> int:
+        """The servers whose clocks decide the time."""
+        return self._majority
+
+    @property
+    def disk_majority(self) -> int:
+        """The disks that store a receipted ballot, at least."""
+        return self._majority
+
+    @property
+    def _majority(self) -> int:
         return len(self.servers) // 2 + 1
 
     @property
@@ -224,21 +153,17 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 def encode_manifest(manifest: Manifest) -> bytes:
     """Return the canonical content of the manifest file."""
-    rules = _select_fields(manifest.rules, manifest.version)
-    return encode_json_document(_select_fields(manifest, manifest.version) | {"rules": rules})
-
-
-def _select_fields(document: msgspec.Struct, version: int) -> dict[str, object]:
-    return {
-        name: value
-        for name, value in msgspec.structs.asdict(document).items()
-        if (version >= 2 or name not in _VERSION_2_FIELDS)
-        and ((version >= 3 and value) or name not in _VERSION_3_FIELDS)
-    }
+    return encode_json_document(manifest)
 
 
 def decode_manifest(data: bytes) -> Manifest:
     """Return the manifest in `data`, or raise InputError."""
+    if (version := decode_document_version(data, MANIFEST_VERSION, "manifest")) < MANIFEST_VERSION:
+        raise OlderManifestError(
+            f"the manifest has version {version}, and this release runs only elections of version "
+            f"{MANIFEST_VERSION}. Finish this election with release 0.5.0, or have the officer "
+            "create a new one with this release"
+        )
     manifest = decode_versioned_json(data, Manifest, MANIFEST_VERSION, "manifest")
     # One encoding for each manifest keeps `digest` equal to the output of sha256sum.
     if sha256(data).digest() != manifest.digest:
@@ -253,34 +178,17 @@ def load_manifest(path: Path) -> Manifest:
     try:
         return decode_manifest(data)
     except InputError as error:
-        raise InputError(f"{manifest_path}: {error}") from error
+        raise type(error)(f"{manifest_path}: {error}") from error
 
 
-def normalize_label(label: str) -> str:
-    """Return `label` without differences in case, spacing, normal form or invisible characters."""
-    visible_text = "".join(item for item in label if unicodedata.category(item) != "Cf")
-    return unicodedata.normalize("NFC", " ".join(visible_text.split()).casefold())
-
-
-def validate_question(question: str, options: tuple[str, ...], rules: Rules) -> None:
-    """Raise InputError unless `question`, `options` and `rules` are valid together."""
-    if not question.strip():
-        raise InputError("question is empty")
-    if not MIN_OPTION_COUNT <= len(options) <= MAX_OPTION_COUNT:
+def validate_slot_count(questions: tuple[Question, ...]) -> None:
+    """Raise InputError unless `questions` fit on one ballot."""
+    slot_count = sum(question.slot_count for question in questions)
+    if not 1 <= slot_count <= MAX_SLOT_COUNT:
         raise InputError(
-            f"a question needs {MIN_OPTION_COUNT} to {MAX_OPTION_COUNT} options, "
-            f"a blank option included; got {len(options)}"
+            f"the questions need {slot_count} slots, expected 1 to {MAX_SLOT_COUNT}. A question "
+            "needs one slot for each option, or one less if it takes exactly one choice"
         )
-    labels = {normalize_label(option) for option in options}
-    if "" in labels or len(labels) != len(options):
-        raise InputError(f"options must be distinct and not empty, got {list(options)}")
-    if not 0 <= rules.motion_option < len(options):
-        raise InputError(f"motion_option {rules.motion_option} is not an option index")
-    for option in rules.blank_options:
-        if not 0 <= option < len(options) or option == rules.motion_option:
-            raise InputError(
-                f"blank_option {option} must be an option index other than motion_option"
-            )
 
 
 def validate_server_name(name: str) -> None:

@@ -9,7 +9,8 @@ from itertools import count as count_from
 
 import msgspec
 
-from ruvera.election.manifest import MajorityRule, Manifest, Rules, TieRule
+from ruvera.election.decision_rules import MajorityRule, Rules, TieRule
+from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.text.count_format import format_count
 
@@ -75,19 +76,19 @@ def build_result(
             f"counts {list(counts)} are not {len(manifest.options)} non-negative integers"
         )
     member_count = manifest.roll_size if member_count is None else member_count
-    quorum = manifest.rules.compute_quorum(member_count)
-    figure = _compute_deciding_figure(manifest.rules, counts, member_count)
+    quorum = manifest.questions[0].rules.compute_quorum(member_count)
+    figure = _compute_deciding_figure(manifest.questions[0].rules, counts, member_count)
     if sum(counts) < quorum:
         summary = f"No decision: the turnout of {sum(counts):,} is below the quorum of {quorum:,}."
         outcome = ElectionOutcome(Decision.NO_QUORUM, None, summary)
-    elif manifest.rules.required_fraction is None:
+    elif manifest.questions[0].rules.required_fraction is None:
         outcome = _decide_plurality(manifest, figure)
     else:
         outcome = _decide_motion(manifest, figure)
     return ElectionResult(
         version=RESULT_VERSION,
         manifest_digest=manifest.digest.hex(),
-        question=manifest.question,
+        question=manifest.questions[0].text,
         options=manifest.options,
         counts=tuple(counts),
         ballot_count=sum(counts),
@@ -114,7 +115,7 @@ def upgrade_result(manifest: Manifest, result: ElectionResult) -> ElectionResult
 
 def describe_majority(manifest: Manifest) -> str:
     """Return the majority rule in English, with its treatment of blank ballots and ties."""
-    rules = manifest.rules
+    rules = manifest.questions[0].rules
     if rules.required_fraction is None:
         return "plurality (the option with the most votes wins)"
     name = _get_majority_name(rules)
@@ -218,13 +219,13 @@ def _decide_plurality(manifest: Manifest, figure: DecidingFigure) -> ElectionOut
 
 
 def _decide_motion(manifest: Manifest, figure: DecidingFigure) -> ElectionOutcome:
-    rules = manifest.rules
+    rules = manifest.questions[0].rules
     if figure.is_tie:
         rule = "decided by the tie rule"
     elif rules.is_of_all_members:
         rule = f"{_get_majority_name(rules)} required"
     # The verifier compares the summary with the stored one, so older elections keep their wording.
-    elif rules.required_fraction == 1 and manifest.version >= 3:
+    elif rules.required_fraction == 1:
         rule = "unanimity required"
     else:
         rule = f"{_get_majority_name(rules)} majority required"

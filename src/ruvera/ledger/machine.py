@@ -78,7 +78,7 @@ class ElectionMachine:
         """
         state = self._get_speculative_state()
         is_closing = state.grace_ended_index is not None or state.closed_index is not None
-        is_finished = len(state.decryption_shares) >= state.manifest.majority
+        is_finished = len(state.decryption_shares) >= state.manifest.decryption_threshold
         if state.min_entry_version < ENTRY_VERSION and is_closing and not is_finished:
             raise InputError(
                 "voting ended under an earlier release, and this server's ledger has no result "

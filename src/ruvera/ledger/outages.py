@@ -65,7 +65,7 @@ class OutageLog:
         downtimes = [
             item for items in self._downtimes.values() for item in items if item.intersects(window)
         ]
-        return find_overlaps(downtimes, self._manifest.majority)
+        return find_overlaps(downtimes, self._manifest.clock_majority)
 
 
 def find_overlaps(periods: Collection[Outage], min_count: int) -> list[Outage]:

@@ -258,7 +258,7 @@ class ElectionState:
 
     def get_joint_key(self) -> JointKey | None:
         """Return the key of the current dealer set, or None while that set is incomplete."""
-        if len(self.dealings) < self.manifest.majority:
+        if len(self.dealings) < self.manifest.decryption_threshold:
             return None
         return combine_dealings(tuple(self.dealings.values()))
 
@@ -395,7 +395,7 @@ class ElectionState:
                 self._close_election(entry)
             case DecryptionShared():
                 self.decryption_shares[entry.server] = entry.share
-                if len(self.decryption_shares) == self.manifest.majority:
+                if len(self.decryption_shares) == self.manifest.decryption_threshold:
                     self._decrypt_total()
 
     def _record_recovery(self, entry: Recovered) -> None:

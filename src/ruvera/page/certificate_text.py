@@ -8,7 +8,7 @@ from babel import Locale, UnknownLocaleError
 from babel.numbers import format_decimal, format_percent
 
 from ruvera.audit.certificate import CertifiedOutage, ResultCertificate
-from ruvera.election.manifest import MajorityRule, Rules
+from ruvera.election.decision_rules import MajorityRule, Rules
 from ruvera.election.result import Decision, compute_required_votes, compute_turnout_percentage
 from ruvera.page.translation import Translation, format_message
 from ruvera.text.time_format import format_time, load_time_zone

@@ -13,8 +13,9 @@ from string import Template
 import msgspec
 
 from ruvera.crypto.group import Point
+from ruvera.election.decision_rules import MajorityRule, Rules
 from ruvera.election.files import read_bounded_file
-from ruvera.election.manifest import MANIFEST_FILE, MajorityRule, Manifest, Rules, encode_manifest
+from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
 from ruvera.errors import InputError
 from ruvera.page.translation import Translation, complete_translations, decode_translation
 
@@ -113,18 +114,18 @@ def pin_manifest(
     return {
         "version": manifest.version,
         "digest": manifest.digest,
-        "question": manifest.question,
+        "question": manifest.questions[0].text,
         "options": manifest.options,
         "slotCount": manifest.slot_count,
         "opensAtS": manifest.opens_at_s,
         "closesAtS": manifest.closes_at_s,
-        "rules": _describe_rules(manifest.rules),
+        "rules": _describe_rules(manifest.questions[0].rules),
         "helpContact": manifest.help_contact,
         "officerKey": manifest.officer_key,
         "electionKey": election_key and election_key.encode(),
         "rollSize": manifest.roll_size,
         "rollRoot": manifest.roll_root,
-        "majority": manifest.majority,
+        "majority": manifest.decryption_threshold,
         "quorum": manifest.quorum,
         "faultLimit": manifest.fault_limit,
         "servers": [

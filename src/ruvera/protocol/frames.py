@@ -12,7 +12,7 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.receipt import Receipt
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 
 # The largest frames are a Deal (40 KB) and DealerCommitments (780 KB) at 50 members and 8 options.
 MAX_DEVICE_FRAME_BYTES = 64 * 1024

@@ -67,7 +67,7 @@ class StatusBuilder:
             leader_index=replica.leader_index,
             server_count=manifest.server_count,
             live_server_count=sum(server.is_live for server in servers),
-            majority=manifest.majority,
+            majority=manifest.decryption_threshold,
             quorum=manifest.quorum,
             has_quorum=replica.is_live,
             regions=list(self._group_by_region(servers)),

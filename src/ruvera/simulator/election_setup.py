@@ -13,18 +13,18 @@ import msgspec
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.credentials import SECRET_SIZE, Credential
+from ruvera.election.decision_rules import MajorityRule, Rules
 from ruvera.election.files import stage_directory
 from ruvera.election.identity import generate_identity, save_identity
 from ruvera.election.manifest import (
     DEFAULT_GRACE_S,
     MANIFEST_FILE,
-    MajorityRule,
     Manifest,
-    Rules,
     ServerInfo,
     encode_manifest,
     load_manifest,
 )
+from ruvera.election.question import Question
 from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
 from ruvera.errors import InputError
 from ruvera.simulator.workload import REGION_COUNT
@@ -64,16 +64,9 @@ def prepare_election(
     prepared_directory: Path, addresses: Sequence[ServerAddress], roll: Roll, option_count: int
 ) -> None:
     """Write the roll, fresh server keys and the manifest template to an empty directory."""
-    is_motion = option_count == 2
     with stage_directory(prepared_directory) as directory:
         template = Manifest(
-            question="Should the federation install solar panels on its buildings?"
-            if is_motion
-            else "Which plan should the federation adopt?",
-            options=("No", "Yes")
-            if is_motion
-            else tuple(f"Plan {letter}" for letter in "ABCDEFGH"[:option_count]),
-            rules=Rules(majority=MajorityRule.SIMPLE, motion_option=1) if is_motion else Rules(),
+            questions=(_build_question(option_count),),
             opens_at_s=0,
             closes_at_s=1,
             roll_size=roll.size,
@@ -83,6 +76,17 @@ def prepare_election(
         )
         (directory / _TEMPLATE_FILE).write_bytes(encode_manifest(template))
         roll.write(directory / ROLL_FILE)
+
+
+def _build_question(option_count: int) -> Question:
+    if option_count == 2:
+        return Question(
+            text="Should the federation install solar panels on its buildings?",
+            options=("No", "Yes"),
+            rules=Rules(majority=MajorityRule.SIMPLE, motion_option=1),
+        )
+    options = tuple(f"Plan {number}" for number in range(1, option_count + 1))
+    return Question(text="Which plan should the federation adopt?", options=options)
 
 
 def restore_roll(prepared_directory: Path, seed: int) -> None:

@@ -12,8 +12,9 @@ from random import Random
 from ruvera.audit.export import export_record
 from ruvera.audit.record_reader import open_record
 from ruvera.audit.verify import verify_record
-from ruvera.election.manifest import DEFAULT_GRACE_S, MIN_OPTION_COUNT, Manifest
+from ruvera.election.manifest import DEFAULT_GRACE_S, Manifest
 from ruvera.election.parallel import get_core_count
+from ruvera.election.question import MIN_OPTION_COUNT
 from ruvera.election.record import LEDGER_FILE
 from ruvera.election.record_lines import LedgerLine
 from ruvera.errors import InputError, RuveraError

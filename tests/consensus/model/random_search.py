@@ -320,7 +320,7 @@ class UpgradeAdversary(Adversary):
 
     def _start_cluster(self):
         self._forgery_rate = 0
-        majority = self.cluster.manifest.majority
+        majority = self.cluster.manifest.disk_majority
         self._max_term = self.rng.randint(1, 5)
         for term in range(1, self._max_term + 1):
             names = self._order_processes()[:majority]

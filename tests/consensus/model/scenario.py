@@ -65,7 +65,7 @@ class Scenario(NamedTuple):
             return self.server_count
         honest_signer_count = manifest.quorum - self.fault_limit
         if manifest.allows_single_phase:
-            honest_signer_count = manifest.majority
+            honest_signer_count = manifest.disk_majority
         voter_count = count_required_signers(manifest, kinds[self.fault_model])
         return honest_signer_count + voter_count - self.server_count - 1
 

@@ -22,7 +22,7 @@ class UpgradedCluster(Cluster):
         if (
             self.votes
             or len(self.used_names) > self.scenario.server_count
-            or len(voters) < self.manifest.majority
+            or len(voters) < self.manifest.disk_majority
             or any(item.safety.term >= term or item.log.get_end().rank > rank for item in voters)
         ):
             return False
@@ -43,7 +43,7 @@ class UpgradedCluster(Cluster):
         self._sync_disk(process)
         holders = self._holders.setdefault((term, text), set())
         holders.add(process.server)
-        if len(holders) >= self.manifest.majority and f"/T{term}/" in text:
+        if len(holders) >= self.manifest.disk_majority and f"/T{term}/" in text:
             checkpoint = Checkpoint(term, get_size(text), text, b"")
             self.certificates[encode_certificate(checkpoint)] = checkpoint
             self._record_commit(term, text)

@@ -17,7 +17,7 @@ import {
   Signature,
 } from "../serialization.ts";
 
-export const PROTOCOL_VERSION = 5;
+export const PROTOCOL_VERSION = 6;
 export const DEFAULT_NEXT_FRAME_MS = 1250;
 const MAX_SERVER_FRAME_BYTES = 1024 * 1024;
 

@@ -21,12 +21,12 @@ def judge_key_dealt(state: ElectionState, entry: entries.KeyDealt, version: int)
     manifest = state.manifest
     if entry.dealer in state.dealings or entry.dealer in state.disqualified_dealers:
         return Verdict(Rejection.DUPLICATE)
-    if len(state.dealings) >= manifest.majority:
+    if len(state.dealings) >= manifest.decryption_threshold:
         return Verdict(Rejection.DEALER_SET_FULL)
     digest = entries.compute_dealing_digest(manifest.digest, entry.dealer, entry.dealing, version)
     verify_server_signature(manifest, entry.dealer, digest, entry.signature)
     context = compute_key_context(manifest.digest, entry.dealer)
-    verify_dealing(context, entry.dealing, manifest.server_count, manifest.majority)
+    verify_dealing(context, entry.dealing, manifest.server_count, manifest.decryption_threshold)
     return Verdict()
 
 

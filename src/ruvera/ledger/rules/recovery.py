@@ -20,7 +20,7 @@ def judge_recovered(state: ElectionState, entry: entries.Recovered, _version: in
     is_outdated = entry.term < state.term and not is_older_manifest
     if entry.index != state.size or is_outdated:
         return Verdict(Rejection.DUPLICATE)
-    quorum = manifest.majority if is_older_manifest else manifest.quorum
+    quorum = manifest.decryption_threshold if is_older_manifest else manifest.quorum
     digest = entries.compute_recovery_digest(manifest.digest, entry.term, entry.index)
     verify_server_signatures(manifest, digest, entry.statements, quorum)
     return Verdict()

@@ -16,7 +16,7 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
         case entries.ElectionOpened() | entries.ClusterAborted():
             return len(signers) > manifest.fault_limit
         case entries.GraceStarted() | entries.GraceEnded():
-            return len(signers) >= manifest.majority
+            return len(signers) >= manifest.decryption_threshold
         case entries.OfficerWaived() | entries.ClosePrepared() | entries.ElectionClosed():
             return len(signers) >= manifest.quorum
 

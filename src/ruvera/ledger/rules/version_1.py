@@ -39,8 +39,8 @@ def judge_election_closed(
     state: ElectionState, entry: entries.ElectionClosed, _version: int
 ) -> Verdict:
     manifest = state.manifest
-    if len(entry.statements) < manifest.majority:
+    if len(entry.statements) < manifest.decryption_threshold:
         return Verdict(Rejection.NO_QUORUM)
     digest = hash_fields("close", manifest.digest)
-    verify_server_signatures(manifest, digest, entry.statements, manifest.majority)
+    verify_server_signatures(manifest, digest, entry.statements, manifest.decryption_threshold)
     return Verdict()

@@ -83,5 +83,7 @@ def _is_closing_quorum(state: ElectionState, signers: list[int]) -> bool:
     if len(signers) > (manifest.server_count + 2 * manifest.fault_limit) // 2:
         return True
     recovered_servers = set(state.recoveries[-1].signers if state.recoveries else ())
-    quorum = max(manifest.majority, len(recovered_servers) // 2 + manifest.fault_limit + 1)
+    quorum = max(
+        manifest.decryption_threshold, len(recovered_servers) // 2 + manifest.fault_limit + 1
+    )
     return len(recovered_servers.intersection(signers)) >= quorum

@@ -13,6 +13,7 @@ from ruvera.node.gateway.session import Session
 from ruvera.node.lifecycle.clock import ElectionClock, Period
 from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.frames import (
+    PROTOCOL_VERSION,
     Hello,
     Open,
     PresenceProof,
@@ -25,7 +26,6 @@ from ruvera.protocol.join import (
     verify_presence,
     verify_sealed_ballot,
 )
-from ruvera.protocol.versions import SUPPORTED_VERSIONS
 
 MAX_VERIFIED_JOIN_COUNT = 1024
 
@@ -76,7 +76,7 @@ def are_amendments_final(context: NodeContext, clock: ElectionClock) -> bool:
 
 def _verify_election(context: NodeContext, frame: Open | Hello) -> None:
     """Verify that `frame` is for this protocol version and this election."""
-    if frame.version not in SUPPORTED_VERSIONS:
+    if frame.version != PROTOCOL_VERSION:
         raise RefusalError(RefusalReason.UNSUPPORTED_VERSION)
     if frame.manifest_digest != context.manifest.digest:
         raise RefusalError(RefusalReason.WRONG_ELECTION)

@@ -36,8 +36,7 @@ from ruvera.node.timing import (
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import extract_certificate
 from ruvera.protocol.frames import RefusalReason
-from ruvera.protocol.versions import convert_request, encode_for_version
-from ruvera.serialization import Decoder
+from ruvera.serialization import Decoder, encode
 
 
 class _TaggedFrame(Struct, array_like=True):
@@ -57,8 +56,6 @@ class _Attempt:
     lock: TicketLock
     # The cluster that seats or reserves the voter.
     cluster_id: bytes | None = None
-    # Whether the device has answered a Poll with a release in its cluster.
-    has_released: bool = False
 
 
 class AdmittedCasts:
@@ -120,7 +117,6 @@ class AdmittedCasts:
         """Pass `frame`, which encodes `reply`, to the coordinator of the cluster that it names."""
         attempt = self._attempts.get(cast.join_id)
         if attempt is not None and attempt.relay.cluster_id == reply.cluster_id:
-            attempt.has_released |= isinstance(reply, frames.Progress) and reply.has_released
             attempt.relay.forward_reply(frame)
         elif attempt is not None:
             attempt.relay.forward_decline(reply.cluster_id, frame)
@@ -253,7 +249,7 @@ class AdmittedCasts:
                 return
             certificate = None if evidence is None else extract_certificate(cluster_id, evidence)
             frame = frames.Excluded(cluster_id, proven, certificate)
-            session.send_frame(encode_for_version(frame, attempt.cast.hello.version))
+            session.send_frame(encode(frame))
             session.set_state(State.EXCLUDED)
 
         entry = decode_entry(proven.payload)
@@ -292,9 +288,7 @@ class AdmittedCasts:
         for join_id in message.join_ids:
             attempt = self._attempts.get(join_id)
             if attempt is not None and attempt.relay.accept_request(sender, message):
-                manifest, version = self._context.manifest, attempt.cast.hello.version
-                frame = convert_request(manifest, message.frame, version, attempt.has_released)
-                attempt.cast.session.send_frame(frame)
+                attempt.cast.session.send_frame(message.frame)
                 if message.is_roster:
                     self._availability.record_progress()
                     attempt.tickets.reset()

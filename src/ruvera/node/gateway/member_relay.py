@@ -8,7 +8,6 @@ from ruvera.node.gateway.cast import Cast
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.frames import (
-    PROTOCOL_VERSION,
     DeclineRequest,
     Poll,
     Roster,
@@ -33,7 +32,6 @@ class MemberRelay:
         self.voter_index = cast.voter_index
         self.join_id = cast.join_id
         self.cluster_id = cast.hello.cluster_id
-        self._version = cast.hello.version
         self._header = cast.hello.join.header
         # A gateway verifies the signature only if the voter has another cast.
         self._gateway_signature = cast.hello.gateway_signature[:SIGNATURE_SIZE]
@@ -81,7 +79,6 @@ class MemberRelay:
         if (
             not message.is_roster
             or self.cluster_id in (None, message.cluster_id)
-            or self._version != PROTOCOL_VERSION
             or sender in self._declined_clusters
         ):
             return None

@@ -86,10 +86,10 @@ class ElectionClock:
         state, manifest = self._context.state, self._context.manifest
         if state.grace_started_index is None:
             # Half of all clocks exceed any minority. The end is final, and needs a majority.
-            clock_count = manifest.server_count - manifest.majority + 1
+            clock_count = manifest.server_count - manifest.clock_majority + 1
             return self._time.are_clocks_past(state.closes_at_s + delay_s, clock_count)
         time_s = self.get_extension_deadline_s() + delay_s
-        return self._time.are_clocks_past(time_s, manifest.majority)
+        return self._time.are_clocks_past(time_s, manifest.clock_majority)
 
     def get_extension_deadline_s(self) -> float:
         """Return the Unix time at which the servers record the end of the grace."""

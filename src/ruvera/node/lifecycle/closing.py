@@ -41,7 +41,7 @@ class Closing:
 
     def describe_blocker(self) -> str | None:
         """Return what the close waits for, once the grace has ended or its start is overdue."""
-        state, majority = self._context.state, self._context.manifest.majority
+        state, majority = self._context.state, self._context.manifest.clock_majority
         if state.phase is not Phase.OPEN:
             return None
         if state.grace_ended_index is None:

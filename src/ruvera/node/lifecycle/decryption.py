@@ -55,8 +55,9 @@ class Decryption:
                 "`ruvera export --without-result` and `ruvera verify` to find the forged subtotal"
             )
         return (
-            f"{len(state.decryption_shares)} of the {self._context.manifest.majority} required "
-            f"decryption shares are stored; {self._refusal or 'start the servers that are down'}"
+            f"{len(state.decryption_shares)} of the {self._context.manifest.decryption_threshold} "
+            "required decryption shares are stored; "
+            f"{self._refusal or 'start the servers that are down'}"
         )
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:

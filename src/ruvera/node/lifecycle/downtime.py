@@ -134,7 +134,9 @@ class DowntimeReporter:
         # A bare quorum's honest servers may be no majority, but no ledger is live without them.
         manifest = self._context.manifest
         honest_count = max(manifest.quorum, len(witnesses)) - manifest.fault_limit
-        periods = find_shared_periods(downtime, witnesses, min(manifest.majority, honest_count))
+        periods = find_shared_periods(
+            downtime, witnesses, min(manifest.clock_majority, honest_count)
+        )
         self._shared_downtimes = [*self._shared_downtimes, *periods][-MAX_DOWNTIME_COUNT:]
 
     def _find_live_time_s(self) -> float:

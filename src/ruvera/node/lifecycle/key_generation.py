@@ -77,7 +77,7 @@ class KeyGeneration:
     def get_key_share(self) -> int | None:
         """Return this server's key share, or None if the dealer set is incomplete or invalid."""
         dealings = self._context.state.dealings
-        if len(dealings) < self._context.manifest.majority:
+        if len(dealings) < self._context.manifest.decryption_threshold:
             return None
         if tuple(dealings) != self._dealers:
             self._dealers = tuple(dealings)
@@ -98,10 +98,10 @@ class KeyGeneration:
         state, manifest = self._context.state, self._context.manifest
         if state.phase is not Phase.KEY_GENERATION:
             return None
-        if len(state.dealings) < manifest.majority:
+        if len(state.dealings) < manifest.decryption_threshold:
             return (
-                f"key generation has {len(state.dealings)} of the {manifest.majority} required "
-                "dealings; start the servers that are down"
+                f"key generation has {len(state.dealings)} of the {manifest.decryption_threshold} "
+                "required dealings; start the servers that are down"
             )
         quorum = compute_opening_quorum(manifest)
         if len(state.confirmed_servers) < quorum:
@@ -132,7 +132,7 @@ class KeyGeneration:
         self._context.runtime.call_later(POLL_INTERVAL_S, self._poll_ledger)
         if not self._context.replica.is_live:
             return
-        if len(state.dealings) < self._context.manifest.majority:
+        if len(state.dealings) < self._context.manifest.decryption_threshold:
             self._submit_dealing()
         # A confirmation is unsigned, so the last dealer can forge one for an invalid share.
         elif not is_confirmed or self.get_key_share() is None:
@@ -144,7 +144,7 @@ class KeyGeneration:
             return
         turn_s = DEALING_BYTES_PER_SERVER * manifest.server_count**2 / DEALING_BYTES_PER_S
         delay_s = self._server_index * turn_s
-        if self._server_index >= manifest.majority:
+        if self._server_index >= manifest.decryption_threshold:
             delay_s += RESERVE_DEALER_DELAY_S
         if self._has_waited("dealing", delay_s):
             self._dealing_payload = self._dealing_payload or encode_entry(self._create_dealing())
@@ -154,7 +154,9 @@ class KeyGeneration:
         manifest = self._context.manifest
         exchange_keys = [Point.decode(server.exchange_key) for server in manifest.servers]
         rng = self._context.runtime.rng
-        dealing = create_dealing(self._proof_context, exchange_keys, manifest.majority, rng)
+        dealing = create_dealing(
+            self._proof_context, exchange_keys, manifest.decryption_threshold, rng
+        )
         digest = compute_dealing_digest(manifest.digest, self._server_index, dealing)
         signature = self._context.identity.signing_key.sign(digest)
         return KeyDealt(self._server_index, dealing, signature)

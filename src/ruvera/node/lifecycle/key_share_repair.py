@@ -128,7 +128,7 @@ class KeyShareRepair:
             dealings = [context.state.dealings[dealer] for dealer in self._accusations]
             verify_dealt_sum(dealings, sender, int.from_bytes(reply.value))
             self._values[sender + 1] = int.from_bytes(reply.value)
-        if len(self._values) == context.manifest.majority:
+        if len(self._values) == context.manifest.decryption_threshold:
             value = interpolate_scalars(self._values, context.runtime.server_index + 1)
             repair = _Repair(tuple(self._accusations), encode_scalars([value]))
             self._apply_repair(repair)

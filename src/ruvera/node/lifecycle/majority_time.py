@@ -110,12 +110,12 @@ class MajorityTime:
 
     def get_min_time_s(self) -> float:
         """Return the latest time that a majority's clocks, or else all read ones, have reached."""
-        offsets_s = nlargest(self._context.manifest.majority, self._max_offsets_s.values())
+        offsets_s = nlargest(self._context.manifest.clock_majority, self._max_offsets_s.values())
         return self._runtime.get_monotonic_s() + offsets_s[-1]
 
     def get_max_time_s(self) -> float:
         """Return the first time that a majority's clocks, or all read ones, have not passed."""
-        offsets_s = nsmallest(self._context.manifest.majority, self._max_offsets_s.values())
+        offsets_s = nsmallest(self._context.manifest.clock_majority, self._max_offsets_s.values())
         return self._runtime.get_monotonic_s() + offsets_s[-1]
 
     def get_clock_error_s(self, server: int) -> float:
@@ -137,13 +137,16 @@ class MajorityTime:
     def is_confirmed(self) -> bool:
         """Return whether a majority of all clocks has been read, and agrees with the median."""
         errors_s = [abs(item - self._median_offset_s) for item in self._max_offsets_s.values()]
-        return sum(item <= MAX_ROUND_TRIP_S for item in errors_s) >= self._context.manifest.majority
+        return (
+            sum(item <= MAX_ROUND_TRIP_S for item in errors_s)
+            >= self._context.manifest.clock_majority
+        )
 
     def is_majority_before(self, time_s: float) -> bool:
         """Return whether a majority of all clocks is known to be before `time_s`."""
         offset_s = time_s - self._runtime.get_monotonic_s()
         server_count = sum(item < offset_s for item in self._max_offsets_s.values())
-        return server_count >= self._context.manifest.majority
+        return server_count >= self._context.manifest.clock_majority
 
     def are_clocks_past(self, time_s: float, clock_count: int) -> bool:
         """Return whether the median and all recent readings of `clock_count` clocks are past."""
@@ -187,7 +190,7 @@ class MajorityTime:
         }
         agreed_s = _find_agreed_offset_s(
             [item for server, item in self._max_offsets_s.items() if server not in medians],
-            self._context.manifest.majority,
+            self._context.manifest.clock_majority,
         )
         for server, median in medians.items():
             # That median may have been the wrong one, so a majority of the others decides again.
