@@ -56,7 +56,7 @@ from ruvera.serialization import Bytes32, Decoder, Record, Signature, encode
 
 # All versions have one layout. From version 2 the set meets the exposure balance. Version 3 adds
 # the proofs with 128-bit challenges.
-EVIDENCE_VERSION = 3
+EVIDENCE_VERSION = 4
 
 _NO_JOINS: Mapping[Join, BallotPoints] = {}
 
