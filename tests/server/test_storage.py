@@ -1,4 +1,5 @@
 import asyncio
+import resource
 import sqlite3
 import threading
 from contextlib import closing
@@ -98,6 +99,21 @@ def test_no_slow_commit_waits_for_the_checkpoint_at_the_wal_bound(tmp_path, data
         assert get_checkpointed_megabytes(tmp_path) == previous_megabytes
 
 
+def test_failed_checkpoint_raises_and_keeps_the_committed_rows(tmp_path, database):
+    commit_megabytes(database, range(12))
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    # The WAL stays under this limit, and the database file cannot grow.
+    resource.setrlimit(resource.RLIMIT_FSIZE, (12 * 2**20, limits[1]))
+    try:
+        with pytest.raises(StorageError, match="check the disk's free space"):
+            commit_megabytes(database, range(12, 18))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    database.close()
+    with closing(Database(tmp_path, DIGEST)) as reopened_database:
+        assert len(reopened_database.scan(Table.LOG, b"", 100)) == 16
+
+
 def test_commits_use_full_synchronization_and_the_write_ahead_log(database):
     assert database._writer.execute("PRAGMA synchronous").fetchone() == (2,)
     assert database._writer.execute("PRAGMA journal_mode").fetchone() == ("wal",)
@@ -185,14 +201,11 @@ async def test_full_disk_aborts_without_acknowledging(database, storage, exit_st
     assert not acknowledged.is_set()
 
 
-def test_cache_table_is_added_to_an_older_file_and_may_be_corrupt(tmp_path, database):
-    database._writer.execute("DROP TABLE cache")
-    database.close()
-    with closing(Database(tmp_path, DIGEST)) as reopened:
-        commit_operations(reopened, Put(Table.CACHE, b"key", b"original value"))
-        assert reopened.get(Table.CACHE, b"key") == b"original value"
-        reopened._writer.execute("UPDATE cache SET value = ?", (b"changed value",))
-        assert reopened.get(Table.CACHE, b"key") is None
+def test_corrupt_cache_row_reads_as_missing(database):
+    commit_operations(database, Put(Table.CACHE, b"key", b"original value"))
+    assert database.get(Table.CACHE, b"key") == b"original value"
+    database._writer.execute("UPDATE cache SET value = ?", (b"changed value",))
+    assert database.get(Table.CACHE, b"key") is None
 
 
 def test_corrupt_evidence_reads_as_missing_and_can_be_stored_again(tmp_path, database):

@@ -21,10 +21,11 @@ FORMAT_VERSION = 1
 DATABASE_FILE_NAME = "tally.sqlite"
 LOCK_FILE_NAME = "lock"
 # A WAL checkpoint takes three more fsyncs, which the ledger takes for a stall on a slow disk. After
-# a slow commit, the WAL therefore grows to 256 MiB instead of SQLite's default of 4 MB.
+# a slow commit, the WAL therefore grows to 256 MiB instead of 4 MB.
 SLOW_COMMIT_S = 0.75
 WAL_PAGE_LIMIT = 1000
 SLOW_DISK_WAL_PAGE_LIMIT = 65_536
+_PAGE_BYTES = 4096
 
 _get_statement_key = attrgetter("__class__", "table")
 
@@ -42,6 +43,7 @@ class Database:
 
     def __init__(self, data_directory: Path, manifest_digest: bytes) -> None:
         self._directory = data_directory
+        self._wal_path = data_directory / f"{DATABASE_FILE_NAME}-wal"
         self._change_count, self._wal_page_limit = 0, WAL_PAGE_LIMIT
         create_directory(data_directory, mode=0o700)
         with ExitStack() as resources, self._translate_errors():
@@ -84,13 +86,10 @@ class Database:
             # A transaction without changes takes no fsync.
             if self._writer.total_changes != self._change_count:
                 self._change_count = self._writer.total_changes
-                self._update_wal_page_limit(monotonic() - started_s)
-
-    def _update_wal_page_limit(self, commit_duration_s: float) -> None:
-        limit = SLOW_DISK_WAL_PAGE_LIMIT if commit_duration_s > SLOW_COMMIT_S else WAL_PAGE_LIMIT
-        if limit != self._wal_page_limit:
-            self._wal_page_limit = limit
-            self._writer.execute(f"PRAGMA wal_autocheckpoint = {limit}").fetchall()
+                is_slow = monotonic() - started_s > SLOW_COMMIT_S
+                if self._wal_path.stat().st_size > self._wal_page_limit * _PAGE_BYTES:
+                    self._writer.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+                self._wal_page_limit = SLOW_DISK_WAL_PAGE_LIMIT if is_slow else WAL_PAGE_LIMIT
 
     def _acquire_lock(self, resources: ExitStack) -> None:
         lock_file = resources.enter_context((self._directory / LOCK_FILE_NAME).open("ab"))
@@ -116,9 +115,12 @@ class Database:
                 "or it is corrupt"
             )
         # Without cache_spill, `stage` never writes to the disk, so it can run on the event loop.
+        # An automatic checkpoint hides its errors, so `commit` runs them. Each restart of the WAL
+        # truncates it to journal_size_limit, so the file exceeds that only if its content does.
         self._writer.executescript(
             "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA cache_spill = OFF;"
-            "PRAGMA journal_mode = WAL;"
+            "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 0;"
+            f"PRAGMA journal_size_limit = {WAL_PAGE_LIMIT * _PAGE_BYTES};"
         )
         if version == 0:
             self._create_schema(manifest_digest)
@@ -128,8 +130,6 @@ class Database:
                 f"data directory {self._directory} belongs to another election: "
                 f"it was not created for the manifest with digest {manifest_digest.hex()}"
             )
-        # Earlier releases lack this table, and ignore it.
-        self._create_table(Table.CACHE)
 
     def _create_schema(self, manifest_digest: bytes) -> None:
         self._writer.execute("BEGIN IMMEDIATE")
