@@ -37,8 +37,8 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Browsers reject {{ $labels.instance }}; renew its certificate and send SIGHUP."
-      - alert: RuveraCertificateNotYetValid
-        expr: max(ruvera_condition{code="certificate_not_yet_valid"})
+      - alert: RuveraCertificateRejected
+        expr: max(ruvera_condition{code=~"certificate_(not_yet_valid|missing|untrusted|wrong_name)"})
         labels: { severity: critical }
         annotations:
           summary: Browsers reject a server's certificate; run `ruvera status`.

@@ -83,7 +83,7 @@ def test_tolerated_losses_are_stated(run_command):
 
 def test_region_is_judged_by_the_quorum_and_not_by_a_majority(run_command):
     lines = Path("inventory.toml").read_text().splitlines()
-    Path("inventory.toml").write_text("\n".join([*lines[:7], "]"]))
+    Path("inventory.toml").write_text("\n".join([*lines[:10], "]"]))
     result = run_command(CREATE_COMMAND)
     assert (
         "need 4, so 1 may be lost.\nRegions that may be lost: any one of 'south'" in result.stdout
@@ -194,7 +194,7 @@ def test_certificate_that_openssl_cannot_parse_is_refused(run_command):
 def test_any_fraction_can_be_the_majority(run_command, text):
     edit_file("election.toml", '"simple"', f'"{text}"')
     assert "Majority: 4/5, for 'Yes'" in run_command(CREATE_COMMAND).stdout
-    assert load_manifest(Path("election")).rules.majority_fraction == (4, 5)
+    assert load_manifest(Path("election")).questions[0].rules.majority_fraction == (4, 5)
 
 
 @pytest.mark.parametrize(
@@ -290,7 +290,7 @@ def test_quorum_has_no_floating_point_error(run_command, percent, expected_count
     Path("members.csv").write_text("member_id\n" + "\n".join(map(str, range(1000))))
     run_command("roll import members.csv --election large --codes large.csv")
     run_command(f"{CREATE_COMMAND} --election large")
-    assert load_manifest(Path("large")).rules.quorum_ballot_count == expected_count
+    assert load_manifest(Path("large")).questions[0].rules.quorum_ballot_count == expected_count
 
 
 def test_missing_file_is_named(run_command):
@@ -348,3 +348,15 @@ def test_history_of_an_earlier_release_may_have_amended_any_roll(run_command, el
     document = {"version": 1, "amendments": json.loads(path.read_text())["amendments"]}
     Path(path.name).with_suffix(suffix).write_text(json.dumps(document))
     assert "move that file" in run_command(CREATE_COMMAND, 1).stderr
+
+
+def test_browser_url_of_the_inventory_is_the_default_of_the_page(run_command):
+    run_command(CREATE_COMMAND)
+    assert load_manifest(Path("election")).requires_browser_certificates
+    run_command("page build --election election --output site")
+    assert "wss://east-1.tally.example.org:8443/v1/vote" in Path("site/index.html").read_text()
+
+
+def test_browser_url_must_differ_from_the_pinned_host(run_command):
+    edit_file("inventory.toml", "{name}.tally.example.org", "{host}")
+    assert "use another DNS name" in run_command(CREATE_COMMAND, 1).stderr

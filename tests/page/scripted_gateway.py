@@ -11,10 +11,11 @@ from random import Random
 
 import msgspec
 
+from ruvera.election.browser_urls import expand_server_urls
 from ruvera.election.credentials import format_code
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
-from ruvera.page.site import build_site, expand_server_urls, pin_manifest
+from ruvera.page.site import build_site, pin_manifest
 from ruvera.protocol import frames
 from ruvera.serialization import encode
 from tests.support.clusters import LocalVoter, ScriptedCluster, create_receipt, start_voters

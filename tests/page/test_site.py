@@ -11,8 +11,9 @@ import pytest
 from click.testing import CliRunner
 
 from ruvera.cli.main import main
+from ruvera.election.browser_urls import expand_server_urls
 from ruvera.page.local_server import serve_local_site
-from ruvera.page.site import build_site, expand_server_urls
+from ruvera.page.site import build_site
 from ruvera.simulator.processes import reserve_port
 from tests.support.elections import create_test_election, replace_question
 
@@ -151,7 +152,7 @@ def test_first_translation_is_the_default(tmp_path):
 @pytest.mark.parametrize(
     ("changes", "expected_error"),
     [
-        ({"version": 5}, "has version 5"),
+        ({"version": 6}, "has version 6"),
         ({"language": "en_US"}, "$.language"),
         ({"messages": {"code.title": None}}, "lacks the messages ['code.title']"),
         ({"messages": {"code.titel": "x"}}, "unknown messages ['code.titel']"),

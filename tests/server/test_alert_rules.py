@@ -74,7 +74,8 @@ async def test_alerts_follow_the_loss_of_servers(deployment, tmp_path):
         ('ruvera_condition{code="decryption"}', "Blocked"),
         ('ruvera_condition{code="certificate_expiring"}', "Warning"),
         ("ruvera_certificate_expiry_timestamp_seconds", "CertificateExpired"),
-        ('ruvera_condition{code="certificate_not_yet_valid"}', "CertificateNotYetValid"),
+        ('ruvera_condition{code="certificate_not_yet_valid"}', "CertificateRejected"),
+        ('ruvera_condition{code="certificate_untrusted"}', "CertificateRejected"),
         ("ruvera_overloaded", "Overloaded"),
     ],
 )

@@ -177,19 +177,15 @@ async def test_files_of_another_election_are_refused(deployment, tmp_path):
     assert not options.data_directory.exists()
 
 
-@pytest.mark.parametrize("manifest_version", [2, 3])
-async def test_second_pem_block_is_refused_only_in_a_current_manifest(deployment, manifest_version):
+async def test_second_pem_block_is_refused(deployment):
     options, manifest = deployment.options[0], deployment.manifest
     peer = create_test_election(2, 5, seed=1).manifest.servers[1]
     certificate = peer.certificate + manifest.servers[0].certificate
     servers = (*manifest.servers, structs.replace(peer, region=0, certificate=certificate))
-    manifest = structs.replace(manifest, version=manifest_version, servers=servers)
+    manifest = structs.replace(manifest, servers=servers)
     (options.election_directory / MANIFEST_FILE).write_bytes(encode_manifest(manifest))
-    if manifest_version == 2:
-        assert load_configuration(options).manifest.servers == servers
-    else:
-        with pytest.raises(InputError, match=f"{peer.name} .* exactly one PEM block"):
-            load_configuration(options)
+    with pytest.raises(InputError, match=f"{peer.name} .* exactly one PEM block"):
+        load_configuration(options)
 
 
 async def test_recover_stores_only_its_latest_waiver_consent(deployment):
@@ -216,6 +212,13 @@ async def test_recover_warns_of_a_new_directory_and_of_a_close_that_it_lacks(dep
         assert "has the first 9 entries, there will be no result" in result.output
         with closing(BlockingStorage(options.data_directory, manifest.digest)) as storage:
             assert LedgerStore(storage).read_discard_consent() == is_first
+
+
+@pytest.fixture
+def trusted_path(tmp_path, monkeypatch):
+    """The path of a certificate file whose content the system trusts."""
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "browser.pem"))
+    return tmp_path / "browser.pem"
 
 
 def write_browser_certificate(path, remaining_days):
@@ -258,9 +261,9 @@ async def run_status(deployment, *options):
     ],
 )
 async def test_invalid_certificate_blocks_until_sighup_loads_a_valid_one(
-    deployment, start_process, tmp_path, initial_days, code, text
+    deployment, start_process, trusted_path, initial_days, code, text
 ):
-    path = tmp_path / "browser.pem"
+    path = trusted_path
     write_browser_certificate(path, initial_days)
     await deployment.open_election()
     await deployment.stop_server(0)
@@ -371,9 +374,9 @@ async def test_status_without_a_quorum_states_no_closing_time_as_current(deploym
 
 @pytest.mark.parametrize("server_count", [3])
 async def test_invalid_certificate_of_a_stopped_server_is_no_blocker(
-    deployment, start_process, tmp_path
+    deployment, start_process, trusted_path
 ):
-    path = tmp_path / "browser.pem"
+    path = trusted_path
     write_browser_certificate(path, -1)
     await deployment.open_election()
     await deployment.stop_server(0)

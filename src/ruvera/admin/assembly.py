@@ -8,6 +8,7 @@ from ruvera.admin.codes import load_member_list_digest
 from ruvera.admin.election_file import ELECTION_EXAMPLE_VALUES, ElectionFile
 from ruvera.admin.inventory import INVENTORY_EXAMPLE_VALUES, Inventory
 from ruvera.admin.toml_file import load_toml
+from ruvera.election.browser_urls import list_browser_hosts
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
@@ -59,10 +60,18 @@ def assemble_manifest(
         help_contact=election.help_contact.strip(),
         organization=election.organization.strip(),
         time_zone=election.time_zone_name,
+        browser_url=inventory.browser_url,
+        requires_browser_certificates=inventory.requires_browser_certificates,
         region_names=inventory.region_names,
         servers=inventory.load_servers(public_key_directory),
     )
     verify_roll(manifest, roll)
+    for server, host in zip(manifest.servers, list_browser_hosts(manifest), strict=True):
+        if host == server.host.lower():
+            raise InputError(
+                f"{inventory_path}: browser_url gives {server.name} the name {host}, which is its "
+                "host and has its self-signed certificate; use another DNS name"
+            )
     return manifest
 
 
@@ -88,6 +97,10 @@ def list_deployment_warnings(manifest: Manifest) -> list[str]:
         warnings.append("the election file has no help_contact, so the page shows none")
     if not manifest.organization:
         warnings.append("the election file has no organization, so the certificate names none")
+    if manifest.requires_browser_certificates and not manifest.browser_url:
+        warnings.append(
+            "the inventory has no browser_url, so servers cannot check their certificates' names"
+        )
     if manifest.server_count - manifest.quorum < 2:
         warnings.append(
             f"the loss of two of the {manifest.server_count} servers stops the election; a binding "

@@ -1,5 +1,6 @@
 """The inventory of hosts and regions, joined with the servers' public keys."""
 
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -22,12 +23,15 @@ from ruvera.errors import InputError, RuveraError
 MIN_SERVER_COUNT = 3
 INVENTORY_EXAMPLE_VALUES = {
     "servers": '[{ name = "north-1", region = "north", host = "north-1.example.org" }]',
+    "browser_url": '"https://{name}.tally.example.org:{port}"',
     "name": '"north-1"',
     "region": '"north"',
     "host": '"north-1.example.org"',
     "port": "8443",
     "peer_port": "9443",
 }
+
+_LOOPBACK_PATTERN = re.compile(r"localhost|::1|127\.[0-9.]+", re.IGNORECASE)
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
@@ -46,6 +50,7 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The content of the inventory file. A server's position in it is its index."""
 
     servers: tuple[InventoryServer, ...]
+    browser_url: str = ""
 
     def __post_init__(self) -> None:
         if len(self.servers) < MIN_SERVER_COUNT:
@@ -78,6 +83,12 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                         f"address {address} is used by {owner_names[address]} and by {server.name}"
                     )
                 owner_names[address] = server.name
+
+    @property
+    def requires_browser_certificates(self) -> bool:
+        """False only for a trial on one machine, whose browsers use `ruvera page serve`."""
+        is_local = all(_LOOPBACK_PATTERN.fullmatch(server.host) for server in self.servers)
+        return bool(self.browser_url) or not is_local
 
     @property
     def region_names(self) -> tuple[str, ...]:

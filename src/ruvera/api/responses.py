@@ -13,8 +13,15 @@ DEFAULT_PAGE_LIMIT = 100
 MAX_PAGE_LIMIT = 1000
 MIN_REFRESH_INTERVAL_S = 5.0
 # The conditions under which browsers reject a server.
-CERTIFICATE_BLOCKER_CODES = ("certificate_expired", "certificate_not_yet_valid")
+CERTIFICATE_BLOCKER_CODES = (
+    "certificate_expired",
+    "certificate_not_yet_valid",
+    "certificate_missing",
+    "certificate_untrusted",
+    "certificate_wrong_name",
+)
 
+CertificateDefect = Literal["missing", "untrusted", "wrong_name"]
 PhaseName = Literal["key_generation", "open", "closed", "decrypted"]
 PeriodName = Literal["before_opening", "open", "grace", "closed"]
 # Up to the year 6325, so that a client can format any server's time.
@@ -40,6 +47,7 @@ class ServerStatus(Struct, frozen=True):
     is_certificate_expired: bool = False
     is_certificate_not_yet_valid: bool = False
     is_suspended: bool = False
+    certificate_defect: CertificateDefect | None = None
 
 
 class RegionStatus(Struct, frozen=True):
@@ -97,6 +105,7 @@ class StatusResponse(Struct, frozen=True):
     refresh_after_s: float = MIN_REFRESH_INTERVAL_S
     quorum: int | None = None
     election_time_s: UnixSeconds | None = None
+    is_officer_waived: bool = False
 
     def list_servers(self) -> list[ServerStatus]:
         """Return the servers of all regions, in order of index."""

@@ -12,10 +12,11 @@ from ruvera.cli.api_query import query_api
 from ruvera.cli.client_support import manifest_option
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
 from ruvera.client.api import ApiClient
+from ruvera.election.browser_urls import expand_server_urls
 from ruvera.election.files import encode_json_document, stage_directory
 from ruvera.election.manifest import Manifest
 from ruvera.page.local_server import serve_local_site
-from ruvera.page.site import INDEX_FILE, build_site, expand_server_urls
+from ruvera.page.site import INDEX_FILE, build_site
 from ruvera.page.translation import (
     Translation,
     complete_translation,
@@ -57,10 +58,10 @@ def page_group() -> None:
 @click.option(
     "--server-url",
     "url_template",
-    required=True,
     metavar="TEMPLATE",
     help="URL at which a server presents a certificate that browsers trust, with {name}, {host}, "
-    "{port} or {index}: for example https://{name}.tally.example.org:{port}",
+    "{port} or {index}: for example https://{name}.tally.example.org:{port}  "
+    "[default: the inventory's browser_url]",
 )
 @click.option(
     "--output", "output_directory", required=True, type=DIRECTORY, help="New or empty directory."
@@ -75,12 +76,14 @@ def page_group() -> None:
 @translation_option
 def write_site(
     manifest: Manifest,
-    url_template: str,
+    url_template: str | None,
     output_directory: Path,
     should_pin_key: bool,
     translations: list[Translation],
 ) -> None:
     """Write the static site, pinned to the election's manifest."""
+    if not (url_template := url_template or manifest.browser_url):
+        raise click.UsageError("--server-url is required, since the inventory had no browser_url")
     server_urls = expand_server_urls(manifest, url_template)
     election_key = query_api(manifest, None, ApiClient.get_election_key) if should_pin_key else None
     site = build_site(manifest, server_urls, translations, election_key)

@@ -60,6 +60,8 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
     print_line(f"Phase:    {_describe_phase(status)}")
     zone = load_time_zone(manifest.time_zone)
     opening, closing = format_time(manifest.opens_at_s, zone), format_time(status.closes_at_s, zone)
+    if _is_awaiting_officer(status) and not status.is_officer_waived:
+        closing += ", unless the officer restores an extension that the recovery dropped"
     # A server that is not ready knows no extension.
     print_line(f"Period:   {opening} to {closing if status.is_ready else 'an unknown time'}")
     if status.is_ready and not status.has_quorum and status.phase != "decrypted":
@@ -124,13 +126,17 @@ async def _find_quorum_status(manifest: Manifest, first_status: StatusResponse) 
     return max(statuses, key=lambda status: (status.recovery_count or 0, status.ledger_size or 0))
 
 
+def _is_awaiting_officer(status: StatusResponse) -> bool:
+    return any(blocker.code == "awaiting_officer" for blocker in status.blocker_details)
+
+
 def _describe_phase(status: StatusResponse) -> str:
     # In the ledger, "open" only means that the election key exists.
     if status.phase != "open":
         return _PHASE_DESCRIPTIONS[status.phase]
     if status.period == "before_opening":
         return "not open; the election key is ready"
-    if any(blocker.code == "awaiting_officer" for blocker in status.blocker_details):
+    if _is_awaiting_officer(status):
         return "interrupted by a recovery; no ballot can be saved"
     if status.period == "closed":
         return "closing; no new ballot is admitted"

@@ -52,6 +52,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """Everything that devices, servers and auditors agree on. Times are Unix seconds.
 
     `time_zone` is the officer's: an IANA name, or a UTC offset such as "+01:00".
+    `browser_url` is the template of the servers' URLs for browsers, or empty if it is unknown.
     """
 
     version: int = MANIFEST_VERSION
@@ -67,6 +68,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     help_contact: str = ""
     organization: str = ""
     time_zone: str = ""
+    browser_url: str = ""
+    requires_browser_certificates: bool = False
     region_names: tuple[str, ...]
     servers: tuple[ServerInfo, ...]
 

@@ -25,37 +25,12 @@ _PACKAGE = files("ruvera.page")
 _STYLE_FILE = "style.css"
 _PAGE_SCRIPTS = {INDEX_FILE: "voter.js", "status.html": "status.js"}
 # Only what a Content Security Policy can name: it has no syntax for an IPv6 address.
-_SERVER_URL_PATTERN = re.compile(r"https://[A-Za-z0-9.-]+(:[0-9]{1,5})?(/[A-Za-z0-9._~-]+)*")
 _SITE_DATA_PATTERN = re.compile(rb'<script id="site" type="application/json">([^<]*)')
 _MAX_PAGE_BYTES = 2**26
 
 
 class _SiteData(msgspec.Struct):
     translations: list[msgspec.Raw]
-
-
-def expand_server_urls(manifest: Manifest, url_template: str) -> list[str]:
-    """Return the URL at which browsers reach each server.
-
-    `url_template` may contain {name}, {host}, {port} and {index}.
-    """
-    urls = []
-    for index, server in enumerate(manifest.servers):
-        url = url_template.rstrip("/")
-        fields = {"name": server.name, "host": server.host, "port": server.port, "index": index}
-        for field_name, value in fields.items():
-            url = url.replace(f"{{{field_name}}}", str(value))
-        if not _SERVER_URL_PATTERN.fullmatch(url):
-            raise InputError(
-                f"URL of server {server.name} is {url!r}, expected https://HOSTNAME[:PORT][/PATH]; "
-                "the placeholders are {name}, {host}, {port} and {index}"
-            )
-        urls.append(url)
-    if len(set(urls)) != len(urls):
-        raise InputError(
-            f"server URL {url_template!r} is the same for two servers; add {{name}} or {{port}}"
-        )
-    return urls
 
 
 def build_site(

@@ -11,7 +11,7 @@ import msgspec
 from ruvera.election.files import decode_versioned_json, read_bounded_file
 from ruvera.errors import InputError
 
-TRANSLATION_VERSION = 4
+TRANSLATION_VERSION = 5
 ENGLISH_FILE = files("ruvera.page") / "english.json"
 
 # Keys of earlier versions. A message whose meaning changes gets a new key.

@@ -7,6 +7,7 @@ from typing import Annotated
 from msgspec import Meta
 from msgspec.structs import replace
 
+from ruvera.api.responses import CertificateDefect
 from ruvera.runtime import Runtime, call_periodically
 from ruvera.serialization import Index, Record, encode
 from ruvera.server.peer_transport import PeerTransport
@@ -16,11 +17,12 @@ UPDATE_INTERVAL_S = 1.0
 
 
 class Announcement(Record, frozen=True, tag="announcement"):
-    """A server's release, its browser certificate's Unix times, and the evidence it lacks."""
+    """A server's release, its browser certificate's state, and the evidence it lacks."""
 
     version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{1,40}\Z")]
     certificate_expires_at_s: int | None = None
     certificate_starts_at_s: int | None = None
+    certificate_defect: CertificateDefect | None = None
     missing_evidence_count: Index = 0
 
 
@@ -35,10 +37,16 @@ class Announcements:
         self._missing_clusters = missing_clusters
         call_periodically(runtime, UPDATE_INTERVAL_S, self._update_missing_count)
 
-    def publish_announcement(self, certificate: BrowserCertificate | None) -> None:
+    def publish_announcement(
+        self, certificate: BrowserCertificate | None, is_required: bool = False
+    ) -> None:
         """Send this server's announcement to each peer, now and whenever it reconnects."""
-        validity = (certificate.expires_at_s, certificate.starts_at_s) if certificate else ()
-        self._send_announcement(Announcement(self._version, *validity))
+        if certificate is None:
+            defect: CertificateDefect | None = "missing" if is_required else None
+            self._send_announcement(Announcement(self._version, certificate_defect=defect))
+        else:
+            fields = (certificate.expires_at_s, certificate.starts_at_s, certificate.defect)
+            self._send_announcement(Announcement(self._version, *fields))
 
     def _update_missing_count(self) -> None:
         announcement = self.by_server.get(self._transport.server_index)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import uvloop
 
+from ruvera.election.browser_urls import list_browser_hosts
 from ruvera.election.identity import (
     ServerIdentity,
     find_server_index,
@@ -112,7 +113,10 @@ async def start_components(
     descriptor_limit = raise_descriptor_limit()
     peer_contexts = create_peer_contexts(manifest, options.key_directory)
     browser_files = options.browser_certificate
-    certificate = BrowserCertificate(browser_files, server.host) if browser_files else None
+    browser_host = list_browser_hosts(manifest)[server_index]
+    certificate = (
+        BrowserCertificate(browser_files, server.host, browser_host) if browser_files else None
+    )
     public_context = create_public_context(options.key_directory, certificate)
 
     database = resources.enter_context(closing(Database(options.data_directory, manifest.digest)))
@@ -127,7 +131,7 @@ async def start_components(
     )
     call_or_abort(node.start)
     announcements = Announcements(runtime, transport, node.evidence_repair.missing_clusters)
-    announcements.publish_announcement(certificate)
+    announcements.publish_announcement(certificate, manifest.requires_browser_certificates)
     status_builder = StatusBuilder(node, announcements.by_server)
 
     peer_socket, public_socket = (

@@ -21,6 +21,12 @@ from ruvera.text.count_format import format_count
 CERTIFICATE_WARNING_DAYS = 14
 MAX_REFRESHES_PER_S = 30
 MAX_REFRESH_INTERVAL_S = 600.0
+_CERTIFICATE_DEFECTS = {
+    "missing": "is missing; restart with --browser-certificate and --browser-key",
+    "untrusted": "is self-signed, incomplete or from an authority that this machine does not "
+    "trust; install a publicly trusted one with its full chain and send SIGHUP",
+    "wrong_name": "lacks the name in the manifest's browser_url; replace it and send SIGHUP",
+}
 
 
 class RefreshSchedule:
@@ -93,6 +99,7 @@ class StatusBuilder:
             grace_ballot_count=state.grace_ballot_count,
             electorate_size=state.amendments.member_count,
             amendment_counts={kind.value: count for kind, count in state.amendments.counts.items()},
+            is_officer_waived=state.is_officer_waived,
             recovery_count=len(state.recoveries),
             phase=state.phase.value,
             ballot_count=state.ballot_count,
@@ -128,6 +135,7 @@ class StatusBuilder:
                 status = replace(
                     status,
                     version=announcement.version,
+                    certificate_defect=announcement.certificate_defect,
                     certificate_expires_at_s=expires_at_s,
                     is_certificate_expired=expires_at_s is not None and expires_at_s <= now_s,
                     is_certificate_not_yet_valid=starts_at_s is not None and now_s < starts_at_s,
@@ -205,20 +213,24 @@ class StatusBuilder:
             if (server.certificate_expires_at_s or inf) <= threshold_s
             and not server.is_certificate_expired
         ]:
-            problem = f"expires within {CERTIFICATE_WARNING_DAYS} days; renew it"
+            problem = f"expires within {CERTIFICATE_WARNING_DAYS} days; renew it and send SIGHUP"
             yield _build_certificate_condition("certificate_expiring", expiring, problem)
 
 
 def _find_invalid_certificates(servers: list[ServerStatus]) -> Iterator[Condition]:
     if expired := [server for server in servers if server.is_certificate_expired]:
-        yield _build_certificate_condition("certificate_expired", expired, "has expired; renew it")
+        problem = "has expired; renew it and send SIGHUP"
+        yield _build_certificate_condition("certificate_expired", expired, problem)
     if premature := [server for server in servers if server.is_certificate_not_yet_valid]:
-        problem = "is not yet valid; check the clock, or install a valid one"
+        problem = "is not yet valid; check the clock, or install a valid one and send SIGHUP"
         yield _build_certificate_condition("certificate_not_yet_valid", premature, problem)
+    for defect, problem in _CERTIFICATE_DEFECTS.items():
+        if affected := [server for server in servers if server.certificate_defect == defect]:
+            yield _build_certificate_condition(f"certificate_{defect}", affected, problem)
 
 
 def _build_certificate_condition(code: str, servers: list[ServerStatus], problem: str) -> Condition:
-    message = f"{_join_names(servers)}: the browser certificate {problem} and send SIGHUP"
+    message = f"{_join_names(servers)}: the browser certificate {problem}"
     return Condition(code, message)
 
 

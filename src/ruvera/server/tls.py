@@ -2,11 +2,13 @@
 
 import logging
 import ssl
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from cryptography import x509
 
+from ruvera.api.responses import CertificateDefect
 from ruvera.crypto.tls import KEY_EXCHANGE_CURVE
 from ruvera.election.files import read_bounded_file
 from ruvera.election.identity import CERTIFICATE_FILE, TLS_KEY_FILE, load_peer_certificate
@@ -14,6 +16,9 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
 logger = logging.getLogger(__name__)
+
+# OpenSSL's X509_V_FLAG_NO_CHECK_TIME. The status compares the validity period with the clock.
+_NO_CHECK_TIME_FLAG = 0x200000
 
 
 class CertificateFiles(NamedTuple):
@@ -54,10 +59,13 @@ def create_peer_contexts(manifest: Manifest, key_directory: Path) -> PeerContext
 
 
 class BrowserCertificate:
-    """The publicly trusted certificate, which can be replaced while the server runs."""
+    """The publicly trusted certificate, which can be replaced while the server runs.
 
-    def __init__(self, files: CertificateFiles, manifest_host: str) -> None:
-        self._files = files
+    `browser_host` is the name that browsers ask for, or empty if it is unknown.
+    """
+
+    def __init__(self, files: CertificateFiles, manifest_host: str, browser_host: str = "") -> None:
+        self._files, self._browser_host = files, browser_host
         self._pinned_name = manifest_host.lower().removesuffix(".")
         self.load_files()
 
@@ -77,6 +85,13 @@ class BrowserCertificate:
                 f"{self._pinned_name}, for which the manifest pins this server's own certificate"
             )
         self._context, self._names = context, names
+        self.defect: CertificateDefect | None = None
+        if self._browser_host and not self._has_name(self._browser_host):
+            logger.error("browser certificate %s lacks the name %s", path, self._browser_host)
+            self.defect = "wrong_name"
+        elif cause := _find_chain_error(context):
+            logger.error("browser certificate %s is not trusted: %s", path, cause)
+            self.defect = "untrusted"
         self.starts_at_s = int(certificate.not_valid_before_utc.timestamp())
         self.expires_at_s = int(certificate.not_valid_after_utc.timestamp())
 
@@ -85,8 +100,30 @@ class BrowserCertificate:
     ) -> None:
         """Present this certificate on `connection` if it covers the server name `name`."""
         name = (name or self._pinned_name).lower().removesuffix(".")
-        if name != self._pinned_name and self._names & {name, "*." + name.partition(".")[2]}:
+        if name != self._pinned_name and self._has_name(name):
             connection.context = self._context
+
+    def _has_name(self, name: str) -> bool:
+        return not self._names.isdisjoint({name, "*." + name.partition(".")[2]})
+
+
+def _find_chain_error(server_context: ssl.SSLContext) -> str | None:
+    """Return why a client with the system's authorities rejects the chain, or None."""
+    client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    client_context.load_default_certs()
+    client_context.check_hostname = False
+    client_context.verify_flags |= _NO_CHECK_TIME_FLAG
+    to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(to_client, to_server)
+    server = server_context.wrap_bio(to_server, to_client, server_side=True)
+    try:
+        # In TLS 1.3, the server's first flight has the chain.
+        for endpoint in (client, server, client):
+            with suppress(ssl.SSLWantReadError):
+                endpoint.do_handshake()
+    except ssl.SSLError as error:
+        return str(error)
+    return None
 
 
 def create_public_context(
