@@ -1,40 +1,66 @@
 """One question of a ballot, and the answers that it allows."""
 
+import re
 import unicodedata
 
 import msgspec
 
 from ruvera.election.decision_rules import Rules
+from ruvera.election.explanation import Explanation
 from ruvera.errors import InputError
 
 MIN_OPTION_COUNT = 2
+_LANGUAGE_PATTERN = re.compile(r"[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}")
 
 # For each question, the indexes of the selected options, in ascending order.
 Answers = tuple[tuple[int, ...], ...]
 
 
-class Question(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """An answer is one of `exclusive_options` alone, or `min_choices` to `max_choices` others."""
+class Wording(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The texts of a question in one `language`: a BCP 47 tag, or empty if unstated."""
 
+    language: str = ""
     text: str
     options: tuple[str, ...]
+    explanation: Explanation = ()
+
+    def __post_init__(self) -> None:
+        if self.language and not _LANGUAGE_PATTERN.fullmatch(self.language):
+            raise InputError(
+                f'language is {self.language!r}, expected a tag such as "sv" or "pt-BR"'
+            )
+        if not self.text.strip():
+            raise InputError("question is empty")
+        if len(self.options) < MIN_OPTION_COUNT:
+            raise InputError(
+                f"a question needs at least {MIN_OPTION_COUNT} options, a blank option included; "
+                f"got {len(self.options)}"
+            )
+        labels = {normalize_label(option) for option in self.options}
+        if "" in labels or len(labels) != len(self.options):
+            raise InputError(f"options must be distinct and not empty, got {list(self.options)}")
+
+
+class Question(Wording, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """An answer is one of `exclusive_options` alone, or `min_choices` to `max_choices` others.
+
+    The question's own wording is the default. A device displays `shuffled_options` in a random
+    order, at the positions that they occupy together.
+    """
+
+    translations: tuple[Wording, ...] = ()
     min_choices: int = 1
     max_choices: int = 1
     exclusive_options: tuple[int, ...] = ()
+    shuffled_options: tuple[int, ...] = ()
     rules: Rules = Rules()
 
     def __post_init__(self) -> None:
-        if not self.text.strip():
-            raise InputError("question is empty")
+        super().__post_init__()
         option_count = len(self.options)
-        if option_count < MIN_OPTION_COUNT:
-            raise InputError(
-                f"a question needs at least {MIN_OPTION_COUNT} options, a blank option included; "
-                f"got {option_count}"
-            )
-        labels = {normalize_label(option) for option in self.options}
-        if "" in labels or len(labels) != option_count:
-            raise InputError(f"options must be distinct and not empty, got {list(self.options)}")
+        self._validate_translations()
+        self._validate_option_indexes("exclusive_options", self.exclusive_options)
+        self._validate_option_indexes("shuffled_options", self.shuffled_options)
         self._validate_choice_limits()
         if not 0 <= self.rules.motion_option < option_count:
             raise InputError(f"motion_option {self.rules.motion_option} is not an option index")
@@ -54,14 +80,33 @@ class Question(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         """One for each option. Option 0 of a single choice is the answer that sets no slot."""
         return len(self.options) - self.is_single_choice
 
-    def _validate_choice_limits(self) -> None:
-        indexes = [index for index in range(len(self.options)) if index in self.exclusive_options]
-        if list(self.exclusive_options) != indexes:
+    def get_wording(self, language: str) -> Wording:
+        """Return the wording in `language`, else in a variant of it, else the default."""
+        wordings = (self, *self.translations)
+        matches = [item for item in wordings if item.language.lower() == language.lower()]
+        primary_subtag = language.lower().partition("-")[0]
+        matches += [item for item in wordings if item.language.partition("-")[0] == primary_subtag]
+        return matches[0] if matches else self
+
+    def _validate_translations(self) -> None:
+        languages = [item.language.lower() for item in (self, *self.translations)]
+        if self.translations and ("" in languages or len(set(languages)) != len(languages)):
+            raise InputError(f"languages must be distinct and not empty, got {languages}")
+        for translation in self.translations:
+            if len(translation.options) != len(self.options):
+                raise InputError(
+                    f"translation {translation.language!r} has {len(translation.options)} options, "
+                    f"expected {len(self.options)}"
+                )
+
+    def _validate_option_indexes(self, field_name: str, indexes: tuple[int, ...]) -> None:
+        if list(indexes) != [index for index in range(len(self.options)) if index in indexes]:
             raise InputError(
-                f"exclusive_options is {list(self.exclusive_options)}, expected option indexes in "
-                "ascending order"
+                f"{field_name} is {list(indexes)}, expected option indexes in ascending order"
             )
-        choice_count = len(self.options) - len(indexes)
+
+    def _validate_choice_limits(self) -> None:
+        choice_count = len(self.options) - len(self.exclusive_options)
         if not 1 <= self.max_choices <= choice_count:
             raise InputError(f"max_choices is {self.max_choices}, expected 1 to {choice_count}")
         if not 0 <= self.min_choices <= self.max_choices:
