@@ -18,6 +18,7 @@ from ruvera.client.state_store import StateStore, load_state
 from ruvera.client.state_writer import StateWriter
 from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connector, open_websocket
 from ruvera.crypto.group import Point
+from ruvera.election.ballot_layout import Choice
 from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError, VerificationError
@@ -128,9 +129,10 @@ class VoterClient:
             await self._status_event.wait()
         return self.device.status
 
-    async def cast(self, choice: int | None) -> CastResult:
-        """Vote for the option index `choice`, or resume the stored cast if it is None.
+    async def cast(self, choice: Choice | None) -> CastResult:
+        """Vote for `choice`, or resume the stored cast if it is None.
 
+        `choice` has each question's selected option indexes, or is one index for one question.
         Returns within 5 minutes of the cast's start, even if the store stalls, with the connection
         closed. The ballot is saved only if the result has a receipt. After a cancellation or a
         crash, a client with the same store can resume.

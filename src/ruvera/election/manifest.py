@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from ruvera.election.ballot_layout import BallotLayout
 from ruvera.election.files import (
     decode_document_version,
     decode_versioned_json,
@@ -99,6 +100,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def digest(self) -> bytes:
         """The SHA-256 digest of the manifest file, which every signature and proof covers."""
         return sha256(encode_manifest(self)).digest()
+
+    @cached_property
+    def layout(self) -> BallotLayout:
+        """The mapping between answers and slots."""
+        return BallotLayout(self.questions)
 
     @property
     def slot_count(self) -> int:

@@ -15,6 +15,7 @@ from ruvera.crypto.channel import EXCHANGE_KEY_SIZE, ExchangeKey
 from ruvera.crypto.elgamal import PADDED_BITS, Opening
 from ruvera.crypto.group import Point
 from ruvera.crypto.signing import SigningKey
+from ruvera.election.ballot_layout import Choice
 from ruvera.election.credentials import Credential
 from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
 from ruvera.election.manifest import Manifest, ServerInfo
@@ -213,15 +214,15 @@ class Device:
         self._state.erase_cast()
         return Step(encode(self._state))
 
-    def cast(self, choice: int | None) -> Step:
-        """Start a cast for the option index `choice`, or resume the stored one if it is None.
+    def cast(self, choice: Choice | None) -> Step:
+        """Start a cast for `choice`, or resume the stored one if it is None.
 
         An attempt that has dealt is always resolved first, since it may still be counted. A stored
         receipt needs the servers' confirmation unless it is recent, since a recovery may drop it.
         """
         state = self._state
-        if choice is not None and not 0 <= choice <= self._manifest.slot_count:
-            raise InputError(f"choice is {choice}, expected 0 to {self._manifest.slot_count}")
+        if choice is not None:
+            choice = self._manifest.layout.validate_answers(choice)[0][0]
         self._agreeing_servers.clear()  # An earlier refusal may no longer hold.
         if state.receipt is not None and self._is_recent(self._receipt_at_s):
             if choice is not None:
